@@ -25,7 +25,7 @@ pub mod turn;
 
 mod controller;
 mod crash_ledger;
-mod creation_survey;
+mod creation_check;
 mod failure_detector;
 mod image;
 mod link;

@@ -163,7 +163,9 @@ impl CheckpointProcess {
             instance: self.rng.u64(..),
             seed_addresses: seed_addresses.clone(),
         };
-        self.core = Some(ClientCore::new(config, Instant(0)));
+        let creation_id = environment.creation_record.read_id(config.instance);
+        let core = self.core.insert(ClientCore::new(config, Instant(0)));
+        creation_id.into_iter().for_each(|id| core.set_recorded_creation(id));
     }
 
     /// A machine that loses power leaves its connections open, so only timeouts end what it held.

@@ -102,7 +102,9 @@ impl ClientProcess {
             };
             // Half of the clients hold refused sends and try them again.
             let backpressure_timeout = millis(config.instance % 2 * 200);
+            let creation_id = environment.creation_record.read_id(config.instance);
             let mut core = ClientCore::new(config, scheduler.get_time());
+            creation_id.into_iter().for_each(|id| core.set_recorded_creation(id));
             core.set_backpressure_timeout(backpressure_timeout);
             self.run = Some(Run {
                 core,
@@ -222,6 +224,9 @@ impl ClientProcess {
         {
             let Input::Event(event) = input else { unreachable!("a client does not listen") };
             run.core.handle_network_event(event);
+        }
+        if let Some(conflict) = run.core.get_creation_conflict() {
+            return Err(violation!(Liveness, "a client has stopped: {conflict}"));
         }
         if self.name.is_some() && run.next_action_time <= time {
             self.act(environment);

@@ -74,6 +74,9 @@ impl HistorySchedule<'_> {
     fn run(&mut self) -> Result<(), Violation> {
         self.world.set_operator(true);
         self.world.create_cluster()?;
+        if !self.leftover_disks.is_empty() {
+            self.world.distribute_creation_record()?;
+        }
         self.world.start_steps();
         self.world.set_load(true);
         for _ in 0..self.rng.usize(1..=2) {

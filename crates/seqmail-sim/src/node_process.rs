@@ -219,6 +219,12 @@ impl NodeProcess {
             }
             Err(error) => return Err(violation!(Recovery, "node {}: {error}", self.index)),
         };
+        // A leftover machine has its own creation's record. With the current one it would not start.
+        if let Some(creation_id) = environment.creation_record.read_id(incarnation.0)
+            && !self.disk.image.is_leftover
+        {
+            node.set_recorded_creation(creation_id);
+        }
         self.stored_crashes.retain(|crash| crash.node_id == self.disk.image.node_id);
         node.add_own_crashes(self.stored_crashes.clone());
         self.run = Some(Run {
@@ -322,6 +328,9 @@ impl Run {
     }
 
     fn check_table(&mut self, environment: &mut Environment) -> Result<(), Violation> {
+        if let Some(conflict) = self.node.get_creation_conflict() {
+            return Err(violation!(Liveness, "a node has stopped: {conflict}"));
+        }
         let Some(table) = self.node.get_table() else { return Ok(()) };
         let previous = std::mem::replace(&mut self.checked_table_version, table.version);
         if self.is_leftover {
@@ -329,6 +338,9 @@ impl Run {
             let is_foreign = environment.get_creation_id() != Some(table.creation_id);
             ensure!(is_foreign, Placement, "a node of an earlier creation has the current table");
             return Ok(());
+        }
+        if let Some(creation_id) = self.node.get_durable_creation_id() {
+            environment.creation_record.save_id(creation_id)?;
         }
         ensure!(
             previous <= table.version,

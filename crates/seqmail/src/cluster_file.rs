@@ -2,15 +2,16 @@
 
 use std::collections::HashSet;
 use std::fmt;
-use std::fs::File;
+use std::fs::{File, Permissions};
 use std::io::{self, Read, Write};
 use std::net::SocketAddr;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use rustls::pki_types::DnsName;
 use serde::{Deserialize, Serialize};
-use tempfile::NamedTempFile;
 
+use crate::creation_record::CreationRecord;
 use crate::transport::Redirects;
 use crate::transport::tls::{self, TlsConfig};
 
@@ -21,6 +22,8 @@ const HEADER: &str =
     "# A seqmail cluster file. Keep it secret: it grants full access to the cluster.\n";
 
 /// Everything that a node or client needs to join one cluster. It contains the cluster's key.
+///
+/// It belongs to one creation, whose id is recorded beside the file. Clones share that record.
 #[derive(Clone)]
 pub struct ClusterFile {
     cluster_id: u64,
@@ -29,6 +32,7 @@ pub struct ClusterFile {
     private_key: String,
     tls_config: TlsConfig,
     redirects: Redirects,
+    creation: CreationRecord,
 }
 
 /// Why a cluster file could not be generated, loaded or saved.
@@ -43,6 +47,8 @@ pub enum ClusterFileError {
     AlreadyExists { path: PathBuf },
     #[error("invalid cluster file {path}: {reason}")]
     Invalid { path: PathBuf, reason: String },
+    #[error("cannot read creation record {path}: {error}")]
+    ReadCreation { path: PathBuf, error: io::Error },
     #[error("invalid node address {address:?}: {reason}")]
     InvalidAddress { address: String, reason: &'static str },
     #[error("node address {address:?} is listed more than once")]
@@ -62,8 +68,16 @@ impl ClusterFile {
             let cluster_id = u64::from_le_bytes(cluster_id.expose());
             let (certificate, private_key) = tls::generate_credentials()?;
             let tls_config = TlsConfig::new(&certificate, &private_key)?;
-            let redirects = Redirects::default();
-            Ok(Self { cluster_id, addresses, certificate, private_key, tls_config, redirects })
+            let (redirects, creation) = Default::default();
+            Ok(Self {
+                cluster_id,
+                addresses,
+                certificate,
+                private_key,
+                tls_config,
+                redirects,
+                creation,
+            })
         };
         generate().map_err(|error| ClusterFileError::GenerateKey(error.to_string()))
     }
@@ -76,7 +90,8 @@ impl ClusterFile {
             .map_err(|error| ClusterFileError::Read { path: path.into(), error })?;
         let cluster = Self::parse(&bytes)
             .map_err(|reason| ClusterFileError::Invalid { path: path.into(), reason })?;
-        Ok(Self { redirects: Redirects::load(path), ..cluster })
+        let creation = CreationRecord::load(path, cluster.cluster_id)?;
+        Ok(Self { redirects: Redirects::load(path), creation, ..cluster })
     }
 
     /// Records, beside the cluster file at `path`, that the node which the cluster knows as `address`
@@ -98,22 +113,14 @@ impl ClusterFile {
 
     /// Writes a new file at `path`, readable only by its owner. Never overwrites a file, and the
     /// file appears complete, so machines that share a directory may race to write it.
+    /// A recorded creation is copied too.
     pub fn save_new(&self, path: &Path) -> Result<(), ClusterFileError> {
-        let directory = path.parent().filter(|parent| !parent.as_os_str().is_empty());
-        let directory = directory.unwrap_or(Path::new("."));
-        let save = || -> io::Result<()> {
-            // Its mode is 0600.
-            let mut file = NamedTempFile::new_in(directory)?;
-            file.write_all(self.format().as_bytes())?;
-            // The data directories are unusable without this file, so it must survive a power loss.
-            file.as_file().sync_all()?;
-            file.persist_noclobber(path)?;
-            File::open(directory)?.sync_all()
-        };
-        save().map_err(|error| match error.kind() {
+        // The data directories are unusable without this file, so it must survive a power loss.
+        write_new_file(path, &self.format(), 0o600).map_err(|error| match error.kind() {
             io::ErrorKind::AlreadyExists => ClusterFileError::AlreadyExists { path: path.into() },
             _ => ClusterFileError::Write { path: path.into(), error },
-        })
+        })?;
+        self.creation.copy_beside(path, self.cluster_id)
     }
 
     /// The random id that distinguishes this cluster from every other.
@@ -133,6 +140,10 @@ impl ClusterFile {
 
     pub(crate) fn get_redirects(&self) -> &Redirects {
         &self.redirects
+    }
+
+    pub(crate) fn get_creation_record(&self) -> &CreationRecord {
+        &self.creation
     }
 
     pub(crate) fn get_tls_config(&self) -> &TlsConfig {
@@ -163,6 +174,7 @@ impl ClusterFile {
             certificate,
             private_key,
             redirects: Redirects::default(),
+            creation: CreationRecord::default(),
         })
     }
 
@@ -202,6 +214,19 @@ struct Document {
     addresses: Vec<String>,
     certificate: String,
     private_key: String,
+}
+
+/// Creates `path` durably and with all of `content`, or fails with `AlreadyExists`.
+pub(crate) fn write_new_file(path: &Path, content: &str, mode: u32) -> io::Result<()> {
+    let directory = path.parent().filter(|parent| !parent.as_os_str().is_empty());
+    let directory = directory.unwrap_or(Path::new("."));
+    let mut file = tempfile::Builder::new()
+        .permissions(Permissions::from_mode(mode))
+        .tempfile_in(directory)?;
+    file.write_all(content.as_bytes())?;
+    file.as_file().sync_all()?;
+    file.persist_noclobber(path)?;
+    File::open(directory)?.sync_all()
 }
 
 /// Reports only the line number: the parser's own message quotes the line, which may hold the key.
@@ -250,8 +275,6 @@ pub(crate) fn canonicalize_address(address: &str) -> Result<String, &'static str
 
 #[cfg(test)]
 mod tests {
-    use std::os::unix::fs::PermissionsExt;
-
     use super::*;
 
     fn generate_cluster(addresses: &[&str]) -> Result<ClusterFile, ClusterFileError> {

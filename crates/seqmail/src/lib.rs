@@ -12,6 +12,7 @@ mod cluster_file;
 mod code;
 mod codec;
 mod context;
+mod creation_record;
 mod data_directory;
 mod disk;
 mod dynamic;
@@ -36,7 +37,7 @@ pub use seqmail_core::checkpoint::{
     AuditReport, Backlog, FileError, Mismatch, RunDescription, ValidationError, WindDown,
     WindDownAction,
 };
-pub use seqmail_core::client::{CreationError, NodeFailure, SessionError};
+pub use seqmail_core::client::{CreationConflict, CreationError, NodeFailure, SessionError};
 pub use seqmail_core::config::{Limits, Timeouts};
 pub use seqmail_core::format::client::PairCounts;
 pub use seqmail_core::format::code::CodeVersion;
@@ -64,6 +65,7 @@ pub use cluster_file::{ClusterFile, ClusterFileError};
 pub use code::{Code, CodeUpgrade};
 pub use codec::{CodecError, Payload, State};
 pub use context::{Context, Refusals, Timer};
+pub use creation_record::OtherCreation;
 pub use data_directory::{
     DataDirectoryError, check_file_system, find_shared_file_system, verify_journal,
 };

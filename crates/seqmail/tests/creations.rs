@@ -1,13 +1,14 @@
-//! Two creations of a cluster with one cluster file, and commands that must not trust a cached table.
+//! Two creations of a cluster with copies of one cluster file, and commands that must not trust a cached table.
 
 use std::net::TcpListener;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, thread};
 
 use seqmail::testing::{TIMEOUT, TestCluster, allocate_address, wait_until};
 use seqmail::{
-    Actor, ActorId, Address, App, CheckpointError, Client, ClientError, ClusterFile, Context, Node,
-    NodeOptions,
+    Actor, ActorId, Address, App, CheckpointError, Client, ClientError, ClusterFile, Context,
+    CreationError, Node, NodeError, NodeOptions,
 };
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
@@ -73,15 +74,36 @@ fn replace_last_address(cluster: &mut TestCluster) {
     cluster.file = replace_addresses(&cluster.file, &addresses);
 }
 
-/// Returns a file with the same cluster id and key.
-fn replace_addresses(file: &ClusterFile, addresses: &[String]) -> ClusterFile {
-    let directory = TempDir::new().unwrap();
-    let path = directory.path().join("cluster.toml");
-    file.save_new(&path).unwrap();
-    let mut content: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+/// Writes a copy of `file` with `addresses` and without its creation record.
+fn write_copy(file: &ClusterFile, addresses: &[String], directory: &Path) -> PathBuf {
+    let original_directory = TempDir::new().unwrap();
+    let original_path = original_directory.path().join("cluster.toml");
+    file.save_new(&original_path).unwrap();
+    let mut content: toml::Table = fs::read_to_string(original_path).unwrap().parse().unwrap();
     content["addresses"] = addresses.to_vec().into();
+    let path = directory.join("cluster.toml");
     fs::write(&path, content.to_string()).unwrap();
-    ClusterFile::load(&path).unwrap()
+    path
+}
+
+/// Returns a copy that has no record, and whose directory cannot take one.
+fn replace_addresses(file: &ClusterFile, addresses: &[String]) -> ClusterFile {
+    ClusterFile::load(&write_copy(file, addresses, TempDir::new().unwrap().path())).unwrap()
+}
+
+fn drop_record(file: &ClusterFile) -> ClusterFile {
+    replace_addresses(file, file.get_addresses())
+}
+
+/// Returns a copy with `addresses` and with the record of `file`.
+fn copy_with_record(file: &ClusterFile, addresses: &[String]) -> ClusterFile {
+    let directory = TempDir::new().unwrap();
+    file.save_new(&directory.path().join("original.toml")).unwrap();
+    ClusterFile::load(&write_copy(file, addresses, directory.path())).unwrap()
+}
+
+fn get_record_path(file: &ClusterFile, directory: &Path) -> PathBuf {
+    directory.join(format!("cluster-{:016x}.creation", file.get_cluster_id()))
 }
 
 /// Waits until a client of the new cluster has been rejected by the node at `file`'s last address.
@@ -117,7 +139,7 @@ fn leftover_node_changes_nothing_in_a_new_or_restored_cluster() {
         let expected = if is_restored { 107 } else { 100 };
 
         let old_node = Node::start(&cluster.app, &old_file, options).unwrap();
-        wait_until_rejected(&old_file);
+        wait_until_rejected(&copy_with_record(&cluster.file, old_file.get_addresses()));
         wait_for_totals(&cluster, expected);
         // The leftover node dials this address, and must not give the empty disk its table.
         cluster.connect("sender").wait_until_redundant().unwrap();
@@ -136,6 +158,8 @@ fn leftover_node_changes_nothing_in_a_new_or_restored_cluster() {
 fn new_clients_ignore_a_listed_node_of_an_earlier_creation() {
     let mut cluster = start_cluster();
     let leftover = end_first_creation(&mut cluster);
+    let old_file = cluster.file.clone();
+    cluster.file = drop_record(&old_file);
     cluster.start_all();
     Client::create_cluster(&cluster.file, TIMEOUT).unwrap();
     add_to_counters(&cluster, 100);
@@ -143,7 +167,9 @@ fn new_clients_ignore_a_listed_node_of_an_earlier_creation() {
     cluster.stop_node(2);
     cluster.wipe_node(2);
     fs::rename(leftover.path(), cluster.get_data_directory(2)).unwrap();
-    cluster.start_node(2);
+    let error = Node::start(&cluster.app, &cluster.file, cluster.build_options(2)).err().unwrap();
+    assert!(matches!(error, NodeError::OtherCreation { .. }), "{error}");
+    let _old_node = Node::start(&cluster.app, &old_file, cluster.build_options(2)).unwrap();
     // Each client starts at a random address.
     for _ in 0..10 {
         wait_until_rejected(&cluster.file);
@@ -152,24 +178,29 @@ fn new_clients_ignore_a_listed_node_of_an_earlier_creation() {
 }
 
 #[test]
-fn clients_and_emptied_nodes_choose_the_creation_of_most_addresses() {
-    check_creation_choice(["a", "b", "c", "d", "e"]);
+fn clients_and_emptied_nodes_keep_to_the_recorded_creation() {
+    check_creation_choice(&["a", "b", "c", "d", "e"]);
 }
 
 /// Without the emptied node, the current creation has 4 addresses to 3, but 2 machines to 3.
 #[test]
 fn emptied_node_ignores_an_earlier_creation_with_more_machines_but_fewer_addresses() {
-    check_creation_choice(["a", "a", "b", "b", "c"]);
+    check_creation_choice(&["a", "a", "b", "b", "c"]);
+}
+
+/// Without the emptied node, the current creation has 2 addresses to 3.
+#[test]
+fn recorded_creation_is_used_although_an_earlier_one_has_most_addresses() {
+    check_creation_choice(&["a", "b", "c"]);
 }
 
 /// Creates a second cluster with a node for each of `machines`, and repeatedly empties the last.
-fn check_creation_choice(machines: [&str; 5]) {
+fn check_creation_choice(machines: &[&str]) {
     let mut cluster = start_cluster();
     add_to_counters(&cluster, 7);
     let old_addresses = cluster.file.get_addresses().to_vec();
-    let addresses: Vec<_> = (0..5).map(|_| allocate_address()).collect();
+    let addresses: Vec<_> = machines.iter().map(|_| allocate_address()).collect();
     let new_file = replace_addresses(&cluster.file, &addresses);
-    let mixed_file = replace_addresses(&cluster.file, &[&old_addresses[..], &addresses].concat());
     let directory = TempDir::new().unwrap();
     let start_node = |cluster: &TestCluster, file, index: usize, machine: String| {
         let options = NodeOptions {
@@ -180,11 +211,12 @@ fn check_creation_choice(machines: [&str; 5]) {
         };
         Node::start(&cluster.app, file, options).unwrap()
     };
-    let mut nodes: Vec<_> = (0..5)
+    let mut nodes: Vec<_> = (0..machines.len())
         .map(|index| start_node(&cluster, &new_file, index, machines[index].to_owned()))
         .collect();
     Client::create_cluster(&new_file, TIMEOUT).unwrap();
 
+    let mixed_file = copy_with_record(&new_file, &[&old_addresses[..], &addresses].concat());
     // Both creations work, and each client starts at a random address.
     cluster.file = mixed_file.clone();
     (0..20).for_each(|_| add_to_counters(&cluster, 5));
@@ -192,7 +224,12 @@ fn check_creation_choice(machines: [&str; 5]) {
     wait_for_totals(&cluster, 100);
     for attempt in 0..6 {
         nodes.pop().unwrap().stop().unwrap();
-        nodes.push(start_node(&cluster, &mixed_file, 4, format!("replacement-{attempt}")));
+        nodes.push(start_node(
+            &cluster,
+            &mixed_file,
+            nodes.len(),
+            format!("replacement-{attempt}"),
+        ));
         let client = cluster.connect("checker");
         wait_until("the emptied node has joined", || {
             let table = client.get_status().ok()?.table?;
@@ -204,6 +241,101 @@ fn check_creation_choice(machines: [&str; 5]) {
 }
 
 #[test]
+fn processes_without_a_record_stop_at_two_differing_answers() {
+    let first = start_cluster();
+    let mut second = TestCluster::prepare(first.app.clone(), Default::default());
+    second.file = replace_addresses(&first.file, second.file.get_addresses());
+    second.start_all();
+    Client::create_cluster(&second.file, TIMEOUT).unwrap();
+    let addresses = [first.file.get_addresses(), &second.file.get_addresses()[..1]].concat();
+    let mixed_file = replace_addresses(&first.file, &addresses);
+
+    for _ in 0..10 {
+        let error = Client::connect(&mixed_file, &first.app, "sender").unwrap_err();
+        assert!(matches!(error, ClientError::CreationConflict(_)), "{error}");
+        assert!(error.to_string().contains(&addresses[3]), "{error}");
+        let error = Client::connect_anonymous(&mixed_file).unwrap().get_status().unwrap_err();
+        assert!(matches!(error, ClientError::CreationConflict(_)), "{error}");
+    }
+    let options = NodeOptions {
+        data_directory: first.get_data_directory(3),
+        address: Some(allocate_address()),
+        machine: Some("added".to_owned()),
+        ..first.build_options(0)
+    };
+    let error = Node::start(&first.app, &mixed_file, options.clone()).unwrap().wait().unwrap_err();
+    assert!(matches!(error, NodeError::CreationConflict(_)), "{error}");
+
+    // The node has stored nothing, so it joins once the answers agree.
+    drop(second);
+    let _node = Node::start(&first.app, &mixed_file, options).unwrap();
+    let client = Client::connect_anonymous(&drop_record(&mixed_file)).unwrap();
+    wait_until("the node has joined", || {
+        client.get_status().unwrap().table.filter(|table| table.members.len() == 4)
+    });
+}
+
+#[test]
+fn creator_and_nodes_record_the_creation_beside_their_files() {
+    let mut cluster = TestCluster::prepare(App::new("creations", 1), Default::default());
+    let directories = [(); 2].map(|()| TempDir::new().unwrap());
+    let [node_path, creator_path] = directories
+        .each_ref()
+        .map(|directory| write_copy(&cluster.file, cluster.file.get_addresses(), directory.path()));
+    let [node_record, creator_record] =
+        directories.each_ref().map(|directory| get_record_path(&cluster.file, directory.path()));
+    cluster.file = ClusterFile::load(&node_path).unwrap();
+    cluster.start_all();
+    Client::create_cluster(&ClusterFile::load(&creator_path).unwrap(), TIMEOUT).unwrap();
+    let table = cluster.connect("checker").get_status().unwrap().table.unwrap();
+    let expected = format!("{}\n", table.creation_id);
+    assert_eq!(fs::read_to_string(creator_record).unwrap(), expected);
+    assert_eq!(wait_until("a node records", || fs::read_to_string(&node_record).ok()), expected);
+
+    // Nodes of earlier releases have a table and no record.
+    cluster.stop_all();
+    fs::remove_file(&node_record).unwrap();
+    cluster.file = ClusterFile::load(&node_path).unwrap();
+    cluster.start_node(0);
+    assert_eq!(fs::read_to_string(&node_record).unwrap(), expected);
+
+    fs::write(&node_record, format!("\u{feff}{}\r\n", table.creation_id)).unwrap();
+    ClusterFile::load(&node_path).unwrap();
+    fs::write(&node_record, &expected[..10]).unwrap();
+    let error = ClusterFile::load(&node_path).unwrap_err().to_string();
+    assert!(error.contains(".creation: expected 16 hexadecimal digits"), "{error}");
+    // The record is not that of a new cluster file at the same path.
+    fs::remove_file(&node_path).unwrap();
+    let addresses = cluster.file.get_addresses().to_vec();
+    ClusterFile::generate(addresses).unwrap().save_new(&node_path).unwrap();
+    ClusterFile::load(&node_path).unwrap();
+}
+
+#[test]
+fn create_and_restore_refuse_a_file_that_has_served_another_creation() {
+    let (mut cluster, directory) = (start_cluster(), TempDir::new().unwrap());
+    let checkpoint = cluster.connect("sender").write_checkpoint(directory.path()).unwrap();
+    let recorded_file = cluster.file.clone();
+    // The record is only the creator's, and then only the nodes'.
+    for is_creator_recorded in [true, false] {
+        cluster.stop_all();
+        (0..3).for_each(|index| cluster.wipe_node(index));
+        let mut files = [recorded_file.clone(), drop_record(&recorded_file)];
+        files.rotate_left(usize::from(is_creator_recorded));
+        let [node_file, creator_file] = files;
+        cluster.file = node_file;
+        cluster.start_all();
+        let error = Client::create_cluster(&creator_file, TIMEOUT).unwrap_err();
+        assert!(matches!(error, ClientError::Creation(CreationError::ClusterFileUsed { .. })));
+        assert!(error.to_string().contains("run `init`"), "{error}");
+        let result = Client::restore_cluster(&creator_file, &cluster.app, &checkpoint, TIMEOUT);
+        assert_eq!(result.unwrap_err().to_string(), error.to_string());
+        let status = Client::connect_anonymous(&creator_file).unwrap().get_status().unwrap();
+        assert!(status.nodes.into_iter().all(|node| node.status.unwrap().table_version == 0));
+    }
+}
+
+#[test]
 fn surviving_client_is_rejected_and_leaves_the_next_outputs() {
     let mut cluster = start_cluster();
     let reader = cluster.connect(READER);
@@ -211,6 +343,7 @@ fn surviving_client_is_rejected_and_leaves_the_next_outputs() {
     reader.acknowledge(reader.receive().unwrap().number).unwrap();
     cluster.stop_all();
     (0..3).for_each(|index| cluster.wipe_node(index));
+    cluster.file = drop_record(&cluster.file);
     cluster.start_all();
     Client::create_cluster(&cluster.file, TIMEOUT).unwrap();
     [2, 3].into_iter().for_each(|amount| add_to_counters(&cluster, amount));
@@ -294,8 +427,10 @@ fn emptied_node_takes_no_table_while_only_a_leftover_node_runs() {
     let mut cluster = start_cluster();
     let leftover = end_first_creation(&mut cluster);
     fs::rename(leftover.path(), cluster.get_data_directory(2)).unwrap();
-    [2, 1].into_iter().for_each(|index| cluster.start_node(index));
-    // Longer than the survey waits for node 0, which may have the current creation.
+    cluster.start_node(2);
+    cluster.file = drop_record(&cluster.file);
+    cluster.start_node(1);
+    // Longer than the check waits for node 0, which may have the current creation.
     thread::sleep(Duration::from_secs(3));
     let file = replace_addresses(&cluster.file, &cluster.file.get_addresses()[..2]);
     let client = Client::connect_anonymous(&file).unwrap();

@@ -88,18 +88,22 @@ impl Creation {
                 Err(error) => return Some(Err(error.into())),
             }
         }
-        // The nodes have taken the table of a concurrent creation, or of an earlier one.
-        let genesis_id = self.genesis.as_ref().map(|genesis| genesis.creation_id);
-        if let Some(seed) = seeds.iter().find(|seed| seed.node.table_version > 0)
-            && links.get_creation_id().is_some_and(|id| Some(id) != genesis_id)
-        {
-            let (address, table_version) = (seed.address.to_owned(), seed.node.table_version);
-            return Some(Err(CreationError::AlreadyExists { address, table_version }.into()));
+        let genesis_id = self.genesis.as_ref()?.creation_id;
+        // The cluster file belongs to a concurrent creation, or to an earlier one.
+        if let Some(creation_id) = links.get_creation_id().filter(|id| *id != genesis_id) {
+            let error = match seeds.iter().find(|seed| seed.node.table_version > 0) {
+                Some(Seed { address, node: NodeHello { table_version, .. }, .. }) => {
+                    let address = (*address).to_owned();
+                    CreationError::AlreadyExists { address, table_version: *table_version }
+                }
+                None => CreationError::ClusterFileUsed { creation_id },
+            };
+            return Some(Err(error.into()));
         }
         let created_count = seeds.iter().filter(|seed| seed.node.table_version > 0).count();
         if created_count == routing.get_seed_addresses().len() {
             if self.is_controller_durable(&seeds) {
-                links.pin_creation(genesis_id?);
+                links.set_recorded_creation(genesis_id);
                 return Some(Ok(()));
             }
             if links.now >= self.poll_time {

@@ -3,6 +3,7 @@
 use crate::format::DecodeError;
 use crate::format::code::CodeMismatch;
 use crate::format::handshake::HandshakeError;
+use crate::id::CreationId;
 use crate::placement::GenesisError;
 
 /// Why one node did not answer.
@@ -41,6 +42,12 @@ pub enum OperationError {
 pub enum CreationError {
     #[error("the cluster already exists: node {address} has table version {table_version}")]
     AlreadyExists { address: String, table_version: u64 },
+    #[error(
+        "the cluster file has already served creation {creation_id}, whose data no listed node has; \
+         start the nodes on that data, or run `init` for a new cluster file and start them with \
+         that on empty data directories"
+    )]
+    ClusterFileUsed { creation_id: CreationId },
     #[error("node {} rejects node {}: {error}", addresses[0], addresses[1])]
     OtherCode { addresses: Box<[String; 2]>, error: Box<CodeMismatch> },
     #[error(transparent)]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::{NodeFailure, SLOW_THRESHOLD};
-use crate::creation_survey::{CreationVote, CreationVotes};
+use crate::creation_check::{CreationCheck, CreationConflict};
 use crate::format::client::{RECEIVING_REPORT_INTERVAL, Request, RequestId, Response};
 use crate::format::code::NodeCode;
 use crate::format::handshake::{HandshakeError, Hello, NodeHello};
@@ -31,14 +31,10 @@ const MISMATCH_GRACE: Duration = Duration::from_millis(200);
 pub(super) struct Links {
     pub now: Instant,
     hello: Hello,
-    /// The client has used the creation in `hello`, and never follows another.
-    pub is_creation_final: bool,
-    /// When the client first met a creation.
-    survey_start: Option<Instant>,
-    /// Most listed addresses have had the creation in `hello`.
-    is_creation_chosen: bool,
-    /// A node of another creation has answered since the last count.
-    has_new_conflict: bool,
+    /// The answers so far, if the creation in `hello` is from the first of them and not recorded.
+    creation_check: Option<CreationCheck>,
+    /// The creation in `hello` is recorded, or the listed addresses have agreed on it.
+    is_creation_confirmed: bool,
     links: BTreeMap<ConnectionId, Link>,
     peers: BTreeMap<String, Peer>,
     /// The first mismatch since the last successful handshake.
@@ -72,8 +68,6 @@ struct Peer {
     /// The connection that all operations except the session share.
     shared: Option<ConnectionId>,
     failure: Option<NodeFailure>,
-    /// From the node's last handshake, until a connection fails in another way.
-    vote: Option<CreationVote>,
     retry_time: Instant,
     retry_delay: Duration,
     silence_timeout: Duration,
@@ -85,10 +79,8 @@ impl Links {
         Self {
             now,
             hello,
-            is_creation_final: false,
-            survey_start: None,
-            is_creation_chosen: false,
-            has_new_conflict: false,
+            creation_check: None,
+            is_creation_confirmed: false,
             links: BTreeMap::new(),
             peers: BTreeMap::new(),
             mismatch: None,
@@ -256,9 +248,19 @@ impl Links {
             return Ok(true);
         }
         let peer = self.peers.get_mut(&link.address).expect("each link has a peer");
-        peer.vote = CreationVote::from_hello(&Hello::decode(frame)?);
-        let Hello { node, code, creation_id, .. } = self.hello.accept_peer(frame)?;
-        self.hello.creation_id = self.hello.creation_id.or(creation_id);
+        let result = self.hello.accept_peer(frame);
+        if let Ok(Hello { creation_id: Some(creation_id), .. })
+        | Err(HandshakeError::Creation { peer: creation_id, .. }) = result
+        {
+            if self.hello.creation_id.is_none() {
+                self.hello.creation_id = Some(creation_id);
+                self.creation_check = Some(CreationCheck::new(self.now));
+            }
+            if let Some(check) = &mut self.creation_check {
+                check.record_answer(&link.address, creation_id);
+            }
+        }
+        let Hello { node, code, .. } = result?;
         (link.code, link.round_trip) = (code, wait_time);
         link.node = Some(node.ok_or(DecodeError("the peer is not a node"))?);
         peer.failure = None;
@@ -273,13 +275,6 @@ impl Links {
         let node = link.node.as_mut().expect("responses follow the handshake");
         peer.retry_delay = MIN_RETRY_DELAY;
         peer.failure = None;
-        self.is_creation_final |= matches!(
-            response,
-            Response::Read { .. }
-                | Response::SessionOpened { .. }
-                | Response::Imported { .. }
-                | Response::Snapshot { .. }
-        );
         if matches!(response, Response::Table(_) | Response::TableDeltas { .. })
             && let Some(probe_time) = link.probe_time.take()
         {
@@ -344,58 +339,41 @@ impl Links {
         } else if failure == NodeFailure::Silent {
             peer.handshake_timeout = (peer.handshake_timeout * 2).min(MAX_HANDSHAKE_TIMEOUT);
         }
-        let is_conflict =
-            matches!(failure, NodeFailure::Handshake(HandshakeError::Creation { .. }));
-        peer.vote = peer.vote.filter(|_| is_conflict);
         peer.failure = Some(failure);
-        self.has_new_conflict |= is_conflict;
     }
 
     pub fn get_creation_id(&self) -> Option<CreationId> {
         self.hello.creation_id
     }
 
-    /// Binds the client to `creation_id`, which it has created, whatever later surveys would find.
-    pub fn pin_creation(&mut self, creation_id: CreationId) {
+    /// From now on, a node of another creation is only an unreachable node.
+    pub fn set_recorded_creation(&mut self, creation_id: CreationId) {
         self.hello.creation_id = Some(creation_id);
-        (self.is_creation_chosen, self.is_creation_final) = (true, true);
+        (self.creation_check, self.is_creation_confirmed) = (None, true);
+    }
+
+    pub fn get_creation_conflict(&self) -> Option<&CreationConflict> {
+        self.creation_check.as_ref()?.conflict.as_ref()
     }
 
     /// Whether the client has met a creation, and must not use its table yet.
-    pub fn is_surveying(&self) -> bool {
-        self.hello.creation_id.is_some() && !self.is_creation_chosen
+    pub fn is_checking_creation(&self) -> bool {
+        self.creation_check.is_some() && !self.is_creation_confirmed
     }
 
-    /// Changes to the creation that most listed addresses have, until the client has used one. Returns
-    /// the connections that must then be closed.
-    pub fn follow_creation(&mut self, seed_addresses: &[String]) -> Option<Vec<ConnectionId>> {
-        let has_new_vote = std::mem::take(&mut self.has_new_conflict) && !self.is_creation_final;
-        if !self.is_surveying() && !has_new_vote {
-            return None;
+    /// Dials listed addresses until each has answered or failed once.
+    pub fn advance_creation_check(&mut self, seed_addresses: &[String]) {
+        if !self.is_checking_creation() {
+            return;
         }
-        let elapsed = self.now - *self.survey_start.get_or_insert(self.now);
-        let seeds = seed_addresses.iter().filter_map(|address| self.peers.get(address));
-        let votes: CreationVotes = seeds.filter_map(|peer| peer.vote).collect();
-        let mut pending_count = 0;
-        for address in votes.select_addresses(seed_addresses) {
+        let mut has_pending_address = false;
+        for address in CreationCheck::select_addresses(seed_addresses, 0) {
             let connection = self.connect_shared(address);
             let is_dialing = connection.is_some_and(|id| self.get_node(id).is_none());
-            pending_count += usize::from(is_dialing && self.peers[address].failure.is_none());
+            has_pending_address |= is_dialing && self.peers[address].failure.is_none();
         }
-        let creation_id = votes.find_winner(pending_count, elapsed)?;
-        self.is_creation_chosen = true;
-        if self.hello.creation_id == Some(creation_id) {
-            return None;
-        }
-        (self.hello.creation_id, self.mismatch) = (Some(creation_id), None);
-        for peer in self
-            .peers
-            .values_mut()
-            .filter(|peer| peer.vote.is_some_and(|vote| vote.creation_id == creation_id))
-        {
-            (peer.failure, peer.retry_time) = (None, self.now);
-        }
-        Some(self.links.keys().copied().collect())
+        self.is_creation_confirmed = (self.creation_check.as_ref())
+            .is_some_and(|check| check.find_agreed_id(self.now, has_pending_address).is_some());
     }
 
     /// Allows one immediate redial of every node: a new table may name one that has just returned.
@@ -454,7 +432,6 @@ impl Links {
         self.peers.entry(address.to_owned()).or_insert(Peer {
             shared: None,
             failure: None,
-            vote: None,
             retry_time: Instant::default(),
             retry_delay: MIN_RETRY_DELAY,
             silence_timeout: MIN_SILENCE_TIMEOUT,

@@ -40,6 +40,7 @@ use self::session::Session;
 use self::snapshot::Snapshot;
 pub use self::snapshot::{SnapshotKind, SnapshotStep};
 use crate::checkpoint::ImportBatch;
+pub use crate::creation_check::CreationConflict;
 use crate::format::client::{Administration, ReadKind, Response};
 use crate::format::handshake::Hello;
 use crate::format::{DecodeError, decode_value};
@@ -121,6 +122,11 @@ impl ClientCore {
         }
     }
 
+    /// Makes the client accept no other creation. Call it before the first `flush`.
+    pub fn set_recorded_creation(&mut self, creation_id: CreationId) {
+        self.links.set_recorded_creation(creation_id);
+    }
+
     /// Queues a message. Without `has_send_capacity`, it is refused with `OutboxFull`.
     ///
     /// # Panics
@@ -189,7 +195,6 @@ impl ClientCore {
     /// map of the group: compare it with the requested one.
     pub fn administer(&mut self, administration: Administration) -> OperationId {
         let operation_id = self.start_operation();
-        self.links.is_creation_final |= self.routing.get_table().is_some();
         self.administrations.start(operation_id, Some(administration));
         operation_id
     }
@@ -249,6 +254,11 @@ impl ClientCore {
     /// Returns the creation of the cluster whose nodes the client accepts, once it has met one.
     pub fn get_creation_id(&self) -> Option<CreationId> {
         self.links.get_creation_id()
+    }
+
+    /// The driver must stop a client that has one.
+    pub fn get_creation_conflict(&self) -> Option<&CreationConflict> {
+        self.links.get_creation_conflict()
     }
 
     /// Returns the shards that a read, a resume, a snapshot or an import is waiting for.
@@ -312,7 +322,7 @@ impl ClientCore {
             self.last_tick = self.links.now;
             self.handle_tick();
         }
-        self.follow_creation();
+        self.links.advance_creation_check(self.routing.get_seed_addresses());
         let Self { links, routing, events, .. } = self;
         if let Some(session) = &mut self.session {
             session.flush(links, routing);
@@ -353,7 +363,7 @@ impl ClientCore {
             || !self.reads.is_empty()
             || !self.node_calls.is_empty()
             || self.awaits_table()
-            || self.links.is_surveying()
+            || self.links.is_checking_creation()
             || self.creation.is_some();
         if self.needs_flush() {
             self.links.now
@@ -402,7 +412,7 @@ impl ClientCore {
         let Self { links, routing, events, .. } = self;
         match response {
             Response::Table(table) => {
-                if !links.is_surveying() && routing.adopt_table(*table)? {
+                if !links.is_checking_creation() && routing.adopt_table(*table)? {
                     self.handle_table_change();
                 }
             }
@@ -441,20 +451,6 @@ impl ClientCore {
             }
         }
         Ok(())
-    }
-
-    fn follow_creation(&mut self) {
-        let Some(connections) = self.links.follow_creation(self.routing.get_seed_addresses())
-        else {
-            return;
-        };
-        for connection in connections {
-            self.links.close(connection);
-            let cause = "the client has changed to another creation of the cluster".to_owned();
-            self.handle_failure(connection, NodeFailure::Disconnected(cause));
-        }
-        self.routing.discard_table();
-        self.reads.discard_shard_queues();
     }
 
     fn handle_table_change(&mut self) {

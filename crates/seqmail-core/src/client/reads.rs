@@ -184,7 +184,7 @@ impl Reads {
     }
 
     /// Makes the waiting parts be grouped by shard again.
-    pub fn discard_shard_queues(&mut self) {
+    fn discard_shard_queues(&mut self) {
         let queues = mem::take(&mut self.waiting).into_values();
         self.unsplit.extend(queues.flat_map(|queue| queue.parts));
     }

@@ -69,10 +69,6 @@ impl Routing {
         self.table.as_ref()
     }
 
-    pub fn discard_table(&mut self) {
-        *self = Self::new(std::mem::take(&mut self.seed_addresses), self.all_nodes.index as u64);
-    }
-
     pub fn get_version(&self) -> u64 {
         self.table.as_ref().map_or(0, |table| table.version)
     }
@@ -136,7 +132,7 @@ impl Routing {
             links.is_awaiting_table(connection) && links.now - time < PULL_TIMEOUT
         });
         let is_due = self.poll_time.is_none_or(|time| links.now - time >= interval);
-        if is_pulling || links.is_surveying() || (!is_due && self.table.is_some()) {
+        if is_pulling || links.is_checking_creation() || (!is_due && self.table.is_some()) {
             return;
         }
         if let Some(connection) = links.find_newer_table(self.get_version()) {

@@ -9,7 +9,7 @@ use crate::id::{CreationId, GroupId, Incarnation, NodeId};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hello {
     pub cluster_id: u64,
-    /// `None` from a node without a table, and from a client that has met no node with one.
+    /// `None` from a process that has no recorded creation, and has not learned one yet.
     pub creation_id: Option<CreationId>,
     /// The application's name and version. `None` from a tool that works with any application.
     pub application: Option<String>,
@@ -47,9 +47,9 @@ pub enum HandshakeError {
     #[error("the peer belongs to cluster {peer:016x}, not to cluster {local:016x}")]
     ClusterId { local: u64, peer: u64 },
     #[error(
-        "the peer belongs to creation {peer} of the cluster, not to creation {local}: each create \
-         or restore is a creation, and either can be the later one; stop the nodes of the obsolete \
-         one, and connect its clients again"
+        "the peer belongs to creation {peer} of the cluster, not to creation {local}, and a cluster \
+         file serves only one create or restore; stop the nodes of the obsolete creation, and copy \
+         the cluster file together with the file cluster-*.creation from a current node"
     )]
     Creation { local: CreationId, peer: CreationId },
     #[error("the peer runs application {peer:?}, and this program is {local:?}")]

@@ -1,13 +1,10 @@
 //! The life of a connection: dialing, the handshake, duplicates and closing.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::batch::FrameBatch;
 use super::progress::Progress;
 use super::{Established, Link, LinkEvent, Links, Origin};
-use crate::config::NodeConfig;
-use crate::creation_survey::{CreationVote, CreationVotes};
 use crate::format::client::{RECEIVING_REPORT_INTERVAL, Response};
 use crate::format::encode_value;
 use crate::format::handshake::{HandshakeError, Hello, NodeHello};
@@ -50,6 +47,10 @@ enum State {
 }
 
 impl Connection {
+    pub fn is_probing(&self) -> bool {
+        matches!(self.state, State::Probing { .. })
+    }
+
     pub fn is_handshake_expired(&self, now: Instant, timeout: Duration) -> bool {
         matches!(self.state, State::Handshaking { since, .. } | State::DialingControl { since, .. } | State::Probing { since, .. } if now - since > timeout)
     }
@@ -60,44 +61,6 @@ impl Links {
         self.open_connection(now, None, None)
     }
 
-    /// Until a node's first table its handshakes admit any creation, so it then closes every
-    /// connection whose peer has not named this one.
-    pub fn set_creation_id(&mut self, creation_id: CreationId) {
-        if self.hello.creation_id.replace(creation_id).is_none() {
-            let mut connections: BTreeSet<_> = self.connections.keys().copied().collect();
-            for link in self.links.values().filter_map(|link| link.established.as_ref()) {
-                if link.vote.is_some_and(|vote| vote.creation_id == creation_id) {
-                    connections.remove(&link.connection);
-                }
-            }
-            connections.into_iter().for_each(|connection| self.close_connection(connection));
-        }
-    }
-
-    /// Returns the creation that most listed addresses have, and dials those that have not voted.
-    pub fn survey_creations(&mut self, now: Instant, config: &NodeConfig) -> Option<CreationId> {
-        let (start, asked_addresses) = self.survey.get_or_insert_with(|| (now, BTreeSet::new()));
-        let elapsed = now - *start;
-        let seeds = self.links.values().filter(|link| link.is_seed);
-        let votes: CreationVotes =
-            seeds.filter_map(|link| link.established.as_ref()?.vote).collect();
-        let addresses: Vec<_> = (votes.select_addresses(&config.seed_addresses))
-            .filter(|address| {
-                **address != config.address && asked_addresses.insert((*address).clone())
-            })
-            .collect();
-        if !addresses.is_empty() {
-            addresses.into_iter().for_each(|address| self.contact_address(now, address));
-            // That has turned the existing links to those addresses into votes.
-            return self.survey_creations(now, config);
-        }
-        let pending = self.connections.values().filter(|connection| {
-            matches!(connection.state, State::Handshaking { address: Some(_), peer: None, .. })
-        });
-        // The choice is permanent, and of no use before that creation's controller admits nodes.
-        votes.find_winner(pending.count(), elapsed).filter(|winner| votes.has_joined_voter(*winner))
-    }
-
     /// Gets a frame header, and so a table version, from whichever node is at `address`.
     pub fn contact_address(&mut self, now: Instant, address: &str) {
         let mut links = self.links.iter_mut();
@@ -106,14 +69,13 @@ impl Links {
             links.find(|(_, link)| link.get_hello().is_some_and(|hello| hello.address == address))
         {
             link.unanswered_since.get_or_insert(now);
-            link.is_seed = true;
             self.due.insert(*peer);
         } else if !self.connections.values().any(is_dialing) {
             self.open_connection(now, Some(address), None);
         }
     }
 
-    /// Contacts `address` only if its node has a table of another generation.
+    /// Gets a handshake from `address`, and contacts its node only if that has another generation.
     pub fn probe_generation(&mut self, now: Instant, address: &str) {
         let state = State::Probing { since: now, address: address.to_owned() };
         self.add_connection(Some(address.to_owned()), state);
@@ -187,7 +149,9 @@ impl Links {
             State::Probing { ref address, .. } => {
                 let address = address.clone();
                 self.close_connection(connection);
-                let version = self.hello.accept_peer(frame).ok()?.node?.table_version;
+                let hello = self.hello.accept_peer(frame).ok()?;
+                self.record_creation_answer(&address, &hello);
+                let version = hello.node?.table_version;
                 if version > 0 && get_generation(version) != table?.get_generation() {
                     self.contact_address(now, &address);
                 }
@@ -233,7 +197,7 @@ impl Links {
                 Some(node.address.clone());
         }
         is_control |= !is_dialer && hello.as_ref().is_ok_and(|hello| hello.is_control);
-        let vote = hello.as_ref().ok().and_then(CreationVote::from_hello);
+        let creation_id = hello.as_ref().ok().and_then(|hello| hello.creation_id);
         let expected_node_id = hello.as_ref().ok().and_then(|hello| hello.expected_node_id);
         let last_join_version = hello.as_ref().map_or(0, |hello| hello.last_join_version);
         match hello.map(|hello| hello.node) {
@@ -263,8 +227,7 @@ impl Links {
                 if member.is_some_and(|member| member.incarnation != hello.incarnation) {
                     self.events.push_back(LinkEvent::PeerExited(hello.node_id));
                 }
-                self.get_link_mut(hello.node_id).is_seed |= is_dialer && dialed_peer.is_none();
-                self.establish_link(now, connection, hello, vote, is_dialer);
+                self.establish_link(now, connection, hello, creation_id, is_dialer);
             }
             Ok(_) => self.close_connection(connection),
             Err(error) => {
@@ -410,7 +373,7 @@ impl Links {
         now: Instant,
         connection: ConnectionId,
         hello: NodeHello,
-        vote: Option<CreationVote>,
+        creation_id: Option<CreationId>,
         is_dialer: bool,
     ) {
         let peer = hello.node_id;
@@ -439,7 +402,7 @@ impl Links {
         link.established = Some(Established {
             connection,
             hello,
-            vote,
+            creation_id,
             is_dialer,
             progress: Progress::default(),
             is_echo_owed: false,

@@ -6,6 +6,7 @@
 mod batch;
 mod connection;
 mod control;
+mod creation;
 mod pacer;
 mod progress;
 #[cfg(test)]
@@ -21,10 +22,10 @@ use rustc_hash::FxHashMap;
 use self::batch::FrameBatch;
 use self::connection::Connection;
 use self::control::{ControlAction, ControlChannels};
+use self::creation::ProbeRound;
 use self::pacer::FramePacer;
 use self::progress::Progress;
 use crate::config::NodeConfig;
-use crate::creation_survey::CreationVote;
 use crate::failure_detector::{EchoDelay, NON_PARTNER_TIMEOUT_FACTOR};
 use crate::format::code::NodeCode;
 use crate::format::handshake::{Hello, NodeHello};
@@ -84,8 +85,6 @@ pub(crate) struct Link {
     /// The last dial found the peer's process gone.
     pub has_exited: bool,
     pub table_version: u64,
-    /// The peer has answered at an address of this node's cluster file.
-    pub is_seed: bool,
     /// From the peer's last frame, with the table version that it had then.
     pub idle_percent: (u8, u64),
 }
@@ -93,7 +92,7 @@ pub(crate) struct Link {
 struct Established {
     connection: ConnectionId,
     hello: NodeHello,
-    vote: Option<CreationVote>,
+    creation_id: Option<CreationId>,
     is_dialer: bool,
     progress: Progress,
     is_echo_owed: bool,
@@ -131,8 +130,8 @@ pub(crate) struct Links {
     /// The backlog below which a background message waits for its link's next frame.
     pub max_deferred_bytes: usize,
     pub loopback: VecDeque<(PeerMessage, Bytes)>,
-    /// When the node began to choose a creation, and the addresses that it has dialed for that.
-    survey: Option<(Instant, BTreeSet<String>)>,
+    probe_round: Option<ProbeRound>,
+    probe_round_count: usize,
     pub commands: VecDeque<NetworkCommand>,
     pub events: VecDeque<LinkEvent>,
 }
@@ -162,10 +161,6 @@ impl Link {
         }
     }
 
-    pub fn get_creation_id(&self) -> Option<CreationId> {
-        Some(self.established.as_ref()?.vote?.creation_id)
-    }
-
     pub fn get_hello(&self) -> Option<&NodeHello> {
         self.established.as_ref().map(|established| &established.hello)
     }
@@ -184,7 +179,8 @@ impl Links {
             control: ControlChannels::new(silence_timeout),
             connections: FxHashMap::default(),
             next_connection: 0,
-            survey: None,
+            probe_round: None,
+            probe_round_count: 0,
             due: BTreeSet::new(),
             pacer: FramePacer::new(config.node_id),
 
@@ -347,9 +343,6 @@ impl Links {
         link.idle_percent = (header.idle_percent, header.table_version);
         established.disk_stalled_since =
             header.is_disk_stalled.then(|| established.disk_stalled_since.unwrap_or(now));
-        if let Some(vote) = &mut established.vote {
-            vote.is_joined = header.join_version > 0;
-        }
         established.is_echo_owed |= header.is_echo_requested;
         let had_echo = established.progress.has_echo();
         link.last_alive_at =
@@ -422,6 +415,7 @@ impl Links {
 
     /// Schedules heartbeats, and closes silent and idle connections.
     pub fn handle_tick(&mut self, now: Instant, table: Option<&Table>) {
+        self.advance_creation_check(now);
         let mut expired: Vec<_> = (self.connections.iter())
             .filter(|(_, connection)| connection.is_handshake_expired(now, self.silence_timeout))
             .map(|(id, _)| *id)

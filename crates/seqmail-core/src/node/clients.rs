@@ -33,8 +33,7 @@ impl Node {
             Request::Create(table) => {
                 let is_listed = table.members.contains_key(&self.config.node_id);
                 if self.tables.table.is_none() && table.version == 1 && is_listed {
-                    self.tables.install_table(*table, &mut self.storage);
-                    self.apply_table();
+                    self.install_first_table(*table);
                 }
                 self.send_table(connection, u64::MAX);
             }

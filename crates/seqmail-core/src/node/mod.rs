@@ -8,6 +8,7 @@ mod clients;
 mod clocks;
 mod confirmation_gate;
 mod crashes;
+mod creation;
 mod delays;
 mod dispatch;
 pub(crate) mod divergence;
@@ -108,7 +109,7 @@ pub struct Node {
     /// Peers of which something was dropped on the current connection. It is reset once they are
     /// admitted again, so that both ends rebuild their state.
     fenced_peers: BTreeSet<NodeId>,
-    /// A first table that does not list this node, until its creation is chosen.
+    /// A first table that does not list this node, until an admitted peer of its creation is heard.
     offered_table: Option<Box<Table>>,
     /// The most graph maps in any peer's table.
     known_graph_count: usize,

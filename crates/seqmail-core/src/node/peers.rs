@@ -8,8 +8,7 @@ use crate::format::DecodeError;
 use crate::format::client::Administration;
 use crate::format::data::visit_sections;
 use crate::format::peer::{
-    EvidenceMessage, FrameHeader, LaneMessage, PeerMessage, ReplicationMessage, TableMessage,
-    decode_frame,
+    EvidenceMessage, FrameHeader, LaneMessage, PeerMessage, ReplicationMessage, decode_frame,
 };
 use crate::id::{Epoch, NodeId, ShardId};
 use crate::placement::get_generation;
@@ -58,50 +57,6 @@ impl Node {
             result => result,
         });
         self.handle_frame_messages(peer, &header, messages, false)
-    }
-
-    /// A node without a table has peers of any creation, so it takes nothing else from them.
-    fn fetch_first_table(
-        &mut self,
-        peer: NodeId,
-        header: &FrameHeader,
-        messages: impl Iterator<Item = Result<(PeerMessage, Bytes), DecodeError>>,
-    ) -> Result<(), DecodeError> {
-        for result in messages {
-            let (message, body) = result?;
-            match message {
-                PeerMessage::Table(TableMessage::Full(table)) => self.offered_table = Some(table),
-                // It only waits for a table, and ends with its connection.
-                PeerMessage::Replication { message: ReplicationMessage::Probe { .. }, .. } => {
-                    self.handle_peer_message(peer, message, body)?
-                }
-                message => self.fenced_peers.extend(depends_on_shards(&message).then_some(peer)),
-            }
-        }
-        let winner = match &self.offered_table {
-            Some(table) if table.members.contains_key(&self.config.node_id) => {
-                Some(table.creation_id)
-            }
-            Some(_) => self.links.survey_creations(self.now, &self.config),
-            None => None,
-        };
-        if let Some(table) = self.offered_table.take_if(|table| Some(table.creation_id) == winner) {
-            self.tables.install_table(*table, &mut self.storage);
-            self.apply_table();
-        }
-        // One request is outstanding at a time, so a busier peer of another creation could get them all.
-        if winner.is_none()
-            || self.links.get_link(peer).and_then(|link| link.get_creation_id()) == winner
-        {
-            self.tables.pull_from(
-                self.now,
-                peer,
-                header.table_version,
-                &self.config,
-                &mut self.links,
-            );
-        }
-        Ok(())
     }
 
     fn handle_frame_messages(
@@ -309,7 +264,7 @@ impl Node {
     }
 }
 
-fn depends_on_shards(message: &PeerMessage) -> bool {
+pub(super) fn depends_on_shards(message: &PeerMessage) -> bool {
     matches!(
         message,
         PeerMessage::Lane(_)

@@ -6,6 +6,7 @@
 mod checkpoints;
 mod commands;
 mod convergence;
+mod creation_record;
 mod fault;
 pub(crate) mod observation;
 mod operator;
@@ -26,6 +27,7 @@ use seqmail_core::time::Instant;
 use seqmail_core::turn::Application;
 
 use self::commands::Command;
+use self::creation_record::CreationRecord;
 pub use self::fault::Fault;
 use self::operator::Operator;
 use crate::checker::bounds::Bounds;
@@ -84,6 +86,7 @@ pub(crate) struct Environment {
     pub seed_addresses: Vec<String>,
     /// The machine index of each node.
     pub node_machines: Vec<usize>,
+    pub creation_record: CreationRecord,
     tables: TableChecker,
 }
 
@@ -113,6 +116,7 @@ impl World {
             workload,
             seed_addresses: Vec::new(),
             node_machines: Vec::new(),
+            creation_record: CreationRecord::default(),
             tables: TableChecker::default(),
             config: config.clone(),
             rng,

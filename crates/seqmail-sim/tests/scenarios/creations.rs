@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use seqmail_core::id::ShardId;
-use seqmail_sim::{Fault, Property, World, WorldConfig, assert_scenario, run_scenario};
+use seqmail_sim::{Fault, World, WorldConfig, assert_scenario};
 
 use super::support::*;
 
@@ -35,26 +35,26 @@ fn creation_ends_after_an_unlisted_node_has_become_a_voter() {
     );
 }
 
-/// An expected failure: the empty disk counts 2 addresses to 1, and waits for the earlier creation.
 #[test]
 fn leftover_machine_with_most_addresses_does_not_block_a_disk_replacement() {
-    let report = run_scenario(build_config(0, 2), |world| {
-        let added = start_leftover_machine(world)?;
-        for node in [0, added] {
-            replace_disk(world, node)?;
-            world.run_until("the empty disk has a table", |world| {
-                world.get_status(node).is_some_and(|status| status.table_version > 0)
-            })?;
-            wait_until_repaired(world)?;
-        }
-        check_convergence_after_wipe(world)
-    });
-    let property = report.result.as_ref().err().map(|violation| violation.property);
-    assert_eq!(property, Some(Property::Liveness), "the bug has changed or is fixed: {report}");
+    assert_scenario(
+        |seed| build_config(seed, 2),
+        |world| {
+            let added = start_leftover_machine(world)?;
+            for node in [0, added] {
+                replace_disk(world, node)?;
+                world.run_until("the empty disk has a table", |world| {
+                    world.get_status(node).is_some_and(|status| status.table_version > 0)
+                })?;
+                wait_until_repaired(world)?;
+            }
+            check_convergence_after_wipe(world)
+        },
+    );
 }
 
 #[test]
-fn blocked_disk_replacement_continues_when_the_leftover_machine_stops() {
+fn disk_replacement_continues_when_the_leftover_machine_stops() {
     assert_scenario(
         |seed| build_config(seed, 2),
         |world| {
@@ -83,24 +83,25 @@ fn successive_disk_replacements_do_not_revive_an_earlier_creation() {
     );
 }
 
-/// An expected failure: the leftover machine sees only an empty disk at each other address, and the
-/// second of those sees only the leftover machine, as after a disk replacement in a cluster of two.
+/// The second empty disk sees only the leftover machine, as after a disk replacement in a cluster of
+/// two. Only the recorded creation tells the difference.
 #[test]
 fn earlier_creation_that_is_cut_off_from_the_current_one_is_not_revived() {
-    let report = run_scenario(build_config(0, 1), |world| {
-        let added = start_leftover_machine(world)?;
-        world.inject(Fault::Pause(added))?;
-        replace_disk(world, 0)?;
-        world.run_for(seconds(2))?;
-        world.inject_all([world.build_block(&[0], &[1]), world.build_block(&[1], &[0])])?;
-        world.lift(&Fault::Pause(added))?;
-        wait_until_repaired(world)?;
-        replace_disk_beside_paused_node(world, added)?;
-        wait_until_repaired(world)?;
-        check_convergence_after_wipe(world)
-    });
-    let property = report.result.as_ref().err().map(|violation| violation.property);
-    assert_eq!(property, Some(Property::Placement), "the bug has changed or is fixed: {report}");
+    assert_scenario(
+        |seed| build_config(seed, 1),
+        |world| {
+            let added = start_leftover_machine(world)?;
+            world.inject(Fault::Pause(added))?;
+            replace_disk(world, 0)?;
+            world.run_for(seconds(2))?;
+            world.inject_all([world.build_block(&[0], &[1]), world.build_block(&[1], &[0])])?;
+            world.lift(&Fault::Pause(added))?;
+            wait_until_repaired(world)?;
+            replace_disk_beside_paused_node(world, added)?;
+            wait_until_repaired(world)?;
+            check_convergence_after_wipe(world)
+        },
+    );
 }
 
 fn build_config(seed: u64, leftover_node_count: usize) -> WorldConfig {
@@ -114,6 +115,7 @@ fn start_leftover_machine(world: &mut World) -> Outcome<usize> {
     earlier.create_cluster()?;
     earlier.wait_until_redundant()?;
     world.create_cluster()?;
+    world.distribute_creation_record()?;
     assert_ne!(earlier.get_table().creation_id, world.get_table().creation_id);
     let added = world.add_node(world.get_node_count())?;
     world.wait_until_redundant()?;

@@ -85,11 +85,14 @@ impl ClusterStatus {
 
 impl Client {
     /// Creates the cluster once every node of the cluster file answers, or finishes a creation that
-    /// was interrupted. Fails with `CreationError::AlreadyExists` if there is a cluster.
+    /// was interrupted. Fails with `CreationError::AlreadyExists` if there is a cluster, and with
+    /// `CreationError::ClusterFileUsed` if the file has served one that is gone.
     pub fn create_cluster(cluster: &ClusterFile, timeout: Duration) -> Result<(), ClientError> {
         let client = Self::connect_anonymous(cluster)?;
         let creation = client.shared.start_operation(|core| core.create_cluster());
-        client.wait_for_creation(creation, Deadline::new("create_cluster", timeout))
+        client.wait_for_creation(creation, Deadline::new("create_cluster", timeout))?;
+        let creation_id = client.shared.lock().core.get_creation_id();
+        Ok(cluster.get_creation_record().save_id(creation_id.expect("a creation has an id"))?)
     }
 
     /// Lets a suspended actor run again, starting with the message on which it failed.

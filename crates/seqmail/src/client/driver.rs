@@ -88,6 +88,9 @@ pub(super) fn start_driver(
     };
     let (mut core, fence) =
         (ClientCore::new(config, time::Instant::default()), find_fence(cluster));
+    if let Some(creation_id) = cluster.get_creation_record().get_id() {
+        core.set_recorded_creation(creation_id);
+    }
     if fence.is_some() {
         core.require_takeover_approval();
     }
@@ -277,6 +280,11 @@ impl Shared {
             state.core.set_time(now);
             for event in network_events.drain(..) {
                 state.core.handle_network_event(event);
+            }
+            if let Some(conflict) = state.core.get_creation_conflict().cloned() {
+                drop(state);
+                self.stop(conflict.into());
+                return Ok(());
             }
             state.core.flush();
             let mut has_changed =

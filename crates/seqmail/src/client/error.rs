@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use seqmail_core::client::{CreationError, NodeFailure, OperationError, SessionError};
+use seqmail_core::client::{
+    CreationConflict, CreationError, NodeFailure, OperationError, SessionError,
+};
 
 use super::{GraphError, PendingSend};
-use crate::{ActorId, CodecError, NodeId, SendError};
+use crate::{ActorId, CodecError, NodeId, OtherCreation, SendError};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
@@ -22,6 +24,12 @@ pub enum ClientError {
     Session(#[from] SessionError),
     #[error(transparent)]
     Creation(#[from] CreationError),
+    /// Every later call of this client fails too.
+    #[error(transparent)]
+    CreationConflict(#[from] CreationConflict),
+    /// Another creation was recorded during a `create_cluster` or `restore_cluster`.
+    #[error(transparent)]
+    OtherCreation(#[from] OtherCreation),
     #[error(transparent)]
     Graph(#[from] GraphError),
     #[error("a client name must have 1 to {limit} bytes, not {length}")]

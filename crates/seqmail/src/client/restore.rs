@@ -61,6 +61,7 @@ impl Client {
             RunPhase::Restoring { .. } => return Err(CheckpointError::OtherRestore(path)),
             _ => return Err(CheckpointError::ClusterExists(path)),
         }
+        cluster.get_creation_record().save_id(table.creation_id).map_err(ClientError::from)?;
         client.import_records(checkpoint, &base_counts, &table)?;
         let phase = if audit.is_balanced() { RunPhase::Running } else { RunPhase::Stopped };
         let request = Administration::SetRunPhase { expected: table.run, phase };

@@ -8,7 +8,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use seqmail_core::client::{NodeFailure, Reply};
 use seqmail_core::format::client::ReadKind;
-use seqmail_core::format::handshake::HandshakeError;
 use seqmail_core::format::{decode_value, encode_value};
 use seqmail_core::placement::get_generation;
 use seqmail_core::status::ShardStatus;
@@ -348,13 +347,8 @@ impl Client {
                 let _ = self.wait_for_table(Deadline::new("get_status", timeout), version);
             }
         };
-        // The client has changed its creation meanwhile, so the answers are a mix of two.
-        let creation_id = self.shared.lock().core.get_creation_id();
-        if answers.iter().any(|answer| {
-            matches!(answer.status, Err(NodeFailure::Handshake(HandshakeError::Creation { peer, .. }))
-                if Some(peer) == creation_id)
-        }) {
-            return self.ask_processes(build_query, timeout);
+        if let Some(conflict) = self.shared.lock().core.get_creation_conflict() {
+            return Err(conflict.clone().into());
         }
         // A rejected process on a copy of a data directory must not answer for the admitted one.
         let is_other_run = |answer: &Answer| is_other_run(table.as_deref(), answer);

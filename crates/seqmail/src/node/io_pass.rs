@@ -12,6 +12,7 @@ use seqmail_core::io::NetworkEvent;
 use seqmail_core::node::Output;
 
 use super::NodeError;
+use super::creation::CreationFeed;
 use super::queries::{ApplicationQuery, QueryQueue, measure_usage};
 use super::runtime::{Runtime, StateGuard, Stopped};
 use crate::Usage;
@@ -30,6 +31,7 @@ pub(super) struct Io {
     data_directory: PathBuf,
     queries: QueryQueue,
     table_feed: TableFeed,
+    creation_feed: CreationFeed,
     storage_outage: Option<(Instant, String)>,
     outputs: Vec<Output>,
     events: Vec<NetworkEvent>,
@@ -43,6 +45,7 @@ impl Io {
         data_directory: PathBuf,
         queries: QueryQueue,
         table_feed: TableFeed,
+        creation_feed: CreationFeed,
     ) -> Self {
         Self {
             transport,
@@ -50,6 +53,7 @@ impl Io {
             data_directory,
             queries,
             table_feed,
+            creation_feed,
             storage_outage: None,
             outputs: vec![],
             events: vec![],
@@ -99,6 +103,7 @@ impl Io {
     fn execute_outputs(&mut self, runtime: &Arc<Runtime>, mut state: StateGuard<'_>) -> Duration {
         state.core.flush();
         self.table_feed.publish_table(&state.core);
+        self.creation_feed.publish_creation(&state.core);
         self.outputs.extend(std::iter::from_fn(|| state.core.poll_output()));
         state.scheduler.is_saturated =
             self.transport.poll_saturation(std::mem::take(&mut state.loan_time));

@@ -3,6 +3,7 @@
 //! One thread normally does everything except the disk writes. `journal/handler-threads.md` explains
 //! when there are more.
 
+mod creation;
 mod io_pass;
 mod io_thread;
 mod limits;
@@ -31,6 +32,7 @@ use seqmail_core::journal::check_high_water_mark;
 use seqmail_core::node::{Node as Core, RecoveryError};
 use seqmail_core::turn::Application;
 
+use self::creation::{apply_creation_record, create_creation_feed, record_creation};
 use self::io_pass::Io;
 use self::io_thread::run_io_thread;
 pub use self::options::NodeOptions;
@@ -45,7 +47,7 @@ use crate::data_directory::{DataDirectory, DataDirectoryError, check_file_system
 use crate::disk::Disk;
 use crate::events::{Location, Recorder};
 use crate::transport::Transport;
-use crate::{App, ClusterFile, CodeUpgrade};
+use crate::{App, ClusterFile, CodeUpgrade, CreationConflict, OtherCreation};
 
 /// A running node. Dropping it stops it.
 #[must_use = "dropping a Node stops it"]
@@ -84,6 +86,10 @@ pub enum NodeError {
     DataDirectory(#[from] DataDirectoryError),
     #[error("cannot recover from data directory {path}: {error}")]
     Recovery { path: PathBuf, error: RecoveryError },
+    #[error("cannot use data directory {path}: {error}")]
+    OtherCreation { path: PathBuf, error: OtherCreation },
+    #[error(transparent)]
+    CreationConflict(#[from] CreationConflict),
     /// The operating system refused a thread, a file descriptor or random bytes.
     #[error("cannot start the node: {0}")]
     Start(io::Error),
@@ -139,6 +145,8 @@ impl Node {
         let location = Location { machine: machine.clone(), address: address.clone() };
         let (mut core, clock) =
             recover_core(config, &application, &mut directory, options.data_directory.clone())?;
+        let creation_record = cluster.get_creation_record().clone();
+        apply_creation_record(&mut core, &creation_record, &options.data_directory)?;
         let code_history = directory.record_program(app, &code, code_history)?;
         core.set_description(describe_run(app, &options, &code_history));
         tracing::info!(node_id = %directory.get_node_id(), address, machine, code = code.id, "node started");
@@ -168,7 +176,9 @@ impl Node {
             .map_err(NodeError::Start)?;
         let journal_bytes = disk.share_bytes_written();
         let (query_queue, queries) = create_query_queue();
-        let io = Io::new(transport, disk, options.data_directory, query_queue, table_feed);
+        let (creation_feed, creation_ids) = create_creation_feed();
+        let path = options.data_directory;
+        let io = Io::new(transport, disk, path.clone(), query_queue, table_feed, creation_feed);
         let runtime = Runtime::new(core, application, io, markers, clock, app);
         let runtime = Arc::new(runtime.map_err(NodeError::Start)?);
 
@@ -178,6 +188,10 @@ impl Node {
         let handler = app.query_handler.clone();
         (runtime.spawn_thread("seqmail-query", |runtime| serve_queries(runtime, queries, handler)))
             .map_err(NodeError::Start)?;
+        (runtime.spawn_thread("seqmail-creation", move |runtime| {
+            record_creation(runtime, &creation_ids, &creation_record, &path)
+        }))
+        .map_err(NodeError::Start)?;
         let recorder = runtime.spawn_thread("seqmail-events", |runtime| {
             recorder.run(|sampler| Some(sampler.take_sample(&runtime.lock_state().ok()?.core)));
             Ok(())

@@ -255,6 +255,53 @@ fn creator_rejects_another_creation_that_most_addresses_have() {
 }
 
 #[test]
+fn creation_refuses_a_cluster_file_that_has_served_another() {
+    let mut script = Script::new(None);
+    let creation_id = CreationId(1);
+    script.client.set_recorded_creation(creation_id);
+    let operation_id = script.client.create_cluster();
+    let expected = CreationError::ClusterFileUsed { creation_id };
+    assert_eq!(script.take_result(operation_id).unwrap().unwrap_err(), expected.into());
+    assert!(script.take_requests().is_empty());
+}
+
+#[test]
+fn interrupted_creation_is_finished_under_its_recorded_id() {
+    let mut script = Script::new(None);
+    let genesis = script.build_genesis();
+    script.client.set_recorded_creation(genesis.creation_id);
+    script.nodes[1].table = Some(genesis);
+    let operation_id = script.client.create_cluster();
+    assert_eq!(script.answer_creations(), [0, 2]);
+    script.answer_statuses(3);
+    assert!(matches!(script.take_result(operation_id), Some(Ok(Reply::Done))));
+}
+
+#[test]
+fn client_without_a_record_uses_no_table_if_any_address_differs() {
+    for leftover_index in 0..3 {
+        let mut script = Script::with_cluster(None);
+        script.nodes[leftover_index].table.as_mut().unwrap().creation_id = CreationId(1);
+        script.client.watch_table();
+        script.advance(5000);
+        assert!(script.client.get_table().is_none());
+        let conflict = script.client.get_creation_conflict().unwrap();
+        assert!(conflict.answers.contains(&(format!("host{leftover_index}:1"), CreationId(1))));
+    }
+}
+
+#[test]
+fn client_without_a_record_waits_briefly_for_a_silent_address() {
+    let mut script = Script::with_cluster(None);
+    script.nodes[2].mode = Mode::Silent;
+    script.client.watch_table();
+    script.advance(900);
+    assert!(script.client.get_table().is_none());
+    script.advance(300);
+    assert!(script.client.get_table().is_some());
+}
+
+#[test]
 fn creation_never_replaces_a_cluster() {
     for table_version in [1, 9] {
         let mut script = Script::new(None);
