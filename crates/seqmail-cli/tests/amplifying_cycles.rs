@@ -1,6 +1,8 @@
 //! Cycles of actors that double their traffic drain on real processes, with the smallest buffers
 //! and with faults. This program is also the node, so it has its own `main`.
 
+mod trials;
+
 use std::process::{Command, ExitCode};
 use std::time::{Duration, Instant};
 
@@ -96,17 +98,24 @@ impl Amplifier {
     }
 }
 
-fn main() -> Result<ExitCode> {
-    let app = App::new("amplifying-cycles", 1).register::<Amplifier>();
+fn build_app() -> App {
+    App::new("amplifying-cycles", 1).register::<Amplifier>()
+}
+
+fn main() -> ExitCode {
     if std::env::args().nth(1).as_deref() == Some("node") {
-        return Ok(seqmail_cli::run(app));
+        return seqmail_cli::run(build_app());
     }
-    // A few messages fit the larger buffers, so that pauses and holds take effect too.
-    std::thread::scope(|scope| {
-        let smallest = scope.spawn(|| drain_cycles(&app, set_limits::<1>));
-        drain_cycles(&app, set_limits::<200>).and(smallest.join().expect("the run does not panic"))
-    })?;
-    Ok(ExitCode::SUCCESS)
+    trials::run_tests![cycles_drain_with_the_smallest_buffers, cycles_drain_with_pauses_and_holds]
+}
+
+fn cycles_drain_with_the_smallest_buffers() {
+    drain_cycles(&build_app(), set_limits::<1>).unwrap();
+}
+
+/// A few messages fit the larger buffers, so that pauses and holds take effect too.
+fn cycles_drain_with_pauses_and_holds() {
+    drain_cycles(&build_app(), set_limits::<200>).unwrap();
 }
 
 fn set_limits<const BYTES: usize>(_: usize, command: &mut Command) {

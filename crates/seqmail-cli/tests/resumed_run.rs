@@ -1,6 +1,8 @@
 //! A lock-step run on real processes ends bit-identical whether or not it is checkpointed and
 //! resumed on other numbers of nodes. This program is also the node, so it has its own `main`.
 
+mod trials;
+
 use std::fs::{self, File};
 use std::path::Path;
 use std::process::{Command, ExitCode, Output, Stdio};
@@ -116,11 +118,19 @@ fn build_app() -> App {
     App::new("resumed-run", 1).register_step_actor::<Cell>().register::<Clock>()
 }
 
-fn main() -> Result<ExitCode> {
+fn main() -> ExitCode {
     let subcommands = ["node", "checkpoint", "restore", "audit"];
     if std::env::args().nth(1).is_some_and(|argument| subcommands.contains(&&*argument)) {
-        return Ok(seqmail_cli::run(build_app()));
+        return seqmail_cli::run(build_app());
     }
+    trials::run_tests![run_ends_bit_identical_after_moves_from_4_nodes_to_2_and_6]
+}
+
+fn run_ends_bit_identical_after_moves_from_4_nodes_to_2_and_6() {
+    compare_moved_runs().unwrap();
+}
+
+fn compare_moved_runs() -> Result<()> {
     let directory = TempDir::new()?;
     let checkpoints = directory.path().to_str().expect("a temporary path is UTF-8");
     let expected = finish_run(&start_run(3)?, STEP_COUNT)?;
@@ -143,8 +153,7 @@ fn main() -> Result<ExitCode> {
     let cluster = start_nodes(6)?;
     run_command(&["restore", checkpoints], Some(&cluster))?;
     ensure!(finish_run(&cluster, STAGE_STEP_COUNT)? == expected, "the run on 6 nodes differs");
-    println!("the run ended bit-identical after it moved from 4 nodes to 2, and then to 6");
-    Ok(ExitCode::SUCCESS)
+    Ok(())
 }
 
 fn start_nodes(node_count: usize) -> Result<LocalCluster> {
