@@ -1,6 +1,7 @@
 //! The disk thread, which encodes, writes and fsyncs the journal's batches.
 
 mod file_emptier;
+mod fork_exclusion;
 mod high_water_mark;
 mod segment_files;
 #[cfg(test)]
@@ -20,6 +21,7 @@ use rustix::fs::OFlags;
 use rustix::io::{Errno, pwritev, retry_on_intr};
 use seqmail_core::journal::{BLOCK_BYTES, JournalWrite, MAX_WRITE_BYTES};
 
+use self::fork_exclusion::exclude_forks;
 use self::high_water_mark::HighWaterMark;
 use self::segment_files::SegmentFiles;
 use crate::data_directory::{DataDirectory, PathContext};
@@ -140,6 +142,7 @@ impl SegmentWriter {
         }
         if !self.accepts_slices {
             write.encode_into(batch);
+            let _fork_guard = exclude_forks();
             segment.file.write_all_at(batch, write.offset).with_path("write", &segment.path)?;
         }
         segment.file.sync_data().with_path("fdatasync", &segment.path)?;
@@ -162,6 +165,7 @@ struct OpenSegment {
 
 /// Continues after a short or interrupted write.
 fn write_slices(file: &File, mut slices: &mut [IoSlice<'_>], mut offset: u64) -> Result<(), Errno> {
+    let _fork_guard = exclude_forks();
     while !slices.is_empty() {
         let length = retry_on_intr(|| pwritev(file, slices, offset))?;
         if length == 0 {
