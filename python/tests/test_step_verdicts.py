@@ -2,6 +2,7 @@
 
 import json
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -14,7 +15,6 @@ from seqmail.testing import LocalCluster
 app = seqmail.App("step verdicts")
 
 ACTOR_COUNT = 12
-STALL_SECONDS = 10
 
 
 @app.actor(1)
@@ -88,6 +88,22 @@ def count_steps(client: seqmail.Client) -> int:
     return 0 if readout is None else int(readout.step_count)
 
 
+def assert_false_until_step(
+    cluster: LocalCluster, client: seqmail.Client, step_count: int, condition: Callable[[], bool]
+) -> None:
+    """Polls `condition` until the readout has run `step_count` steps."""
+
+    def check_condition() -> bool:
+        assert not condition()
+        return count_steps(client) >= step_count
+
+    cluster.wait_until(check_condition)
+
+
+def format_verdict(cluster: LocalCluster) -> str:
+    return json.dumps(read_report(cluster, "status")["verdict"])
+
+
 @pytest.mark.parametrize("has_timer", [True, False], ids=["timer", "voterless recipients"])
 def test_missing_vote_is_a_stall(has_timer: bool) -> None:
     with LocalCluster(app) as cluster:
@@ -112,12 +128,12 @@ def test_unconnected_readout_does_not_hide_a_stall() -> None:
         cluster.wait_until(send_frame_and_check_stall, allow_failures=True)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="only local recipients are known")
+@pytest.mark.xfail(raises=AssertionError, reason="only local recipients are known")
 def test_layer_that_is_ahead_of_a_remote_recipient_is_not_stalled() -> None:
     with LocalCluster(app) as cluster:
-        start_model(cluster.connect(), 0.2, 60)
-        time.sleep(2 * STALL_SECONDS)
-        assert not is_stalled_on_sensor(cluster)
+        start_model(client := cluster.connect(), 0.2, 60)
+        # Six steps take 25 s, and a stall is reported after 10 s.
+        assert_false_until_step(cluster, client, 6, lambda: is_stalled_on_sensor(cluster))
 
 
 def test_layer_is_stalled_once_its_remote_recipient_has_caught_up() -> None:
@@ -132,18 +148,17 @@ def test_stopped_time_is_not_lost_against_the_step_rate(tmp_path: Path) -> None:
         start_model(client := cluster.connect(), 1 / period, 60)
         cluster.wait_until(lambda: count_steps(client) > 0)
         cluster.run_command("checkpoint", "--stop", str(tmp_path)).check_returncode()
-        time.sleep(2 * period)
-        start_time = time.monotonic()
+        stop_seconds = 2 * period
+        time.sleep(stop_seconds)
         cluster.run_command("continue").check_returncode()
-        time.sleep(1.5)
-        findings = json.dumps(read_report(cluster, "status")["verdict"])
-        assert "step rate" not in findings or time.monotonic() - start_time >= period
+        step_count = count_steps(client := cluster.connect()) + 2
+        assert_false_until_step(
+            cluster, client, step_count, lambda: "step rate" in format_verdict(cluster)
+        )
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="only local recipients are known")
+@pytest.mark.xfail(raises=AssertionError, reason="only local recipients are known")
 def test_layer_that_is_ahead_of_a_remote_recipient_is_never_behind() -> None:
     with LocalCluster(app) as cluster:
-        start_model(cluster.connect(), 0.2, 60)
-        deadline = time.monotonic() + STALL_SECONDS / 2
-        while time.monotonic() < deadline:
-            assert "Sensor" not in json.dumps(read_report(cluster, "status")["verdict"])
+        start_model(client := cluster.connect(), 0.2, 60)
+        assert_false_until_step(cluster, client, 6, lambda: "Sensor" in format_verdict(cluster))

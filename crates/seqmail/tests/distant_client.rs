@@ -7,7 +7,7 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use seqmail::testing::{TIMEOUT, TestCluster, allocate_address};
+use seqmail::testing::{TIMEOUT, TestCluster, allocate_address, wait_until};
 use seqmail::{App, Client, ClusterFile};
 
 const ROUND_TRIP: Duration = Duration::from_millis(1100);
@@ -56,9 +56,9 @@ fn check_poll(cluster: &TestCluster, near_count: usize) {
     let start_time = Instant::now();
     assert_eq!(client.list_suspended_actors().unwrap(), []);
     assert!(start_time.elapsed() >= ROUND_TRIP, "the client has bypassed the proxies");
-    while client.get_status().unwrap().nodes[near_count].status.is_none() {
-        assert!(start_time.elapsed() < TIMEOUT, "get_status reports a distant node as silent");
-    }
+    wait_until("get_status has a distant node's answer", || {
+        client.get_status().unwrap().nodes[near_count].status.take()
+    });
 }
 
 #[test]
