@@ -7,7 +7,7 @@ import os
 import sys
 from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
-from typing import Any, Literal, NoReturn, TypeVar
+from typing import Any, Literal, NoReturn, TypeVar, overload
 
 from seqmail import _native
 from seqmail._code import build_saved_code_command, freeze_code
@@ -168,10 +168,28 @@ class App:
         self._hooks.on_continue = hook
         return hook
 
-    def finish_when(self, condition: Hook) -> Hook:
-        """Decorates the condition that ends a launch. It is polled once all input is accepted."""
+    @overload
+    def finish_when(self, condition: Hook, *, stop_steps: bool = False) -> Hook: ...
+
+    @overload
+    def finish_when(self, *, stop_steps: bool = False) -> Callable[[Hook], Hook]: ...
+
+    def finish_when(
+        self, condition: Hook | None = None, *, stop_steps: bool = False
+    ) -> Hook | Callable[[Hook], Hook]:
+        """Decorates the condition that ends a launch. It is polled once all input is accepted.
+
+        `stop_steps` declares a model whose steps have no end. Each actor type then stops at the
+        highest step that it has reached, and any vote may stay queued.
+        """
+        if not isinstance(stop_steps, bool):
+            raise TypeError(f"stop_steps must be True or False, not {stop_steps!r}")
+        if condition is None:
+            return lambda condition: self.finish_when(condition, stop_steps=stop_steps)
+        if not callable(condition):
+            raise TypeError(f"finish_when takes a function or stop_steps=True, not {condition!r}")
         check_function("finish_when", condition)
-        self._hooks.finish_when = condition
+        self._hooks.finish_when, self._hooks.should_stop_steps = condition, stop_steps
         return condition
 
     def on_finish(self, hook: Hook) -> Hook:
@@ -263,6 +281,7 @@ class Hooks:
     on_start: Callable[[_native.Run], object] | None = None
     on_continue: Callable[[_native.Run], object] | None = None
     finish_when: Callable[[_native.Run], object] | None = None
+    should_stop_steps: bool = False
     on_finish: Callable[[_native.Run], object] | None = None
 
 

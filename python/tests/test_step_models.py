@@ -33,6 +33,7 @@ Command = tuple[int, int, bytes]
 app = seqmail.App("step-models")
 MODEL_PATH = os.environ.get("STEP_MODEL_PATH")
 MODEL: dict[str, Any] = json.loads(Path(MODEL_PATH).read_text()) if MODEL_PATH else {}
+SHOULD_STOP_STEPS = MODEL.get("ending") == "stopped_steps"
 PADDING = bytes(MODEL.get("padding_bytes", 0))
 
 
@@ -133,9 +134,9 @@ def supply_input(run: Run) -> None:
         run.send(get_address(recipient), (command["script"], command["value"], PADDING))
 
 
-@app.finish_when
+@app.finish_when(stop_steps=SHOULD_STOP_STEPS)
 def is_finished(run: Run) -> bool:
-    return MODEL["is_driven_by_input"] or all(
+    return (MODEL["is_driven_by_input"] and not SHOULD_STOP_STEPS) or all(
         getattr(run.client.read(get_address(cell["actor"])), "value", None)
         == cell["expected_values"][-1]
         for cell in MODEL["cells"]
@@ -186,7 +187,12 @@ def test_model_ends_with_the_values_of_the_reference(tmp_path: Path, seed: int) 
             launcher.wait(240)
     finally:
         launcher.terminate()
-    assert launcher.wait() == 0, log_path.read_text()
+    if model["ending"] == "undeclared_lead":
+        assert launcher.wait() == 1 and "stop_steps=True" in log_path.read_text()
+        model_path.write_text(json.dumps({**model, "ending": "stopped_steps"}))
+        subprocess.run(command, cwd=tmp_path, env=environment, timeout=240, check=True)
+    else:
+        assert launcher.wait() == 0, log_path.read_text()
     assert kill_count >= min(attempt_count, 1)
     paths = (tmp_path / "run/results/export/states").glob("*Cell.parquet")
     states = pd.concat(map(pd.read_parquet, paths))

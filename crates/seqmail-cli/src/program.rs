@@ -23,6 +23,7 @@ pub struct Program {
     pub(crate) input_hook: Option<Hook<()>>,
     pub(crate) continuation_hook: Option<Hook<()>>,
     pub(crate) finish_condition: Option<Hook<bool>>,
+    pub(crate) should_stop_steps: bool,
     pub(crate) results_hook: Option<Hook<()>>,
 }
 
@@ -36,6 +37,7 @@ impl Program {
             input_hook: None,
             continuation_hook: None,
             finish_condition: None,
+            should_stop_steps: false,
             results_hook: None,
         }
     }
@@ -67,6 +69,14 @@ impl Program {
         condition: impl Fn(&Run) -> Result<bool> + Send + Sync + 'static,
     ) -> Self {
         self.finish_condition = Some(Arc::new(condition));
+        self
+    }
+
+    /// Declares a model whose steps have no end. Once the finish condition holds, each actor type
+    /// stops at the highest step that it has reached, and any vote may stay queued.
+    #[must_use]
+    pub fn stop_steps_at_finish(mut self) -> Self {
+        self.should_stop_steps = true;
         self
     }
 

@@ -285,6 +285,7 @@ pub struct Hooks {
     on_start: Option<Py<PyAny>>,
     on_continue: Option<Py<PyAny>>,
     finish_when: Option<Py<PyAny>>,
+    should_stop_steps: bool,
     on_finish: Option<Py<PyAny>>,
 }
 
@@ -298,6 +299,9 @@ impl Hooks {
         }
         if let Some(hook) = self.finish_when {
             program = program.finish_when(wrap_hook(hook, registry.clone(), |end| end.is_truthy()));
+        }
+        if self.should_stop_steps {
+            program = program.stop_steps_at_finish();
         }
         if let Some(hook) = self.on_finish {
             program = program.on_finish(wrap_hook(hook, registry.clone(), |_| Ok(())));

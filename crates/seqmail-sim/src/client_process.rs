@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use seqmail_core::client::{
-    self, ClientConfig, ClientCore, Event, OperationId, Output, Reply, SendId,
+    self, ClientConfig, ClientCore, Event, OperationId, Output, Reply, SendId, SnapshotStep,
 };
 use seqmail_core::format::client::{PairCounts, ReadKind};
 use seqmail_core::format::decode_value;
@@ -165,6 +165,14 @@ impl ClientProcess {
 
     pub fn take_read_values(&mut self) -> Vec<Option<Bytes>> {
         std::mem::take(&mut self.get_run().read_values)
+    }
+
+    pub fn poll_snapshot(
+        &mut self,
+        operation_id: OperationId,
+        environment: &mut Environment,
+    ) -> Option<SnapshotStep> {
+        self.wake(environment).core.poll_snapshot(operation_id)
     }
 
     pub fn cancel_operation(&mut self, operation_id: OperationId) {

@@ -34,8 +34,7 @@ mod turn;
 mod typed_vote;
 
 pub use seqmail_core::checkpoint::{
-    AuditReport, Backlog, FileError, Mismatch, RunDescription, ValidationError, WindDown,
-    WindDownAction,
+    AuditReport, Backlog, FileError, Mismatch, Queue, RunDescription, ValidationError,
 };
 pub use seqmail_core::client::{CreationConflict, CreationError, NodeFailure, SessionError};
 pub use seqmail_core::config::{Limits, Timeouts};
@@ -46,7 +45,9 @@ pub use seqmail_core::inspection::{Activity, ActorInspection, InboundPair, StepI
 pub use seqmail_core::journal::{Damage, JournalError, JournalSummary};
 pub use seqmail_core::metrics;
 pub use seqmail_core::node::RecoveryError;
-pub use seqmail_core::placement::{Assignment, Member, RunPhase, RunState, ShardHealth, Table};
+pub use seqmail_core::placement::{
+    Assignment, Member, RunLimits, RunPhase, RunState, ShardHealth, Table,
+};
 pub use seqmail_core::reduction::{
     BLOCK_LENGTH as REDUCTION_BLOCK_LENGTH, CombineFunction, ReductionError, ReductionGroups,
 };

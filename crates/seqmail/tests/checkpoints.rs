@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 use seqmail::testing::{TIMEOUT, TestCluster, wait_until};
 use seqmail::{
     Actor, ActorId, Address, App, Checkpoint, CheckpointError, Client, Context, Limits, Placement,
-    RunPhase, SendFailure, Timer, TrackedBuffer,
+    RunLimits, RunPhase, SendFailure, Timer, TrackedBuffer,
 };
 use seqmail_core::checkpoint::{CheckpointReader, CheckpointWriter, Record};
 use seqmail_core::format::encode_value;
@@ -438,18 +438,20 @@ fn restore_reports_a_message_that_the_checkpoint_lacks() {
 }
 
 #[test]
-fn wind_down_outlasts_a_stop_and_a_continuation() {
+fn run_limits_outlast_a_stop_and_a_continuation() {
     let (cluster, directory) = (TestCluster::start(build_app()), TempDir::new().unwrap());
-    let (client, expected) = (cluster.connect("operator"), RunPhase::Finishing { step_limit: 7 });
-    client.wind_down_run(7).unwrap();
+    let client = cluster.connect("operator");
+    let get_limits = || client.get_status().unwrap().table.unwrap().limits.value.clone();
+    let expected = RunLimits { step_limits: Some([(1, 7)].into()), are_timers_held: true };
+    client.set_run_limits(&expected).unwrap();
     client.continue_run().unwrap();
-    assert_eq!(get_phase(&client), expected);
+    assert_eq!(get_limits(), expected);
     for _ in 0..2 {
         client.write_checkpoint_and_stop(directory.path()).unwrap();
     }
     client.continue_run().unwrap();
-    assert_eq!(get_phase(&client), expected);
+    assert_eq!((get_phase(&client), get_limits()), (RunPhase::Running, expected));
     client.write_checkpoint_and_stop(directory.path()).unwrap();
-    client.cancel_wind_down().unwrap();
-    assert_eq!(get_phase(&client), RunPhase::Running);
+    client.set_run_limits(&RunLimits::NONE).unwrap();
+    assert_eq!((get_phase(&client), get_limits()), (RunPhase::Stopped, RunLimits::NONE));
 }

@@ -213,7 +213,7 @@ fn results_match_the_reference_through_a_restart_and_a_move_to_another_cluster_s
     check_values(&client, 40);
     // The votes and results for the steps after the last do not keep a run from finishing.
     wait_until("the reducers have run every step", || {
-        (client.measure_backlog(&cluster.app).unwrap().message_count == 0).then_some(())
+        client.measure_backlog(&cluster.app).unwrap().is_drained().then_some(())
     });
     let queued_count = client.audit().unwrap().queued_count as usize;
     assert_eq!(queued_count, KEYS.len() * (VOTE_DELAY + SUM_DELAY));

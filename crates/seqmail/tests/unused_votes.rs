@@ -158,7 +158,7 @@ fn pruned_actor_does_not_stop_its_voters_and_never_takes_another_vote() {
         cluster.timeouts.unused_votes = Duration::from_secs(3600);
         cluster.start_all();
     }
-    assert_eq!(client.measure_backlog(&cluster.app).unwrap().message_count, 0);
+    assert!(client.measure_backlog(&cluster.app).unwrap().is_drained());
     client.send(READER, &(None, Some(SOURCE.into()))).unwrap();
     let fault = wait_until("the reader is suspended", || read_faults(&client).next());
     let ActorFault::Suspended { error, .. } = fault else { panic!("{fault:?}") };
@@ -185,7 +185,7 @@ fn check_late_recipient(cluster: &TestCluster, client: Client) {
     wait_for_source(&client, STEP_COUNT);
     wait_for_discards(&client);
     wait_until("the remaining results do not prevent a finish", || {
-        (client.measure_backlog(&cluster.app).unwrap().message_count == 0).then_some(())
+        client.measure_backlog(&cluster.app).unwrap().is_drained().then_some(())
     });
     client.send(READER, &(Some(STEP_COUNT), Some(Broadcast::get_voter(0)))).unwrap();
     wait_until("the reader has joined", || {
@@ -294,7 +294,7 @@ fn full_actor_that_skips_all_steps_releases_its_voters() {
         client.read(SOURCE_OF_LARGE_VOTES).unwrap().filter(|it| it.step_count == STEP_COUNT)
     });
     wait_until("nothing prevents a finish", || {
-        (client.measure_backlog(&cluster.app).unwrap().message_count == 0).then_some(())
+        client.measure_backlog(&cluster.app).unwrap().is_drained().then_some(())
     });
 }
 

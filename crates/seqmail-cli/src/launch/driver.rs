@@ -6,6 +6,7 @@
 pub(super) mod fence;
 pub(super) mod results_directory;
 
+mod backlog_poller;
 mod finishing;
 mod foreign_stop;
 
@@ -17,10 +18,11 @@ use std::thread;
 
 use anyhow::{Context, Result, anyhow};
 use seqmail::{
-    App, Checkpoint, CheckpointError, Client, ClientError, ClusterFile, CreationError, WindDown,
+    App, Checkpoint, CheckpointError, Client, ClientError, ClusterFile, CreationError, RunLimits,
 };
 
 use self::fence::{acquire_files, fence_earlier_clients, install_client_fence};
+use self::finishing::FinalCut;
 use self::results_directory::ResultsDirectory;
 use super::Launch;
 use super::code::{check_own_code, get_code_record_path, write_code_history};
@@ -184,7 +186,8 @@ impl Driver {
         // An earlier driver may have stopped the cluster, and died before it published the outcome.
         // Ending that stop also voids a request of that driver to end it later.
         if self.wait_for_foreign_stop()? {
-            self.client.cancel_wind_down()?;
+            self.client.set_run_limits(&RunLimits::NONE)?;
+            self.client.continue_run()?;
             self.clear_own_stop()?;
         }
         let timeout = config.get_launch_settings().client_timeout.0;
@@ -218,19 +221,24 @@ impl Driver {
         };
         poll_until(|| is_finished(&run)).context("the finish condition failed")?;
         if let Some(write_results) = &program.results_hook {
-            if let Err(request) = self.drain_messages()? {
+            if let Err(request) = self.wait_for_final_cut(program.should_stop_steps)? {
                 return self.stop(request);
             }
-            // The hook's requests may need timers and steps.
-            self.change_phase(Client::cancel_wind_down)?;
+            // The hook's requests may need timers. Stopped steps stay as the export will show them.
+            if !program.should_stop_steps {
+                self.set_run_limits(&RunLimits::NONE)?;
+            }
             write_results(&run).context("the results hook failed")?;
         }
-        // A turn that started before the drain can still send after it.
+        // Another client can still send after that cut.
         loop {
-            match self.drain_messages()? {
+            match self.wait_for_final_cut(program.should_stop_steps)? {
                 Err(request) => return self.stop(request),
-                Ok(wind_down) if self.finish(&wind_down)? => return Ok(()),
-                Ok(_) => {}
+                Ok(cut) => {
+                    if self.finish(cut)? {
+                        return Ok(());
+                    }
+                }
             }
         }
     }
@@ -289,8 +297,8 @@ impl Driver {
     }
 
     /// The audit and the export read the final checkpoint, so they describe the same cut.
-    /// Returns false if that has unhandled messages.
-    fn finish(&self, wind_down: &WindDown) -> Result<bool> {
+    /// Returns false if the run may not finish at that cut.
+    fn finish(&self, mut cut: FinalCut) -> Result<bool> {
         self.end_launch(|checkpoint| {
             let report = checkpoint.audit()?;
             let mut counts = format!(
@@ -309,10 +317,13 @@ impl Driver {
                     is_cluster_needed: true,
                     checkpoint: None,
                 }));
-            } else if report.queued_count > report.queued_output_count
-                && !wind_down.is_finished(&checkpoint.measure_backlog(&self.app)?)
+            } else if report.handled_count != cut.backlog.handled_count
+                || report.queued_count - report.queued_output_count != cut.backlog.vote_count
             {
-                return Ok(None);
+                cut.backlog = checkpoint.measure_backlog(&self.app)?;
+                if !cut.is_final() {
+                    return Ok(None);
+                }
             }
             if self.launch.config.get_launch_settings().should_export {
                 let output_directory = self.launch.directory.get_output_directory();
@@ -320,7 +331,8 @@ impl Driver {
                 self.results.write_export(|directory| export_run(&run, &self.app, directory))?;
             }
             let message = format!(
-                "The audit passed: {counts}.\nThe results are in {}",
+                "The audit passed: {counts}.\n{}The results are in {}",
+                cut.describe_stopped_steps(&self.app),
                 self.results.get_published_path().display()
             );
             Ok(Some(Outcome {

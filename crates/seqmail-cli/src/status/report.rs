@@ -167,7 +167,7 @@ impl Report {
             application: statuses.clone().next().map(|status| status.application.clone()),
             is_serving: false,
             run_phase: match table.map(|table| table.run.phase).unwrap_or_default() {
-                RunPhase::Running | RunPhase::Finishing { .. } => "running",
+                RunPhase::Running => "running",
                 RunPhase::Paused { .. } => "paused",
                 RunPhase::Stopped => "stopped",
                 RunPhase::Restoring { .. } => "restoring",

@@ -30,7 +30,7 @@ pub fn build_app() -> App {
 }
 
 pub fn build_program() -> Program {
-    Program::new(build_app()).on_start(start_ring).finish_when(|_| {
+    Program::new(build_app()).on_start(start_ring).stop_steps_at_finish().finish_when(|_| {
         ensure!(!Path::new(HOOK_BUG_FILE).exists(), "planted hook bug");
         Ok(Path::new(FINISH_FILE).exists())
     })

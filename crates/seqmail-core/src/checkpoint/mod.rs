@@ -13,9 +13,10 @@ mod record;
 #[cfg(test)]
 mod tests;
 mod validation;
+mod vote_graph;
 
 pub use audit::{AuditReport, Auditor, Mismatch};
-pub use backlog::{Backlog, BacklogCounter, WindDown, WindDownAction};
+pub use backlog::{Backlog, BacklogCounter, Queue};
 pub use base_counts::BaseCounts;
 pub use file::{CheckpointReader, CheckpointWriter, FileError, Manifest, RunDescription};
 pub use import::{ImportBatch, ImportRouter};

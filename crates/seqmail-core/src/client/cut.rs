@@ -12,7 +12,7 @@ use crate::format::client::{
     HOLD_TIMEOUT, Request, RequestId, SnapshotContent, SnapshotReply, SnapshotRequest,
 };
 use crate::id::{ConnectionId, ShardId};
-use crate::placement::{RunPhase, Table};
+use crate::placement::Table;
 use crate::time::Instant;
 
 /// Bounds the client's memory: the parts that are requested, or that the caller has not taken.
@@ -84,8 +84,8 @@ impl Cut {
             max_part_bytes: 0,
         };
         // An older table may lack the pause or the step limit. A running cluster needs no particular table.
-        let min_table_version =
-            if table.run.phase == RunPhase::Running { 0 } else { table.version };
+        let is_unlimited = table.run.is_running() && table.limits.value.is_unlimited();
+        let min_table_version = if is_unlimited { 0 } else { table.version };
         cut.request_all(SnapshotRequest::Take { content, min_table_version }, links);
         Ok(cut)
     }

@@ -188,9 +188,7 @@ impl Snapshot {
         let is_earlier_stop =
             *self.initial_run.get_or_insert(run) == run && run.phase == RunPhase::Stopped;
         let next_phase = match run.phase {
-            RunPhase::Running | RunPhase::Finishing { .. } => {
-                Some(RunPhase::Paused { renewal_count: 0 })
-            }
+            RunPhase::Running => Some(RunPhase::Paused { renewal_count: 0 }),
             RunPhase::Paused { .. } if self.is_stored => Some(RunPhase::Stopped),
             RunPhase::Paused { renewal_count } => {
                 let start = || PauseRenewal::new(run.generation, links.now);

@@ -195,6 +195,12 @@ fn apply_administration(table: &mut Table, request: &Administration) {
             }
             table.run = next;
         }
+        Administration::SetRunLimits { expected_version, limits } => {
+            if table.limits.version == *expected_version {
+                table.limits.version = expected_version.wrapping_add(1);
+                table.limits.value.clone_from(limits);
+            }
+        }
         // The request is repeated, and a node that does not answer is evicted meanwhile.
         Administration::DeclareLost { node_id, .. } => {
             if let Some(member) = table.members.get_mut(node_id) {

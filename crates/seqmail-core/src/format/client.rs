@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::{ImportBatch, RunDescription};
 use crate::id::{ActorId, GroupId, NodeId, ShardId};
-use crate::placement::{Divergence, GraphMap, RunPhase, RunState, Table, TableDelta};
+use crate::placement::{Divergence, GraphMap, RunLimits, RunPhase, RunState, Table, TableDelta};
 use crate::status::NodeStatus;
 use crate::turn::SendError;
 
@@ -164,6 +164,8 @@ pub enum Administration {
     DeclareAddressLost { address: String },
     /// From a node that has rejected `generation`, and so does not ask to join it. Ignored in any other.
     RecordDivergence { generation: u64, node_id: NodeId, divergence: Divergence },
+    /// A compare-and-swap: ignored unless the table's limits have `expected_version`.
+    SetRunLimits { expected_version: u64, limits: RunLimits },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -355,13 +355,16 @@ impl Listing {
                 node_id: NODE,
                 divergence: build_table().recovery.diverged_nodes.pop_first().unwrap().1,
             },
+            Administration::SetRunLimits {
+                expected_version: 3,
+                limits: build_table().limits.value,
+            },
         ]);
         self.add_enum(&[
             RunPhase::Running,
             RunPhase::Paused { renewal_count: 1 },
             RunPhase::Stopped,
             RunPhase::Restoring { checkpoint_id: 1 },
-            RunPhase::Finishing { step_limit: 2 },
         ]);
         self.add_enum(&[ReadKind::State, ReadKind::PairCounts, ReadKind::Inspection]);
         self.add_enum(&[
@@ -492,6 +495,7 @@ fn build_delta() -> TableDelta {
         assignments: vec![(SHARD, assignments.remove(0))],
         graphs: vec![(2, build_graph())],
         run: Some(run),
+        limits: Some(build_table().limits),
     }
 }
 
@@ -538,7 +542,11 @@ fn build_table() -> Table {
         controllers: vec![NODE],
         assignments: vec![assignment],
         shard_map: ShardMap { shard_count: 2, graphs: [(14, build_graph())].into() },
-        run: RunState { generation: 15, phase: RunPhase::Stopped, paused_step_limit: Some(18) },
+        run: RunState { generation: 15, phase: RunPhase::Stopped },
+        limits: VersionedRunLimits {
+            version: 17,
+            value: RunLimits { step_limits: Some([(1, 18)].into()), are_timers_held: true },
+        },
         creation_id: CreationId(16),
     }
 }

@@ -6,7 +6,6 @@ use super::Node;
 use crate::config::Timeouts;
 use crate::id::{ActorId, Incarnation, NodeId, ShardId};
 use crate::metrics::{Delay, DelayCause, Severity, WorstDelays};
-use crate::placement::RunPhase;
 use crate::shard::{DelayContext, DownstreamProgress, Room};
 
 /// A node is normally evicted well within this multiple of `Timeouts::failure`.
@@ -43,9 +42,7 @@ impl Node {
 
     /// Returns the worst delay of each cause, highest rank first. Visits every actor.
     pub fn list_delays(&self) -> Vec<Delay> {
-        let Some(table) =
-            self.tables.table.as_ref().filter(|_| self.run.phase == RunPhase::Running)
-        else {
+        let Some(table) = self.tables.table.as_ref().filter(|_| self.is_run_unlimited()) else {
             return Vec::new();
         };
         let Some(admission) = &self.admission else { return Vec::new() };
@@ -116,7 +113,7 @@ impl Node {
         let cause = DelayCause::Commit { shard: local.id };
         let severity = assess_delay(cause, duration, duration, &self.config.timeouts);
         let delay = Delay { cause, duration, severity, node_id: Some(self.config.node_id) };
-        (severity == Severity::Stalled && self.run.phase == RunPhase::Running).then_some(delay)
+        (severity == Severity::Stalled && self.is_run_unlimited()).then_some(delay)
     }
 
     /// Iterates over the partners that have long been silent and are not evicted, as happens

@@ -138,6 +138,8 @@ pub struct Node {
     client_context: TurnContext,
     /// A copy of the table's.
     run: RunState,
+    /// Of the table's run limits.
+    limits_version: u64,
     run_changed_at: Instant,
     source_pacing: source_pacing::SourcePacing,
     description: RunDescription,
@@ -221,6 +223,7 @@ impl Node {
             sessions: BTreeMap::new(),
             client_context: TurnContext::default(),
             run: RunState::default(),
+            limits_version: 0,
             run_changed_at: now.monotonic,
             source_pacing: Default::default(),
             description: RunDescription::default(),
@@ -308,14 +311,14 @@ impl Node {
     }
 
     /// Takes the effects of turns that have run. They are dropped if their shard has moved, or
-    /// if the run has stopped.
+    /// if the table no longer allows them.
     #[inline]
     pub fn finish_turns(&mut self, batch: &mut TurnBatch) {
         let (now, owner) = (self.get_now(), batch.get_turns()[0].owner);
         let suspects = self.crashes.has_suspects().then(|| self.crashes.list_survivors(batch));
         let mut summaries = std::mem::take(&mut self.turn_summaries);
         match self.shards.get_owner(owner) {
-            Some((host, log)) if self.run.is_running() => {
+            Some((host, log)) if pause::allows_turns(self.tables.table.as_ref(), batch, log) => {
                 host.finish_turns(now, &self.config.limits, log, batch, |turn, host| {
                     summaries.push(TurnSummary::new(turn, Some(host)));
                 });

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::Node;
 use crate::failure_detector::find_partners;
 use crate::id::CLIENT_GROUP;
-use crate::placement::{Assignment, FinishRule, LostRecords};
+use crate::placement::{Assignment, LostRecords};
 use crate::shard::WindowBudget;
 use crate::turn::{Admission, Backlogs, GroupRule, Placement};
 
@@ -144,8 +144,7 @@ impl Node {
             Arc::new(Admission {
                 version: self.admission_count,
                 shard_map: table.shard_map.clone(),
-                finish_rule: (table.run.get_step_limit())
-                    .map(|limit| FinishRule::new(limit, &self.application)),
+                run_limits: table.limits.value.clone(),
                 groups: groups.chain([clients]).collect(),
                 backlogs: Some(self.outbox.get_backlogs())
                     .filter(|backlogs| *backlogs != Backlogs::default()),

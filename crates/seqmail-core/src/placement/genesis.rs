@@ -54,6 +54,7 @@ pub fn build_genesis_table(nodes: &[NodeHello]) -> Result<Table, GenesisError> {
         shard_map,
         run,
         recovery,
+        limits: Default::default(),
         creation_id,
     };
     let ring = Ring::new(&table);

@@ -1,22 +1,22 @@
 //! Where each actor lives: the versioned placement table, and how it is planned and spread.
 
-mod finish_rule;
 mod genesis;
 pub(crate) mod gossip;
 mod graph_map;
 mod lookup;
 mod recovery;
 pub(crate) mod ring;
+mod run_limits;
 mod run_state;
 mod stored;
 mod table;
 
-pub(crate) use finish_rule::FinishRule;
 pub use genesis::{GenesisError, SHARDS_PER_NODE, build_genesis_table};
 pub use graph_map::GraphMap;
 pub(crate) use lookup::ShardLookup;
 pub(crate) use recovery::get_first_version;
 pub use recovery::{Divergence, Fork, LostRecords, RecoveryState, get_generation};
+pub use run_limits::{RunLimits, VersionedRunLimits};
 pub(crate) use run_state::PAUSE_LEASE;
 pub use run_state::{RunPhase, RunState};
 pub(crate) use stored::Stored;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Fork, GraphMap, RecoveryState, RunState, ShardLookup};
+use super::{Fork, GraphMap, RecoveryState, RunState, ShardLookup, VersionedRunLimits};
 use crate::format::DecodeError;
 use crate::format::handshake::NodeHello;
 use crate::id::{ActorId, CreationId, Epoch, GroupId, Incarnation, NodeId, Position, ShardId};
@@ -20,6 +20,7 @@ pub struct Table {
     pub assignments: Vec<Assignment>,
     pub shard_map: ShardMap,
     pub run: RunState,
+    pub limits: VersionedRunLimits,
     pub recovery: RecoveryState,
     pub creation_id: CreationId,
 }
@@ -110,6 +111,7 @@ pub struct TableDelta {
     pub assignments: Vec<(ShardId, Assignment)>,
     pub graphs: Vec<(GroupId, GraphMap)>,
     pub run: Option<RunState>,
+    pub limits: Option<VersionedRunLimits>,
     pub recovery: Option<RecoveryState>,
 }
 
@@ -207,6 +209,9 @@ impl Table {
         }
         self.shard_map.graphs.extend(delta.graphs.iter().cloned());
         self.run = delta.run.unwrap_or(self.run);
+        if let Some(limits) = &delta.limits {
+            self.limits.clone_from(limits);
+        }
         if let Some(recovery) = &delta.recovery {
             self.recovery.clone_from(recovery);
         }
@@ -233,6 +238,7 @@ impl Table {
                 .map(|(group, graph)| (*group, graph.clone()))
                 .collect(),
             run: (self.run != next.run).then_some(next.run),
+            limits: (self.limits != next.limits).then(|| next.limits.clone()),
             recovery: (self.recovery != next.recovery).then(|| next.recovery.clone()),
         };
         (delta != TableDelta { base_version: self.version, ..Default::default() }).then_some(delta)

@@ -1,8 +1,7 @@
 //! A shard that runs on this node: its actors, their mailboxes and its connected clients.
 //!
 //! Everything here is volatile and is rebuilt from the shard's image. Output commit is enforced in
-//! one place: [`ShardHost::release_committed`] is the only way out for a send or an ack, and
-//! [`ShardHost::release_responses`] for a response.
+//! one place: [`ShardHost::release_committed`] is the only way out for a send, an ack or a response.
 
 mod arrivals;
 mod batch_budget;
@@ -25,7 +24,6 @@ mod reclamation;
 mod requests;
 mod routes;
 mod scheduler;
-mod send_sources;
 mod slow_batches;
 mod source_pacing;
 mod stale_votes;
@@ -37,6 +35,7 @@ mod suspension;
 mod timer_queue;
 mod turns;
 mod unused_votes;
+mod vote_source;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

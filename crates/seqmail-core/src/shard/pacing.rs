@@ -52,7 +52,7 @@ impl<'a> Room<'a> {
     /// Updates the wait of a step that is due, and returns whether it may run.
     #[inline]
     pub(super) fn poll_step_room(self, actor: &ActorImage, blockers: &mut Blockers) -> bool {
-        if !self.allows(actor, Pacing::AllRecipients) {
+        if !self.admission.run_limits.allows_step(actor.id.group, || actor.estimate_next_step()) {
             return false;
         }
         blockers.update_wait(TurnKind::Step, actor.id, self.iter_recipients(actor), self.admission);
@@ -60,7 +60,7 @@ impl<'a> Room<'a> {
     }
 
     /// Like `poll_step_room`, for the messages of a relay, or one that has failed on a refusal. They
-    /// are also handled while the run finishes.
+    /// are handled under any run limits.
     pub(super) fn poll_relay_room(self, actor: &ActorImage, cell: &mut Cell) -> bool {
         cell.failures.iter_mut().for_each(|it| it.update_blockers(actor.id, self.admission));
         let recipients = iter_relay_pairs(actor, cell);
@@ -89,7 +89,7 @@ impl<'a> Room<'a> {
         // It stays unset unless a paced timer is due.
         let has_paced_room = OnceCell::new();
         let timer = actor.timers.choose_timer(now, version, |pacing| {
-            self.allows(actor, pacing)
+            self.allows_timer(pacing)
                 && match pacing {
                     Pacing::None => true,
                     Pacing::Recipient(recipient) => self.has_room_for(actor, [recipient]),
@@ -146,9 +146,9 @@ impl<'a> Room<'a> {
         blockers
     }
 
-    /// Whether work with `pacing` may run once it has room.
-    fn allows(self, actor: &ActorImage, pacing: Pacing) -> bool {
-        self.admission.finish_rule.as_ref().is_none_or(|rule| rule.allows(actor, pacing))
+    /// Whether a timer with `pacing` may fire once it has room.
+    fn allows_timer(self, pacing: Pacing) -> bool {
+        self.admission.run_limits.allows_timer(pacing)
             && !matches!(pacing, Pacing::Recipient(id) if self.admission.is_awaiting_graph(id.group))
     }
 

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::config::MAX_MESSAGE_BYTES;
 use crate::id::{ActorId, GroupId, ShardId};
-use crate::placement::{FinishRule, ShardMap};
+use crate::placement::{RunLimits, ShardMap};
 
 /// Why a send was refused. A refused message is never delivered and consumes no sequence number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -51,8 +51,7 @@ pub(crate) struct Admission {
     pub groups: Vec<GroupRule>,
     /// `None` while nothing is backlogged.
     pub backlogs: Option<Backlogs>,
-    /// Present while the run finishes.
-    pub finish_rule: Option<FinishRule>,
+    pub run_limits: RunLimits,
 }
 
 pub(crate) struct GroupRule {

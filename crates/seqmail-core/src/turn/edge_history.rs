@@ -40,22 +40,4 @@ impl EdgeHistory {
         }
         sequence.saturating_sub(*self.base_counts.get(&recipient).unwrap_or(&0))
     }
-
-    /// Returns an upper bound for the votes to one recipient, from the `pairs` that carry votes.
-    pub(crate) fn compute_max_vote_count(
-        &self,
-        pairs: impl Iterator<Item = (ActorId, u64)>,
-        sequence_floor: u64,
-    ) -> u64 {
-        // A reclaimable pair starts after number 1 or later.
-        let has_forgotten_pair = self.forgotten_votes != VotePosition::default();
-        let forgotten_count = if has_forgotten_pair { sequence_floor.saturating_sub(1) } else { 0 };
-        let counts = pairs.map(|(recipient, sequence)| {
-            match self.reclaimable_recipients.contains(&recipient) {
-                true => sequence.saturating_sub(1),
-                false => self.count_votes(recipient, sequence),
-            }
-        });
-        counts.fold(forgotten_count, u64::max)
-    }
 }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::VoteSource;
-use crate::id::{ActorId, GroupId};
+use crate::id::GroupId;
 
 /// At most one entry for each recipient group and source.
 pub type SendSources = SmallVec<[SendSource; 1]>;
@@ -27,21 +27,6 @@ pub struct SendSource {
 }
 
 impl SendSource {
-    pub(crate) fn get_sender(self) -> Option<ActorId> {
-        match self.source {
-            VoteSource::ActorMessages(group) => Some(ActorId { group, key: self.sender_key }),
-            _ => None,
-        }
-    }
-
-    pub(crate) fn get_non_step_send_count(self) -> Option<u64> {
-        (self.source == VoteSource::Mixed).then_some(if self.send_count == u32::MAX {
-            u64::MAX
-        } else {
-            self.send_count.into()
-        })
-    }
-
     pub(crate) fn get_key(self) -> (GroupId, VoteSource) {
         (self.recipient_group, self.source)
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{EdgeHistory, SendSources};
+use super::SendSources;
 use crate::id::{ActorId, GroupId};
 
 /// Present on each actor that has exchanged a message with an actor, or has a step handler.
@@ -64,20 +64,6 @@ impl VoteHistory {
     /// Returns how many votes `voter` has sent, if `sequence` is the number of the last.
     pub(crate) fn count_votes(&self, voter: ActorId, sequence: u64) -> u64 {
         sequence.saturating_sub(*self.base_counts.get(&voter).unwrap_or(&0))
-    }
-}
-
-impl VoteSummary {
-    /// Returns the step of the next vote of an actor without steps, from its pairs that carry votes.
-    pub(crate) fn estimate_clock_step(
-        self,
-        edges: Option<&EdgeHistory>,
-        pairs: impl Iterator<Item = (ActorId, u64)>,
-    ) -> u64 {
-        let count_votes = |(recipient, sequence)| {
-            edges.map_or(sequence, |it| it.count_votes(recipient, sequence))
-        };
-        pairs.map(count_votes).fold(self.vote_end, u64::max)
     }
 }
 

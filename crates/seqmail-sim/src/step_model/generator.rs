@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use seqmail_core::id::ActorId;
 
 use super::program::{
-    Action, CELL_GROUPS, Cell, Command, MESSENGER_GROUP, RELAY_GROUP, Reduction, ScriptIndex,
-    StepModel, mix_value,
+    Action, CELL_GROUPS, Cell, Command, Ending, MESSENGER_GROUP, RELAY_GROUP, Reduction,
+    ScriptIndex, StepModel, mix_value,
 };
 use crate::random::{Draw, Rng};
 
@@ -76,6 +76,8 @@ struct ModelPlan {
     pause: Option<Pause>,
     /// A key and a step.
     hung_turn: (usize, u64),
+    /// With an environment, `Ending::Drained` makes cell 0 remove its voters in its last step.
+    ending: Ending,
 }
 
 impl StepModel {
@@ -87,9 +89,17 @@ impl StepModel {
             should_discard_unused_votes: rng.draw_bool(0.15),
             ..Self::default()
         };
-        let plan = ModelPlan::draw(rng, &model);
+        let mut plan = ModelPlan::draw(rng, &model);
+        // Whether a paused cell has voters at the finish depends on timing.
+        let ends_paused =
+            plan.pause.is_some_and(|it| (it.key, it.step + 1) == (0, plan.step_count));
+        if plan.has_environment && !ends_paused {
+            plan.ending =
+                [Ending::Drained, Ending::StoppedSteps, Ending::UndeclaredLead][rng.usize(..3)];
+        }
         tracing::info!(model.padding_bytes, model.should_discard_unused_votes, "{plan:?}");
         model.is_driven_by_input = plan.has_sensor && plan.pause.is_none();
+        model.ending = plan.ending;
         plan.write_program(&mut model);
         model
     }
@@ -161,6 +171,7 @@ impl ModelPlan {
             }),
             hung_turn: (rng.usize(..2 * cell_count), rng.u64(..step_count)),
             cells,
+            ending: Ending::Drained,
         }
     }
 
@@ -330,6 +341,12 @@ impl ModelPlan {
                 actions.extend(
                     [no_voters].into_iter().chain(self.is_removal_declared.then_some(skip)),
                 );
+            }
+            _ if (key, step + 1) == (0, self.step_count)
+                && self.has_environment
+                && self.ending == Ending::Drained =>
+            {
+                actions.push(no_voters);
             }
             Some(Pause { delay_millis, is_ended_by_message: true, .. }) => {
                 let send = model.build_send(get_cell(key), vec![next_voters]);

@@ -1,5 +1,7 @@
-//! Seeds that run a generated step model through faults, and check its progress and every step's value.
+//! Seeds that run a generated step model through faults, and check its progress, every step's value
+//! and its finish.
 
+mod finish;
 mod generator;
 mod interpreter;
 mod program;
@@ -15,6 +17,7 @@ use seqmail_core::format::client::ReadKind;
 use seqmail_core::format::decode_value;
 use seqmail_core::inspection::ActorInspection;
 
+use self::finish::{check_final_votes, check_step_limit};
 pub(crate) use self::interpreter::{DRIVER, INJECTED_ERROR, ModelRun, is_model_actor};
 use self::interpreter::{State, build_groups, decode_state, get_run};
 pub use self::program::StepModel;
@@ -50,7 +53,11 @@ pub fn run_step_model_seed(seed: u64) -> SeedReport {
         inject_random_faults(world)?;
         world.set_load(false);
         world.lift_all()?;
-        wait_for_last_steps(world, &model)
+        if rng.draw_bool(0.3) {
+            check_step_limit(world, rng)?;
+        }
+        wait_for_last_steps(world, &model)?;
+        check_final_votes(world, &model)
     });
     SeedReport { seed, ..report }
 }

@@ -32,6 +32,20 @@ pub struct StepModel {
     pub(super) should_discard_unused_votes: bool,
     /// Whether the queued input implies every step, so that a launch needs no finish condition.
     pub(super) is_driven_by_input: bool,
+    pub(super) ending: Ending,
+}
+
+/// What a launch of the model must do about the votes that remain after its last step.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Ending {
+    /// All of them may stay.
+    #[default]
+    Drained,
+    /// The last answer of a closed loop remains, and the program declares `stop_steps`.
+    StoppedSteps,
+    /// Likewise without the declaration, so the launch fails until it is added.
+    UndeclaredLead,
 }
 
 #[derive(Serialize)]

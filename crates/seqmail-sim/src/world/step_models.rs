@@ -4,13 +4,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use seqmail_core::format::client::ReadKind;
+use seqmail_core::checkpoint::{Backlog, BacklogCounter, decode_records};
+use seqmail_core::client::{SnapshotKind, SnapshotStep};
+use seqmail_core::format::client::{Administration, ReadKind, SnapshotContent};
 use seqmail_core::id::{ActorId, GroupId};
+use seqmail_core::placement::RunLimits;
 use seqmail_core::status::{ActorFault, NodeStatus};
 use seqmail_core::turn::Group;
 
-use super::World;
+use super::{WAIT_TIMEOUT, World};
 use crate::checker::{Violation, ensure};
+use crate::random::millis;
 use crate::step_model::{INJECTED_ERROR, is_model_actor};
 use crate::workload::SharedWorkload;
 
@@ -36,6 +40,37 @@ impl World {
             .start_operation(&mut self.environment, |core| core.read(actors, kind));
         self.run_until("a read completes", |world| !world.administrator.is_outstanding(operation))?;
         Ok(self.administrator.take_read_values())
+    }
+
+    /// Runs until the administrator's table has `limits`.
+    pub fn set_run_limits(&mut self, limits: RunLimits) -> Result<(), Violation> {
+        let expected_version = self.get_table().limits.version;
+        self.apply_administration(Administration::SetRunLimits { expected_version, limits })
+    }
+
+    /// Runs until the administrator has read a cut.
+    pub fn measure_backlog(&mut self) -> Result<Backlog, Violation> {
+        let (application, deadline) =
+            (self.environment.application.clone(), self.get_time() + WAIT_TIMEOUT);
+        let kind = SnapshotKind::Live(SnapshotContent::Counters);
+        let operation = self
+            .administrator
+            .start_operation(&mut self.environment, |core| core.start_snapshot(kind));
+        let mut counter = BacklogCounter::new(&application);
+        loop {
+            match self.administrator.poll_snapshot(operation, &mut self.environment) {
+                Some(SnapshotStep::Started { .. }) => counter = BacklogCounter::new(&application),
+                Some(SnapshotStep::Records(records)) => decode_records(&records)
+                    .for_each(|record| counter.add_record(&record.expect("a node has encoded it"))),
+                Some(SnapshotStep::Complete | SnapshotStep::Stopped) => break,
+                None => {
+                    ensure!(self.get_time() < deadline, Liveness, "no cut has completed");
+                    self.run_for(millis(5))?;
+                }
+            }
+        }
+        self.administrator.cancel_operation(operation);
+        Ok(counter.finish())
     }
 }
 

@@ -18,7 +18,7 @@ impl Client {
         Ok(report)
     }
 
-    /// Counts the unhandled messages in a consistent cut of the running cluster.
+    /// Finds what remains to be done in a consistent cut of the running cluster.
     pub fn measure_backlog(&self, app: &App) -> Result<Backlog, CheckpointError> {
         let application = app.build_application();
         let (name, start) = ("measure_backlog", |_: &_| Ok(BacklogCounter::new(&application)));

@@ -10,7 +10,7 @@ use seqmail_core::checkpoint::{Manifest, Record, RunDescription, decode_records}
 use seqmail_core::client::{SnapshotKind, SnapshotStep};
 use seqmail_core::format::client::{Administration, SnapshotContent};
 use seqmail_core::format::decode_value;
-use seqmail_core::placement::{Divergence, RunState, ShardMap};
+use seqmail_core::placement::{Divergence, ShardMap};
 
 use super::diagnosis::{describe_controller, describe_shards};
 use super::driver::{Deadline, Operation};
@@ -19,7 +19,7 @@ use super::{Client, ClientError};
 use crate::checkpoint::{PendingCheckpoint, prepare_directory};
 use crate::context::to_wall_time;
 use crate::query::Query;
-use crate::{Checkpoint, CheckpointError, RunPhase};
+use crate::{Checkpoint, CheckpointError, RunLimits, RunPhase};
 
 /// This many cuts may be lost while they are being read, and more until the client's timeout.
 const MIN_ATTEMPTS: u32 = 5;
@@ -57,7 +57,7 @@ impl Client {
         self.write_snapshot(directory.as_ref(), SnapshotKind::Final).inspect_err(|_| {
             let run = self.shared.lock().core.get_table().map(|table| table.run);
             if let Some(expected) = run.filter(|run| matches!(run.phase, RunPhase::Paused { .. })) {
-                let phase = expected.get_resumed_phase();
+                let phase = RunPhase::Running;
                 let request = Administration::SetRunPhase { expected, phase };
                 let _ = self.administer(request, Deadline::new("unpause", UNPAUSE_TIMEOUT));
             }
@@ -65,38 +65,32 @@ impl Client {
     }
 
     /// Lets a cluster that was stopped after a checkpoint run again, from its own disks. It does
-    /// nothing to a running cluster, and a wind-down stays in effect.
+    /// nothing to a running cluster, and the run's limits stay in effect.
     pub fn continue_run(&self) -> Result<(), CheckpointError> {
-        self.set_run_phase("continue_run", RunState::get_resumed_phase)
-    }
-
-    /// Lets the accepted messages be handled, and holds every step and timer until
-    /// [`Client::cancel_wind_down`], except those that bring a step actor or a voter to `step_limit`.
-    pub fn wind_down_run(&self, step_limit: u64) -> Result<(), CheckpointError> {
-        self.set_run_phase("wind_down_run", |_| RunPhase::Finishing { step_limit })
-    }
-
-    /// Like [`Client::continue_run`], and also releases what [`Client::wind_down_run`] holds.
-    pub fn cancel_wind_down(&self) -> Result<(), CheckpointError> {
-        self.set_run_phase("cancel_wind_down", |_| RunPhase::Running)
-    }
-
-    fn set_run_phase(
-        &self,
-        name: &'static str,
-        choose_phase: impl Fn(RunState) -> RunPhase,
-    ) -> Result<(), CheckpointError> {
         self.check_fence()?;
-        let deadline = self.shared.start_deadline(name);
-        let has_phase = |run: RunState| run.phase == choose_phase(run);
-        let mut expected = self.fetch_table_for_change(deadline, |table| has_phase(table.run))?.run;
-        while !has_phase(expected) {
+        let deadline = self.shared.start_deadline("continue_run");
+        let mut expected = self.fetch_table_for_change(deadline, |it| it.run.is_running())?.run;
+        while !expected.is_running() {
             if expected.is_restoring() {
                 return Err(CheckpointError::RestoreIncomplete);
             }
-            let phase = choose_phase(expected);
+            let phase = RunPhase::Running;
             self.administer(Administration::SetRunPhase { expected, phase }, deadline)?;
             expected = self.wait_for_table(deadline, 1)?.run;
+        }
+        Ok(())
+    }
+
+    /// Sets which steps and timers may run, until the next call. A cut that this client takes
+    /// afterwards precedes no turn that `limits` forbids.
+    pub fn set_run_limits(&self, limits: &RunLimits) -> Result<(), ClientError> {
+        self.check_fence()?;
+        let deadline = self.shared.start_deadline("set_run_limits");
+        let mut table = self.fetch_table_for_change(deadline, |it| it.limits.value == *limits)?;
+        while table.limits.value != *limits {
+            let (expected_version, limits) = (table.limits.version, limits.clone());
+            self.administer(Administration::SetRunLimits { expected_version, limits }, deadline)?;
+            table = self.wait_for_table(deadline, 1)?;
         }
         Ok(())
     }

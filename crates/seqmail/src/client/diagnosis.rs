@@ -62,8 +62,8 @@ pub(super) fn join_limited(mut items: impl Iterator<Item = String>) -> String {
 
 fn describe_phase(table: &Table) -> &'static str {
     match table.run.phase {
-        RunPhase::Running => "",
-        RunPhase::Finishing { .. } => "the run is finishing, so timers and steps are held; ",
+        RunPhase::Running if table.limits.value.is_unlimited() => "",
+        RunPhase::Running => "the launch holds timers or steps; ",
         RunPhase::Paused { .. } => "the run is paused for its final checkpoint; ",
         RunPhase::Stopped => "the run was stopped after its final checkpoint; ",
         RunPhase::Restoring { .. } => "the restore of a checkpoint has not finished; ",

@@ -1,81 +1,191 @@
-//! Waits until the accepted messages are handled, once the finish condition holds.
+//! Brings the run to its final cut, once the finish condition holds.
 
-use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use seqmail::{CheckpointError, Client, ClusterStatus, WindDown, WindDownAction};
+use anyhow::Result;
+use seqmail::{App, Backlog, Queue, RunLimits};
 
 use super::Driver;
+use super::backlog_poller::BacklogPoller;
 use crate::launch::monitor::describe_faults;
-use crate::launch::outage::retry_storage_errors;
-use crate::launch::records::{Outcome, Status, StopRequest};
+use crate::launch::records::{Status, StopRequest};
 use crate::launch::run::poll_until;
 
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
-const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// After this long, the log says what the finish waits for.
+const WARNING_DELAY: Duration = Duration::from_secs(10);
+const STOP_STEPS: &str = "`finish_when(stop_steps=True)` (in Rust, `stop_steps_at_finish()`), with a \
+                          condition that waits for the last step that you need";
+
+/// A cut at which the run may finish, and the limits that keep the run there.
+pub(super) struct FinalCut {
+    limits: RunLimits,
+    pub backlog: Backlog,
+}
+
+struct Finish<'a> {
+    driver: &'a Driver,
+    poller: BacklogPoller<'a>,
+    has_warned: bool,
+}
+
+/// The error is the reason for which the launch fails with a checkpoint.
+type FinishResult = Result<FinalCut, String>;
 
 impl Driver {
-    /// Leaves every timer and step held. The inner error is the request that fails the launch, if
-    /// the backlog has made no progress for `launch.client_timeout`.
-    pub(super) fn drain_messages(&self) -> Result<Result<WindDown, StopRequest>> {
-        let timeout = self.launch.config.get_launch_settings().client_timeout.0;
-        let mut wind_down = WindDown::new(timeout);
-        let (mut interval, mut run_time) = (MIN_POLL_INTERVAL, Duration::ZERO);
-        loop {
-            self.change_phase(|client| client.wind_down_run(0))?;
-            let backlog = self.client.measure_backlog(&self.app)?;
-            let has_long_turn = has_long_turn(&self.client.get_status()?);
-            wind_down.sample_states(&backlog, run_time, |actor| {
-                let state = self.client.inspect(actor)?.and_then(|inspection| inspection.state);
-                anyhow::Ok(state.map_or(0, |bytes| bytes.len() as u64))
-            })?;
-            match wind_down.choose_action(&backlog, run_time, has_long_turn) {
-                WindDownAction::Continue { step_limit: Some(limit) } => {
-                    self.change_phase(|client| client.wind_down_run(limit))?;
-                }
-                WindDownAction::Continue { step_limit: None } => {
-                    self.change_phase(Client::cancel_wind_down)?;
-                }
-                WindDownAction::Finish => break,
-                WindDownAction::Fail { message_count, sender, recipient } => {
-                    let [sender, recipient] =
-                        [sender, recipient].map(|id| self.app.format_address(id));
-                    let reason = format!(
-                        "the finish condition holds, but {message_count} accepted messages are \
-                         unhandled, such as one from {sender} to {recipient}, and their number has \
-                         not fallen for launch.client_timeout ({timeout:?}). Check that no voter \
-                         votes for steps that never run, and that every chain of messages ends. \
-                         If these votes are the lead of a closed loop, let its last steps send nothing"
-                    );
-                    return Ok(Err(StopRequest { status: Status::Failed, reason }));
-                }
-            }
-            thread::sleep(interval);
-            run_time += interval;
-            interval = (interval * 2).min(MAX_POLL_INTERVAL);
-        }
+    /// Leaves the timers held. The inner error is the request that fails the launch.
+    pub(super) fn wait_for_final_cut(
+        &self,
+        should_stop_steps: bool,
+    ) -> Result<Result<FinalCut, StopRequest>> {
+        let mut finish =
+            Finish { driver: self, poller: BacklogPoller::new(self), has_warned: false };
+        let result = if should_stop_steps { finish.stop_steps()? } else { finish.drain_steps()? };
         // An actor can be suspended without a backlog. The monitor fails the launch meanwhile.
         poll_until(|| Ok(describe_faults(&self.client.get_status()?, &self.app).is_empty()))?;
-        Ok(Ok(wind_down))
-    }
-
-    /// Fails if this driver has been replaced, or another thread has ended the launch.
-    pub(super) fn change_phase(
-        &self,
-        change: impl FnOnce(&Client) -> Result<(), CheckpointError>,
-    ) -> Result<()> {
-        // Another thread ends a launch that is asked to stop.
-        poll_until(|| self.wait_for_foreign_stop())?;
-        let _guard = self.lock_ending();
-        retry_storage_errors(|| self.launch.directory.check_storage())?;
-        ensure!(self.launch.directory.read::<Outcome>()?.is_none(), "the launch has ended");
-        change(&self.client)?;
-        self.clear_own_stop()
+        Ok(result.map_err(|reason| StopRequest { status: Status::Failed, reason }))
     }
 }
 
-fn has_long_turn(status: &ClusterStatus) -> bool {
-    let nodes = status.nodes.iter().flat_map(|node| &node.status);
-    nodes.flat_map(|node| &node.metrics.slow_turns).any(|turn| turn.is_running)
+impl FinalCut {
+    /// Whether the run may finish with `backlog`.
+    pub fn is_final(&self) -> bool {
+        if self.has_stopped_steps() {
+            self.backlog.is_idle(&self.limits)
+        } else {
+            self.backlog.is_drained()
+        }
+    }
+
+    /// Returns a line for the outcome, or nothing unless the steps were stopped.
+    pub fn describe_stopped_steps(&self, app: &App) -> String {
+        if !self.has_stopped_steps() {
+            return String::new();
+        }
+        let counts = self.backlog.next_steps.iter().map(|(group, steps)| {
+            let name =
+                app.get_group(*group).map_or_else(|| group.to_string(), |it| it.name.clone());
+            match (steps.start(), steps.end()) {
+                (min, max) if min == max => format!(" {name} has run {max} steps."),
+                (min, max) => format!(" {name} has run {min} to {max} steps."),
+            }
+        });
+        let (counts, vote_count) = (counts.collect::<String>(), self.backlog.vote_count);
+        format!("The steps were stopped, and {vote_count} votes stay queued.{counts}\n")
+    }
+
+    fn has_stopped_steps(&self) -> bool {
+        self.limits.step_limits.is_some()
+    }
+}
+
+impl Finish<'_> {
+    /// Lets every step run. Timers start once a vote that may not stay makes no progress without
+    /// them, and are held again once there is no such vote.
+    fn drain_steps(&mut self) -> Result<FinishResult> {
+        let mut limits = RunLimits { step_limits: None, are_timers_held: true };
+        loop {
+            let backlog = self.poller.measure_backlog(&limits)?;
+            if backlog.is_drained() && limits.are_timers_held {
+                return Ok(Ok(FinalCut { limits, backlog }));
+            } else if backlog.is_idle(&limits) && !backlog.has_timers && !backlog.is_drained() {
+                let votes = describe_backlog(&backlog, &limits, &self.driver.app);
+                return Ok(Err(format!(
+                    "the finish condition holds, but no actor can run:{votes}"
+                )));
+            } else if let Some(reason) = self.check_timeout(&backlog, &limits) {
+                return Ok(Err(reason));
+            }
+            limits.are_timers_held = backlog.required_votes.is_empty()
+                || (limits.are_timers_held && self.poller.get_stall_time().is_zero());
+        }
+    }
+
+    /// Freezes the steps, and then lets each type's actors reach its highest step.
+    fn stop_steps(&mut self) -> Result<FinishResult> {
+        let mut limits = self.find_highest_steps()?;
+        loop {
+            let backlog = self.poller.measure_backlog(&limits)?;
+            if backlog.is_idle(&limits) {
+                return Ok(Ok(FinalCut { limits, backlog }));
+            } else if let Some(reason) = self.check_timeout(&backlog, &limits) {
+                return Ok(Err(reason));
+            } else if !self.poller.is_blocked(&backlog)? {
+                continue;
+            }
+            if backlog.iter_actors_with_messages().next().is_none() {
+                // The recipients of the remaining steps are at their own limit.
+                limits = RunLimits::FROZEN;
+            } else {
+                // Only further steps make room for the sends of these messages.
+                self.poller.measure_backlog(&RunLimits::NONE)?;
+                limits = self.find_highest_steps()?;
+            }
+        }
+    }
+
+    fn find_highest_steps(&mut self) -> Result<RunLimits> {
+        let steps = self.poller.measure_backlog(&RunLimits::FROZEN)?.get_highest_steps();
+        Ok(RunLimits { step_limits: Some(steps), are_timers_held: true })
+    }
+
+    /// Returns the reason for the failure, once `launch.finish_timeout` has passed.
+    fn check_timeout(&mut self, backlog: &Backlog, limits: &RunLimits) -> Option<String> {
+        let timeout = self.driver.launch.config.get_launch_settings().finish_timeout.0;
+        let remainder = describe_backlog(backlog, limits, &self.driver.app);
+        if remainder.is_empty() {
+            return None;
+        } else if self.poller.elapsed >= timeout {
+            return Some(format!(
+                "the finish condition holds, but the run has not ended within \
+                 launch.finish_timeout ({timeout:?}). Raise that if it only needs more time:{remainder}"
+            ));
+        } else if self.poller.elapsed >= WARNING_DELAY && !self.has_warned {
+            self.has_warned = true;
+            tracing::warn!(
+                "the finish condition holds, and the run has launch.finish_timeout ({timeout:?}) \
+                 to end:{remainder}"
+            );
+        }
+        None
+    }
+}
+
+/// Returns a line for each kind of work that keeps the run from finishing, with its remedy.
+fn describe_backlog(backlog: &Backlog, limits: &RunLimits, app: &App) -> String {
+    let describe_queues = |queues: &[Queue]| {
+        let [sender, recipient] =
+            [queues.first()?.sender, queues[0].recipient].map(|id| app.format_address(id));
+        let count: u64 = queues.iter().map(|queue| queue.count).sum();
+        Some((count, format!("such as one from {sender} to {recipient}")))
+    };
+    let (mut text, is_draining) = (String::new(), limits.step_limits.is_none());
+    if let Some((count, example)) = describe_queues(&backlog.required_votes).filter(|_| is_draining)
+    {
+        text += &format!(
+            "\n- {count} votes are queued for steps that have not run, {example}. If they are \
+             input, another voter of the recipient has sent too few. Otherwise call `set_voters` \
+             with no voter in its last step, or declare {STOP_STEPS}."
+        );
+    }
+    if let Some(actor) = backlog.iter_actors_with_steps(limits).next() {
+        text += &format!("\n- Actor {} can run another step.", app.format_address(actor));
+        if is_draining {
+            text += &format!(" If the steps have no end, declare {STOP_STEPS}.");
+        }
+    }
+    if let Some((count, example)) = describe_queues(&backlog.messages) {
+        text += &format!(
+            "\n- {count} messages are unhandled, {example}. Each chain of messages must end."
+        );
+        if is_draining && !backlog.next_steps.is_empty() {
+            text += &format!(" If steps continue it without end, declare {STOP_STEPS}.");
+        }
+    }
+    if let Some(actor) = backlog.retrying_actors.first() {
+        text += &format!(
+            "\n- Actor {} has a `wake_when_room` timer. An endless producer must use a paced timer.",
+            app.format_address(*actor)
+        );
+    }
+    text
 }

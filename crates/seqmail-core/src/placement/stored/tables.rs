@@ -87,6 +87,7 @@ impl From<TableVersion3> for Table {
             assignments: table.assignments.into_iter().map(Into::into).collect(),
             shard_map: table.shard_map,
             run: table.run.into(),
+            limits: Default::default(),
             recovery: table.recovery.into(),
             creation_id: table.creation_id,
         }
@@ -103,6 +104,7 @@ impl From<DeltaVersion3> for TableDelta {
             assignments: convert_entries(delta.assignments),
             graphs: delta.graphs,
             run: delta.run.map(Into::into),
+            limits: None,
             recovery: delta.recovery.map(Into::into),
         }
     }

@@ -1,13 +1,8 @@
-"""The finish of a run whose votes were sent under format version 2."""
+"""One of two sensors sends a frame too many. `fixtures/surplus-frame-2.tar.gz` is a run of it."""
 
-import subprocess
 import time
-from pathlib import Path
-
-import pytest
 
 import seqmail
-from finishing_support import run_launch
 from seqmail import Address, Batch, Context, Run
 
 app = seqmail.App("finishing-upgrade")
@@ -48,19 +43,6 @@ def supply_input(run: Run) -> None:
 def is_finished(run: Run) -> bool:
     cell = run.client.read(Address(Cell, 0))
     return bool(cell and cell.count >= STEP_COUNT)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="version 2 has no causes of votes")
-def test_surplus_frame_fails_the_launch_after_an_upgrade(tmp_path: Path) -> None:
-    # The run directory of a launch of this file under format version 2.
-    archive = Path(__file__).parent / "fixtures/surplus-frame-2.tar.gz"
-    options = ["--extract", "--gzip", "--touch", "--no-same-owner", f"--file={archive}"]
-    subprocess.run(["tar", *options], cwd=tmp_path, check=True)
-    arguments = ["--from=old", "--upgrade-from=aa6067e2521064d9"]
-    status, log = run_launch(__file__, tmp_path, "", "launch.client_timeout = 5", *arguments)
-    if status != 0 and "unhandled" not in log:
-        pytest.fail(log)
-    assert status == 1, log
 
 
 if __name__ == "__main__":

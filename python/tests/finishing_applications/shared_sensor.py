@@ -1,18 +1,14 @@
-"""The finish of sensors whose messages come from several of input, timers and steps."""
+"""A sensor whose messages come from several of input, timers and steps."""
 
-import os
-import subprocess
 import time
-from pathlib import Path
-
-import pytest
 
 import seqmail
-from finishing_support import read_counts, run_launch
 from seqmail import Address, Batch, Context, Run, Timer
 
+# isort: split
+from finishing_options import OPTIONS, declare_finish
+
 app = seqmail.App("finishing-relays")
-OPTIONS = os.environ.get("FINISHING_MODE", "").split()
 SHORT_FRAME_COUNT, VOTE_DELAY = 3, 5
 FRAME_COUNT = SHORT_FRAME_COUNT + 1 if "single" in OPTIONS else 12
 # Sensor 0 gets the frames, and sensor 1 the short input. This one never votes.
@@ -132,86 +128,12 @@ def supply_input(run: Run) -> None:
             time.sleep(0.1)
 
 
-@app.finish_when
+@declare_finish(app, Cell)
 def is_finished(run: Run) -> bool:
     # The finish holds timers, and could start before this one has first fired.
     if "timer-gain" in OPTIONS and not getattr(run.client.read(Address(Sensor, 0)), "has_gain", 0):
         return False
     return getattr(run.client.read(Address(Cell, 1)), "count", 0) >= SHORT_FRAME_COUNT
-
-
-@pytest.mark.parametrize(
-    "options",
-    [
-        "clock configured",
-        "clock first-tick",
-        "clock log",
-        "cell-clock",
-        "step-timer",
-        "relay-timer",
-    ],
-)
-def test_ring_that_a_timer_drives_is_stopped(tmp_path: Path, options: str) -> None:
-    # A finish that follows the endless model runs for this timeout, which exceeds `run_launch`'s.
-    status, log = run_launch(__file__, tmp_path, f"ring {options}", "launch.client_timeout = 600")
-    assert status == 0, log
-
-
-@pytest.mark.parametrize("options", ["step-gain", "timer-gain"])
-def test_last_layer_takes_every_frame(tmp_path: Path, options: str) -> None:
-    status, log = run_launch(__file__, tmp_path, f"delay {options}", "launch.client_timeout = 30")
-    assert status == 0, log
-    assert sorted(read_counts(tmp_path, "Cell")) == [FRAME_COUNT, FRAME_COUNT + VOTE_DELAY]
-
-
-@pytest.mark.parametrize(
-    "options",
-    [
-        "step-gain",
-        "step-gain direct",
-        "routers delay",
-        "timer-gain",
-        pytest.param(
-            "timer-gain single",
-            marks=pytest.mark.xfail(strict=True, reason="the frame counts as a clock's tick"),
-        ),
-    ],
-)
-def test_frames_for_steps_that_cannot_run_fail_the_launch(tmp_path: Path, options: str) -> None:
-    status, log = run_launch(__file__, tmp_path, f"short {options}", "launch.client_timeout = 5")
-    assert status == 1, log
-    assert "accepted messages are unhandled" in log
-
-
-@pytest.mark.parametrize(
-    "options",
-    [
-        "loop",
-        pytest.param(
-            "loop direct",
-            marks=pytest.mark.xfail(strict=True, reason="a lead from two sources counts as input"),
-        ),
-    ],
-)
-def test_lead_of_a_closed_loop_may_stay(tmp_path: Path, options: str) -> None:
-    status, log = run_launch(__file__, tmp_path, f"short {options}", "launch.client_timeout = 10")
-    assert status == 0, log
-    assert sorted(read_counts(tmp_path, "Cell")) == [SHORT_FRAME_COUNT, SHORT_FRAME_COUNT + 1]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="version 2 has no causes of votes")
-def test_lead_of_a_closed_loop_may_stay_after_an_upgrade(tmp_path: Path) -> None:
-    # The run directory of a launch with the options "short loop" under format version 2.
-    archive = Path(__file__).parent / "fixtures/closed-loop-2.tar.gz"
-    options = ["--extract", "--gzip", "--touch", "--no-same-owner", f"--file={archive}"]
-    subprocess.run(["tar", *options], cwd=tmp_path, check=True)
-    arguments = ["--from=old", "--upgrade-from=c2f5a944cfd55b70"]
-    status, log = run_launch(
-        __file__, tmp_path, "short loop", "launch.client_timeout = 5", *arguments
-    )
-    if status != 0 and "accepted messages are unhandled" not in log:
-        pytest.fail(log)
-    assert status == 0, log
 
 
 if __name__ == "__main__":

@@ -1,17 +1,16 @@
-"""Input that a step actor forwards to a sensor in, or together with, the sends of its steps."""
+"""A step actor that forwards input to a sensor in, or together with, the sends of its steps."""
 
-import os
 import time
 from pathlib import Path
 
-import pytest
-
 import seqmail
-from finishing_support import run_launch
 from seqmail import Address, Batch, Context, Run
 
+# isort: split
+from finishing_options import OPTIONS
+
 app = seqmail.App("finishing-forwarders")
-MODE = os.environ.get("FINISHING_MODE", "")
+MODE = OPTIONS[0]
 STIMULUS_COUNT, FRAME_COUNT = 10, 20
 
 
@@ -82,26 +81,6 @@ def supply_input(run: Run) -> None:
 @app.finish_when
 def is_finished(run: Run) -> bool:
     return getattr(run.client.read(Address(Cell, 0)), "count", 0) == STIMULUS_COUNT
-
-
-def mark_expected_failure(mode: str, reason: str, is_strict: bool) -> object:
-    mark = pytest.mark.xfail(strict=is_strict, raises=AssertionError, reason=reason)
-    return pytest.param(mode, marks=mark)
-
-
-@pytest.mark.parametrize(
-    "mode",
-    [
-        mark_expected_failure("step", "the frames count as answers to the steps", is_strict=True),
-        # It passes if the frames arrive too late for the shared turn.
-        mark_expected_failure("shared-turn", "the recorded fan-out is too low", is_strict=False),
-    ],
-)
-def test_frames_for_steps_that_cannot_run_fail_the_launch(tmp_path: Path, mode: str) -> None:
-    status, log = run_launch(__file__, tmp_path, mode, "launch.client_timeout = 5")
-    if status != 0 and "accepted messages are unhandled" not in log:
-        pytest.fail(log)
-    assert status == 1, log
 
 
 if __name__ == "__main__":

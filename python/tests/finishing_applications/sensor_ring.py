@@ -1,9 +1,8 @@
-"""The finish of a ring of sensors that pass their input to a neighbor."""
+"""A large ring of sensors that pass their input to a neighbor."""
 
 from pathlib import Path
 
 import seqmail
-from finishing_support import read_counts, run_launch
 from seqmail import Address, Batch, Context, Run
 
 app = seqmail.App("finishing-scale")
@@ -59,14 +58,6 @@ def write_peak_memory(run: Run) -> None:
     # Unlike `ru_maxrss`, this excludes the parent's memory at the time of the fork.
     fields = Path("/proc/self/status").read_text().split()
     Path("peak-kibibytes").write_text(fields[fields.index("VmHWM:") + 1])
-
-
-def test_memory_of_the_finish_is_not_quadratic(tmp_path: Path) -> None:
-    status, log = run_launch(__file__, tmp_path, "")
-    assert status == 0, log
-    assert read_counts(tmp_path, "Cell") == [1] * SENSOR_COUNT
-    # A list of all sensors for each sensor takes 4 bytes for each pair.
-    assert int((tmp_path / "peak-kibibytes").read_text()) * 1024 < 2 * SENSOR_COUNT**2
 
 
 if __name__ == "__main__":

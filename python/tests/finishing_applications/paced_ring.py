@@ -1,22 +1,18 @@
-"""The finish goes by steps and input, and not by counts of queued votes."""
+"""A ring of cells with a step rate, and optional clocks, oscillators, joiners and readouts."""
 
-import os
 import time
-from pathlib import Path
-
-import pytest
 
 import seqmail
-from finishing_support import read_counts, run_launch
 from seqmail import Address, Batch, Context, Run, Timer
 
+# isort: split
+from finishing_options import OPTIONS, declare_finish
+
 app = seqmail.App("finishing-steps")
-OPTIONS = os.environ.get("FINISHING_MODE", "").split()
-FRAME_COUNT = 250 if "long" in OPTIONS else 12
+FRAME_COUNT = 400 if "flood" in OPTIONS else 250 if "long" in OPTIONS else 12
 CELL_KEYS = range(20 if "fan-out" in OPTIONS else 3)
 JOINER_KEY, READOUT_KEYS = 99, range(3)
-# The expected failure needs a countdown that outlasts the finish, also on a loaded machine.
-RETRY_SECONDS = 0.2 if "copies" in OPTIONS and "queue" not in OPTIONS else 0.03
+RETRY_SECONDS = 0.02
 
 
 @app.actor(group=1)
@@ -43,7 +39,7 @@ class Encoder:
             context.send(Address(Relay, 0), "frame")
             self.count -= 1
             del self.queue[:1]
-            if self.count:
+            if self.count or "endless" in OPTIONS:
                 context.wake_when_room(1, Address(Relay, 0))
             return
         context.send(Address(Relay, 1), "frame")
@@ -109,7 +105,7 @@ class Cell:
         oscillators = [0] * ("oscillator" in OPTIONS)
         neighbors = [(context.key - 1) % len(CELL_KEYS)]
         context.set_voters({Relay: relays, Oscillator: oscillators, Cell: neighbors})
-        context.set_step_rate(25)
+        context.set_step_rate(100 if FRAME_COUNT > 12 or "retry" in OPTIONS else 25)
         for step in range(1 + ("lead" in OPTIONS)):
             self.send_votes(context, step)
 
@@ -167,7 +163,7 @@ def supply_input(run: Run) -> None:
         run.send(Address(Cell, key), "start")
 
 
-@app.finish_when
+@declare_finish(app, Cell)
 def is_finished(run: Run) -> bool:
     if "input" in OPTIONS:
         return True
@@ -175,78 +171,12 @@ def is_finished(run: Run) -> bool:
     return bool(cell and cell.count >= FRAME_COUNT - 1)
 
 
-def launch_model(directory: Path, options: str, timeout: int = 30) -> list[int]:
-    """Returns the step count of each cell."""
-    status, log = run_launch(__file__, directory, options, f"launch.client_timeout = {timeout}")
-    assert status == 0, log
-    return read_counts(directory, "Cell")
-
-
-@pytest.mark.parametrize(
-    "options",
-    [
-        "clock",
-        "clock fast",
-        "clock chain commands",
-        "oscillator",
-        "oscillator two-rates",
-        "ticker",
-        "closed-loop lead",
-    ],
-)
-def test_last_input_is_taken_although_another_voter_is_behind(tmp_path: Path, options: str) -> None:
-    assert launch_model(tmp_path, f"input {options}") == [FRAME_COUNT] * 3
-
-
-@pytest.mark.parametrize("options", ["input finite", "input finite chain"])
-def test_input_for_a_step_that_never_runs_fails_the_launch(tmp_path: Path, options: str) -> None:
-    config = "launch.client_timeout = 5\ntimeouts.idle_pair = 0.5"
-    status, log = run_launch(__file__, tmp_path, options, config)
-    assert status == 1, log
-    assert "3 accepted messages are unhandled, such as one from Relay/0" in log
-
-
-def test_slow_layers_take_every_vote_of_a_model_that_has_stopped(tmp_path: Path) -> None:
-    assert launch_model(tmp_path, "finite readout") == [FRAME_COUNT - 1] * 3
-    assert sorted(read_counts(tmp_path, "Readout")) == [FRAME_COUNT + key for key in READOUT_KEYS]
-
-
-@pytest.mark.parametrize("options", ["lead", "lead explicit", "lead closed-loop"])
-def test_endless_model_with_an_undeclared_lead_ends_at_a_common_step(
-    tmp_path: Path, options: str
-) -> None:
-    assert len(set(launch_model(tmp_path, options))) == 1
-
-
-def test_endless_clock_that_votes_for_its_recipients_in_turn_is_stopped(tmp_path: Path) -> None:
-    counts = launch_model(tmp_path, "clock in-turn")
-    assert max(counts) - min(counts) <= 1
-
-
-def test_stale_votes_of_a_distant_joiner_do_not_extend_the_run(tmp_path: Path) -> None:
-    assert len(set(launch_model(tmp_path, "joiner readout")) - {0}) == 1
-
-
-def test_backlog_that_grows_by_a_fan_out_does_not_time_out(tmp_path: Path) -> None:
-    assert launch_model(tmp_path, "input long fan-out", timeout=5) == [250] * 20
-
-
-@pytest.mark.parametrize(
-    ("options", "expected"),
-    [
-        ("long", 250),
-        ("copies queue", 600),
-        pytest.param(
-            "copies",
-            600,
-            marks=pytest.mark.xfail(strict=True, reason="it looks like an endless producer"),
-        ),
-    ],
-)
-def test_input_that_waits_for_room_in_a_state_is_handled(
-    tmp_path: Path, options: str, expected: int
-) -> None:
-    assert launch_model(tmp_path, f"input chain retry {options}", timeout=5) == [expected] * 3
+@app.on_finish
+def write_counts(run: Run) -> None:
+    # Steps that were running would have advanced by then.
+    time.sleep(0.3 * ("slow-results" in OPTIONS))
+    counts = [cell.count for cell in run.client.read_many(Cell, CELL_KEYS) if cell]
+    (run.results_directory / "counts.json").write_text(str(counts))
 
 
 if __name__ == "__main__":

@@ -1,18 +1,14 @@
-"""The finish classifies a vote by its causes, and not by its voter's class, voters or pairs."""
+"""Two layers with a vote delay, whose sensors may be step actors and may get other messages."""
 
-import os
 import time
-from pathlib import Path
-
-import pandas as pd
-import pytest
 
 import seqmail
-from finishing_support import run_launch
 from seqmail import Address, Batch, Context, Run, Timer
 
+# isort: split
+from finishing_options import OPTIONS, declare_finish
+
 app = seqmail.App("finishing-causes")
-OPTIONS = os.environ.get("FINISHING_MODE", "").split()
 FRAME_COUNT, SHORT_FRAME_COUNT, VOTE_DELAY = 12, 3, 5
 # Cell 0 takes the sensors' votes, and votes for the slower cell 1. The other keys pass on input.
 SENSOR_KEY, SECOND_SENSOR_KEY, GATEWAY_KEY = 10, 11, 12
@@ -118,40 +114,9 @@ def supply_input(run: Run) -> None:
         run.send(get_sensor_address(SECOND_SENSOR_KEY), "frame")
 
 
-@app.finish_when
+@declare_finish(app, Cell)
 def is_finished(run: Run) -> bool:
     return count_steps(run) > VOTE_DELAY
-
-
-def launch_model(directory: Path, options: str) -> list[int]:
-    """Returns the step counts of cells 0 and 1."""
-    status, log = run_launch(__file__, directory, options, "launch.client_timeout = 30")
-    assert status == 0, log
-    states = pd.read_parquet(directory / "run/results/export/states/Cell.parquet")
-    return list(states.sort_values("actor_key")["count"])[:2]
-
-
-@pytest.mark.parametrize(
-    "options",
-    ["dispatcher gain", "dispatcher forwarded-gain", "shared-turn gain", "empty-voters ticker"],
-)
-def test_last_layer_takes_every_frame(tmp_path: Path, options: str) -> None:
-    assert launch_model(tmp_path, options) == [FRAME_COUNT, FRAME_COUNT + VOTE_DELAY]
-
-
-@pytest.mark.parametrize(
-    "options", ["empty-voters", "pruned", "gateway", "gateway dispatcher forwarded-gain"]
-)
-def test_frames_for_steps_that_cannot_run_fail_the_launch(tmp_path: Path, options: str) -> None:
-    config = "launch.client_timeout = 5\ntimeouts.idle_pair = 0.5"
-    status, log = run_launch(__file__, tmp_path, f"short {options}", config)
-    assert status == 1, log
-    assert f"{FRAME_COUNT - SHORT_FRAME_COUNT} accepted messages are unhandled" in log
-
-
-def test_closed_loop_through_the_dispatcher_of_its_input_is_stopped(tmp_path: Path) -> None:
-    counts = launch_model(tmp_path, "dispatcher closed-loop")
-    assert counts[1] >= counts[0] >= FRAME_COUNT
 
 
 if __name__ == "__main__":

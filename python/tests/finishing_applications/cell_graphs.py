@@ -1,17 +1,14 @@
-"""The finish distinguishes input from feedback and ticks, whatever else their senders do."""
+"""Small graphs of cells with sensors, clocks and environments, which also do unrelated work."""
 
-import os
 import time
-from pathlib import Path
-
-import pytest
 
 import seqmail
-from finishing_support import read_counts, run_launch
 from seqmail import Address, Batch, Context, Run, Timer
 
+# isort: split
+from finishing_options import OPTIONS, declare_finish
+
 app = seqmail.App("finishing-sources")
-OPTIONS = os.environ.get("FINISHING_MODE", "").split()
 FRAME_COUNT = 2 if "short" in OPTIONS else 8
 VOTE_DELAY = 10 if "delay" in OPTIONS else 1
 # Pairs of a voter's key and a recipient's key.
@@ -93,7 +90,7 @@ class Cell:
             return context.send(Address(Dispatcher, 2), "statistics")
         key = context.key
         if key and "loops" in OPTIONS:
-            context.set_step_rate(2)
+            context.set_step_rate(20)
         sensors = [0] * (key == 0 and "loops" not in OPTIONS)
         sensors += [1] * (key == CELL_KEYS[-1] and ("clock" in OPTIONS or "ticker" in OPTIONS))
         context.set_voters(
@@ -152,70 +149,9 @@ def supply_input(run: Run) -> None:
     time.sleep(0.5)
 
 
-@app.finish_when
+@declare_finish(app, Cell)
 def is_finished(run: Run) -> bool:
-    return "loops" not in OPTIONS or count_steps(run) >= 200
-
-
-def launch_model(directory: Path, options: str) -> list[int]:
-    """Returns the cells' step counts in ascending order."""
-    status, log = run_launch(__file__, directory, options, "launch.client_timeout = 20")
-    assert status == 0, log
-    return sorted(read_counts(directory, "Cell"))
-
-
-@pytest.mark.parametrize(
-    ("options", "expected"),
-    [
-        ("ring", [8, 9, 10]),
-        ("ring delay", [8, 18, 28]),
-        ("ring dispatcher", [8, 9, 10]),
-        ("skip", [8, 9, 9, 10]),
-        ("ring dispatcher ticker", [8, 9, 10]),
-        ("ring feedback", [8, 9, 10]),
-        ("ring feedback motor", [8, 9, 10]),
-    ],
-)
-def test_votes_beyond_the_input_may_stay(tmp_path: Path, options: str, expected: list[int]) -> None:
-    assert launch_model(tmp_path, options) == expected
-
-
-@pytest.mark.parametrize(
-    "options",
-    ["dispatcher clock", "ticker", "feedback report", "feedback query"],
-)
-def test_unrelated_turns_do_not_change_what_is_input(tmp_path: Path, options: str) -> None:
-    assert launch_model(tmp_path, options) == [FRAME_COUNT]
-
-
-def test_last_frame_waits_for_the_first_tick_of_a_clock(tmp_path: Path) -> None:
-    assert launch_model(tmp_path, "dispatcher clock short") == [2]
-
-
-@pytest.mark.parametrize(
-    "options",
-    [
-        "dispatcher",
-        "ring delay",
-        "skip dispatcher",
-        "dispatcher short",
-    ],
-)
-def test_input_for_a_stopped_cell_fails_the_launch(tmp_path: Path, options: str) -> None:
-    status, log = run_launch(__file__, tmp_path, f"stopped {options}", "launch.client_timeout = 5")
-    assert status == 1, log
-    assert "accepted messages are unhandled" in log and " to Cell/" in log
-
-
-def test_messages_of_a_timer_that_the_finish_has_run_do_not_fail_it(tmp_path: Path) -> None:
-    status, log = run_launch(__file__, tmp_path, "clock idle", "launch.client_timeout = 10")
-    assert status == 0, log
-    assert read_counts(tmp_path, "Cell") == [FRAME_COUNT]
-
-
-def test_slow_feedback_loop_need_not_reach_the_step_of_a_fast_one(tmp_path: Path) -> None:
-    slow_count, fast_count = launch_model(tmp_path, "feedback loops")
-    assert slow_count < 200 <= fast_count
+    return "loops" not in OPTIONS or count_steps(run) >= 40
 
 
 if __name__ == "__main__":

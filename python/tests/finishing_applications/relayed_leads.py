@@ -1,17 +1,12 @@
-"""The finish distinguishes the lead of a closed loop from input that a step actor forwards."""
-
-import os
-import time
-from pathlib import Path
-
-import pytest
+"""Agents whose relays get the lead of a closed loop, or input that the agents forward."""
 
 import seqmail
-from finishing_support import read_counts, run_launch
 from seqmail import Address, Batch, Context, Run, Timer
 
+# isort: split
+from finishing_options import OPTIONS, declare_finish
+
 app = seqmail.App("finishing-leads")
-OPTIONS = os.environ.get("FINISHING_MODE", "").split()
 STIMULUS_COUNT, FRAME_COUNT = 10, 20
 LEAD = 5 if "batches" in OPTIONS else 2
 CLIP_LENGTH = 10 if "clips" in OPTIONS else 2 if "pairs" in OPTIONS else 1
@@ -100,6 +95,8 @@ class Agent:
 
     def handle_step(self, context: Context, votes: Batch) -> None:
         self.count += 1
+        if "remove-voters" in OPTIONS and self.count == STIMULUS_COUNT:
+            context.set_voters({})
         if "clock" not in OPTIONS:
             self.send_frames(context, int("loop" in OPTIONS))
 
@@ -123,68 +120,20 @@ def supply_input(run: Run) -> None:
         run.send(Address(Router, 0), 1)
     elif "batches" in OPTIONS:
         # The last message of the lead has a turn of its own, which sends a whole batch.
-        while getattr(run.client.read(Address(Relay, 0)), "queued_count", 0) < LEAD - 1:
-            time.sleep(0.01)
+        relay = Address(Relay, 0)
+        run.wait_until(lambda: getattr(run.client.read(relay), "queued_count", 0) == LEAD - 1)
         run.send(Address(Agent, 0), 1)
     elif "loop" not in OPTIONS:
         for _ in range(FRAME_COUNT // CLIP_LENGTH):
             run.send(Address(Agent, 0), CLIP_LENGTH)
 
 
-@app.finish_when
+@declare_finish(app, Agent)
 def is_finished(run: Run) -> bool:
     # The finish would hold the timers of the last answers.
     if "latency" in OPTIONS:
         return getattr(run.client.read(Address(Relay, 0)), "step", 0) == STIMULUS_COUNT + LEAD
     return getattr(run.client.read(Address(Agent, 0)), "count", 0) > 0
-
-
-@pytest.mark.parametrize(
-    "options",
-    [
-        "clips",
-        "pairs",
-        "clips router",
-        "routers",
-        "explicit",
-        "clips router acknowledged",
-        "pairs router self-message",
-    ],
-)
-def test_forwarded_input_is_no_lead(tmp_path: Path, options: str) -> None:
-    status, log = run_launch(__file__, tmp_path, options, "launch.client_timeout = 5")
-    assert status == 1, log
-    assert "accepted messages are unhandled" in log
-
-
-def mark_expected_failure(options: str, reason: str) -> object:
-    return pytest.param(options, marks=pytest.mark.xfail(strict=True, reason=reason))
-
-
-@pytest.mark.parametrize(
-    "options",
-    [
-        "many-relays",
-        "many-agents",
-        "explicit",
-        "router",
-        mark_expected_failure("routers", "only the last router is traced"),
-        mark_expected_failure("many-agents register", "the counts equal those of forwarded input"),
-        mark_expected_failure("router latency", "the cause of a timer is not recorded"),
-        mark_expected_failure("router self-message", "the counts equal those of forwarded input"),
-        mark_expected_failure("batches", "only the highest ratio of votes to messages is recorded"),
-    ],
-)
-def test_lead_may_stay(tmp_path: Path, options: str) -> None:
-    status, log = run_launch(__file__, tmp_path, f"loop {options}", "launch.client_timeout = 10")
-    assert status == 0, log
-    assert set(read_counts(tmp_path, "Agent")) == {STIMULUS_COUNT}
-
-
-def test_clock_runs_for_input_although_its_relay_has_a_timer(tmp_path: Path) -> None:
-    status, log = run_launch(__file__, tmp_path, "clock", "launch.client_timeout = 20")
-    assert status == 0, log
-    assert read_counts(tmp_path, "Agent") == [STIMULUS_COUNT]
 
 
 if __name__ == "__main__":

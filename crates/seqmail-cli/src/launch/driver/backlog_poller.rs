@@ -1,0 +1,112 @@
+//! Sets the run's limits, and measures its backlog until `launch.finish_timeout`.
+
+use std::collections::BTreeSet;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use seqmail::{Activity, ActorId, Backlog, CheckpointError, Client, RunLimits};
+
+use super::Driver;
+use crate::launch::outage::retry_storage_errors;
+use crate::launch::records::Outcome;
+use crate::launch::run::poll_until;
+
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A handled message looks queued until its receipt is recorded, and room takes time to reach a sender.
+const MIN_BLOCKED_TIME: Duration = Duration::from_secs(1);
+
+pub(super) struct BacklogPoller<'a> {
+    driver: &'a Driver,
+    /// `None` until they are first set.
+    limits: Option<RunLimits>,
+    interval: Duration,
+    /// Without the time for which an operator has stopped the run.
+    pub elapsed: Duration,
+    /// The last `Backlog::handled_count`, and `elapsed` when it was first seen.
+    progress: Option<(u64, Duration)>,
+}
+
+impl<'a> BacklogPoller<'a> {
+    pub fn new(driver: &'a Driver) -> Self {
+        let (interval, elapsed) = (Duration::ZERO, Duration::ZERO);
+        Self { driver, limits: None, interval, elapsed, progress: None }
+    }
+
+    /// Lets the run continue under `limits` for an interval that grows, and then takes a cut.
+    pub fn measure_backlog(&mut self, limits: &RunLimits) -> Result<Backlog> {
+        if self.limits.as_ref() == Some(limits) {
+            poll_until(|| self.driver.wait_for_foreign_stop())?;
+        } else {
+            self.driver.set_run_limits(limits)?;
+            self.limits = Some(limits.clone());
+        }
+        let start_time = Instant::now();
+        thread::sleep(self.interval);
+        self.interval = (self.interval * 2).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
+        let backlog = self.driver.client.measure_backlog(&self.driver.app)?;
+        self.elapsed += start_time.elapsed();
+        self.progress.take_if(|(count, _)| *count != backlog.handled_count);
+        self.progress.get_or_insert((backlog.handled_count, self.elapsed));
+        Ok(backlog)
+    }
+
+    /// Returns for how long the cuts have shown no newly handled message.
+    pub fn get_stall_time(&self) -> Duration {
+        self.progress.map_or(Duration::ZERO, |(_, time)| self.elapsed - time)
+    }
+
+    /// Whether all that remains of `backlog`, the last cut, waits for room.
+    pub fn is_blocked(&self, backlog: &Backlog) -> Result<bool> {
+        let Some(limits) =
+            self.limits.as_ref().filter(|_| self.get_stall_time() >= MIN_BLOCKED_TIME)
+        else {
+            return Ok(false);
+        };
+        let actors = backlog.iter_actors_with_messages();
+        let actors: BTreeSet<_> = actors.chain(backlog.iter_actors_with_steps(limits)).collect();
+        for actor in actors {
+            if !self.is_waiting_for_room(actor, backlog)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// A held step or timer also counts as waiting, so a message for the actor must have arrived.
+    fn is_waiting_for_room(&self, actor: ActorId, backlog: &Backlog) -> Result<bool> {
+        let Some(inspection) = self.driver.client.inspect(actor)? else { return Ok(false) };
+        let mut queues =
+            backlog.messages.iter().filter(|queue| queue.recipient == actor).peekable();
+        let has_message = |sender| {
+            inspection.senders.iter().any(|pair| pair.sender == sender && pair.mailbox_count > 0)
+        };
+        Ok(inspection.activity == Activity::WaitingForRoom
+            && (queues.peek().is_none() || queues.any(|queue| has_message(queue.sender))))
+    }
+}
+
+impl Driver {
+    /// Also ends this driver's own stop of the cluster.
+    pub(super) fn set_run_limits(&self, limits: &RunLimits) -> Result<()> {
+        self.change_run_state(|client| {
+            client.set_run_limits(limits)?;
+            client.continue_run()
+        })
+    }
+
+    /// Fails if this driver has been replaced, or another thread has ended the launch.
+    fn change_run_state(
+        &self,
+        change: impl FnOnce(&Client) -> Result<(), CheckpointError>,
+    ) -> Result<()> {
+        // Another thread ends a launch that is asked to stop.
+        poll_until(|| self.wait_for_foreign_stop())?;
+        let _guard = self.lock_ending();
+        retry_storage_errors(|| self.launch.directory.check_storage())?;
+        ensure!(self.launch.directory.read::<Outcome>()?.is_none(), "the launch has ended");
+        change(&self.client)?;
+        self.clear_own_stop()
+    }
+}

@@ -1,0 +1,223 @@
+//! The voters and queued votes of a cut, and the rule for the votes that a finished run may have.
+//!
+//! A vote may stay if its recipient has removed its voters, or if it is from a step and is for a
+//! step beyond the input. `docs/launching.md` states the rule for users.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
+
+use rustc_hash::FxHashMap;
+
+use super::{ActorRecord, Queue};
+use crate::id::{ActorId, GroupId};
+use crate::turn::{Application, StepProgress, Vote, VoteSource, VoteStep, VoteSummary};
+
+#[derive(Default)]
+pub(super) struct VoteGraph {
+    indexes: FxHashMap<ActorId, u32>,
+    vertices: Vec<Vertex>,
+    /// `VoteHistory::base_counts`, by voter and recipient.
+    base_counts: FxHashMap<(ActorId, ActorId), u64>,
+    queues: Vec<VoteQueue>,
+}
+
+/// The stored vote of a pair that has the highest sequence number.
+#[derive(Clone, Copy)]
+pub(super) struct LastVote {
+    pub sequence: u64,
+    pub step: VoteStep,
+}
+
+/// An actor, or an address that is only named as a voter or has votes queued.
+#[derive(Default)]
+struct Vertex {
+    id: ActorId,
+    /// In ascending order.
+    voters: Vec<u32>,
+    /// How many of `voters` have a vote queued.
+    present_count: usize,
+    progress: StepProgress,
+    /// The step after the last one that it has run. Below its next step if it has skipped steps.
+    end_step: u64,
+    summary: VoteSummary,
+}
+
+/// A pair's votes for its recipient's next step and later ones.
+struct VoteQueue {
+    voter: u32,
+    recipient: u32,
+    steps: Range<u64>,
+    /// Whether the votes name their steps. A counted vote does not show which turn has sent it.
+    is_numbered: bool,
+}
+
+impl VoteGraph {
+    /// Returns the indexes of both actors.
+    pub fn find_pair(&mut self, voter: ActorId, recipient: ActorId) -> (u32, u32) {
+        (self.find_index(voter), self.find_index(recipient))
+    }
+
+    pub fn add_actor(&mut self, actor: &ActorRecord) {
+        let (id, history) = (actor.id, actor.vote_history.as_deref());
+        let inbound_bases = (history.iter().flat_map(|history| &history.base_counts))
+            .map(|(voter, count)| ((*voter, id), *count));
+        // The recipient learns a pair's base from its first vote, which may still be queued.
+        let outbound_bases = (actor.edge_history.iter().flat_map(|edges| &edges.base_counts))
+            .map(|(recipient, count)| ((id, *recipient), *count));
+        for (pair, count) in inbound_bases.chain(outbound_bases) {
+            let base_count = self.base_counts.entry(pair).or_default();
+            *base_count = count.max(*base_count);
+        }
+        let mut voters: Vec<_> = actor.voters.iter().map(|id| self.find_index(*id)).collect();
+        voters.sort_unstable();
+        let progress = actor.step_progress.clone().unwrap_or_default();
+        let end_step = if progress.next_step > progress.first_step.min(progress.voters_step) {
+            progress.next_step
+        } else {
+            let voter_ends = history.iter().flat_map(|history| history.voter_ends.values());
+            let forgotten_end = actor.edge_history.iter().map(|edges| &edges.forgotten_voter_end);
+            voter_ends.chain(forgotten_end).copied().max().unwrap_or(0)
+        };
+        let index = self.find_index(id);
+        self.vertices[index as usize] = Vertex {
+            id,
+            voters,
+            present_count: 0,
+            progress,
+            end_step,
+            summary: history.map(|history| history.summary).unwrap_or_default(),
+        };
+    }
+
+    /// Adds a pair's `count` queued votes, after all actors. Returns how many are not for past steps.
+    pub fn add_votes(&mut self, (voter, recipient): (u32, u32), count: u64, last: LastVote) -> u64 {
+        let voter_id = self.vertices[voter as usize].id;
+        let vertex = &mut self.vertices[recipient as usize];
+        let (next_step, vote) = (vertex.progress.next_step, Vote { step: last.step, value: None });
+        let base_count = self.base_counts.get(&(voter_id, vertex.id)).copied();
+        let end_step = (vote.get_step(last.sequence, base_count))
+            .map_or(next_step.saturating_add(count), |step| step.saturating_add(1));
+        let count = count.min(end_step.saturating_sub(next_step));
+        if count > 0 {
+            vertex.present_count += usize::from(vertex.voters.binary_search(&voter).is_ok());
+            let (steps, is_numbered) = (end_step - count..end_step, last.step != VoteStep::Counted);
+            self.queues.push(VoteQueue { voter, recipient, steps, is_numbered });
+        }
+        count
+    }
+
+    pub fn list_ready_steps(&self) -> Vec<(ActorId, u64)> {
+        let is_ready = |vertex: &&Vertex| vertex.present_count == vertex.voters.len().max(1);
+        self.vertices.iter().filter(is_ready).map(|it| (it.id, it.progress.next_step)).collect()
+    }
+
+    /// Returns `Backlog::next_steps`.
+    pub fn find_next_steps(&self) -> BTreeMap<GroupId, RangeInclusive<u64>> {
+        let mut ranges = BTreeMap::new();
+        let has_run_step = |it: &&Vertex| it.end_step == it.progress.next_step && it.end_step > 0;
+        for vertex in self.vertices.iter().filter(has_run_step) {
+            let step = vertex.end_step;
+            let range = ranges.entry(vertex.id.group).or_insert(step..=step);
+            *range = step.min(*range.start())..=step.max(*range.end());
+        }
+        ranges
+    }
+
+    /// Returns the votes that may not stay.
+    pub fn list_required_votes(&self, application: &Application) -> Vec<Queue> {
+        let input_lengths = self.compute_input_lengths();
+        let find_required_votes = |queue: &VoteQueue| {
+            let [voter, recipient] =
+                [queue.voter, queue.recipient].map(|index| &self.vertices[index as usize]);
+            let Range { start, end } = queue.steps;
+            let required_end = if recipient.may_keep_any_vote(voter, application) {
+                start
+            } else if queue.is_numbered && voter.has_steps() {
+                let input_length = input_lengths[queue.recipient as usize];
+                let outside_steps = voter.find_votes_outside_steps(recipient.id.group);
+                let has_outside_vote = outside_steps.start.max(start) < outside_steps.end.min(end);
+                (input_length.unwrap_or(voter.end_step)).max(if has_outside_vote {
+                    outside_steps.end
+                } else {
+                    0
+                })
+            } else {
+                end
+            };
+            let count = required_end.clamp(start, end) - start;
+            (count > 0).then_some(Queue { sender: voter.id, recipient: recipient.id, count })
+        };
+        self.queues.iter().filter_map(find_required_votes).collect()
+    }
+
+    /// Returns, by index, the most steps that a connected actor has run which has a voter without
+    /// steps. Voters and queued votes connect actors.
+    fn compute_input_lengths(&self) -> Vec<Option<u64>> {
+        let mut parents: Vec<_> = (0..self.vertices.len() as u32).collect();
+        let named_pairs = (0..).zip(&self.vertices).flat_map(|(recipient, vertex)| {
+            vertex.voters.iter().map(move |voter| (*voter, recipient))
+        });
+        let queued_pairs = self.queues.iter().map(|queue| (queue.voter, queue.recipient));
+        for (voter, recipient) in named_pairs.chain(queued_pairs) {
+            let root = find_root(&mut parents, voter);
+            parents[root as usize] = find_root(&mut parents, recipient);
+        }
+        let roots: Vec<_> =
+            (0..parents.len() as u32).map(|index| find_root(&mut parents, index)).collect();
+        let mut lengths = vec![None; roots.len()];
+        for (vertex, root) in self.vertices.iter().zip(&roots) {
+            if vertex.voters.iter().any(|voter| !self.vertices[*voter as usize].has_steps()) {
+                let length = &mut lengths[*root as usize];
+                *length = Some(vertex.end_step).max(*length);
+            }
+        }
+        roots.iter().map(|root| lengths[*root as usize]).collect()
+    }
+
+    fn find_index(&mut self, id: ActorId) -> u32 {
+        *self.indexes.entry(id).or_insert_with(|| {
+            self.vertices.push(Vertex { id, ..Vertex::default() });
+            self.vertices.len() as u32 - 1
+        })
+    }
+}
+
+impl Vertex {
+    /// Whether it has voters, or a step has sent its last vote. Format versions 1 and 2 do not
+    /// record the latter.
+    fn has_steps(&self) -> bool {
+        let has_step_vote = match self.summary.source {
+            Some(source) => source == VoteSource::Step,
+            None => self.end_step > 0,
+        };
+        !self.voters.is_empty() || has_step_vote
+    }
+
+    /// Whether it has removed its voters, or has never set any and `voter` is a reduction.
+    fn may_keep_any_vote(&self, voter: &Self, application: &Application) -> bool {
+        let is_unused_result =
+            self.progress.next_step == 0 && application.is_reduction(voter.id.group);
+        self.voters.is_empty() && (self.summary.has_set_voters || is_unused_result)
+    }
+
+    /// Returns the steps of `group` for which a message or a timer may have voted, after this
+    /// actor's first step.
+    fn find_votes_outside_steps(&self, group: GroupId) -> Range<u64> {
+        let lead = self.progress.vote_leads.iter().find(|lead| lead.group == group);
+        let StepProgress { first_step, next_step, .. } = self.progress;
+        let start = first_step.saturating_add(lead.map_or(0, |lead| lead.step_count));
+        if next_step > first_step { start..self.summary.vote_end } else { 0..0 }
+    }
+}
+
+/// Returns the root of `index` in a union-find forest, and halves its path.
+fn find_root(parents: &mut [u32], mut index: u32) -> u32 {
+    while parents[index as usize] != index {
+        parents[index as usize] = parents[parents[index as usize] as usize];
+        index = parents[index as usize];
+    }
+    index
+}
