@@ -17,7 +17,7 @@ from seqmail._errors import (
     UnknownOutcomeError,
 )
 from seqmail._formats import Array
-from seqmail._global_scan import declare_cache
+from seqmail._global_scan import declare_cache, declare_external
 from seqmail._native import (
     VERSION,
     Address,
@@ -65,5 +65,6 @@ __all__ = [
     "Topology",
     "UnknownOutcomeError",
     "declare_cache",
+    "declare_external",
     "read_table",
 ]

@@ -11,7 +11,7 @@ from typing import Any
 
 import numpy as np
 
-from seqmail._global_scan import PropertyLabel, scan
+from seqmail._global_scan import scan
 from seqmail._global_values import is_instance_of_library
 from seqmail._object_graph import ATOM_TYPES, DEFINITION_TYPES
 
@@ -56,8 +56,6 @@ class ArgumentDescriber:
         value_type: type = type(value)
         if isinstance(value, tuple):
             return tuple(map(self.describe_value, value))
-        if value_type is PropertyLabel:
-            return str(value)
         if isinstance(value, frozenset):
             return "frozenset", *sorted(map(self.describe_value, value), key=repr)
         if isinstance(value, np.generic):

@@ -1,18 +1,18 @@
 """Keeps a `functools` cache, which a failover empties, from changing any result."""
 
+import collections
 import contextvars
 import functools
 import gc
 import hashlib
 import itertools
-import pickle
 import secrets
 import sys
 import threading
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from types import BuiltinMethodType, CellType, FrameType, FunctionType, MappingProxyType, MethodType
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -25,33 +25,36 @@ from seqmail._cache_keys import (
 )
 from seqmail._differences import find_difference
 from seqmail._errors import StateError
-from seqmail._global_scan import Global, Path, PropertyLabel, scan
+from seqmail._global_scan import Global, Path, get_variable_name, scan
 from seqmail._global_values import (
     CACHED_FUNCTION_TYPE,
     describe_value,
     is_generator,
     is_instance_of_library,
 )
-from seqmail._global_watch import ResultWatch, accept_global_changes, is_watched_object
-from seqmail._instance_keys import instance_keys, set_instance_key
+from seqmail._global_watch import (
+    ResultWatch,
+    accept_global_changes,
+    is_watched_object,
+    list_cached_results,
+    watch_property_value,
+)
 from seqmail._native import StreamScope, get_streams
 from seqmail._object_graph import (
     ATOM_TYPES,
     DEFINITION_TYPES,
-    UNORDERED_LABEL,
     iterate_children,
     iterate_elements,
-    walk_objects,
+    iterate_objects,
 )
 from seqmail._references import Replacement, list_bound_methods, replace_field, replace_references
+from seqmail._result_markers import mark_instance, marked_instances
 from seqmail._streams import Streams, read_generator_state
-from seqmail._turn_settings import read_settings
+from seqmail._turn_settings import call_with_script_settings
 from seqmail._user_code import is_user_data, is_user_module
 
 # Arguments with more objects are described only if the call draws a number.
 _MAX_EAGER_OBJECT_COUNT = 20
-# So many objects of a result are searched for instances with a cached property.
-_MAX_KEYED_OBJECT_COUNT = 1000
 _MAX_SEARCHED_ARGUMENT_COUNT = 10_000
 # These lead to the globals of modules, or to the arguments of other calls.
 _UNSEARCHED_TYPES = *DEFINITION_TYPES, CACHED_FUNCTION_TYPE, FrameType
@@ -61,10 +64,18 @@ _WRAPPER_TYPES = (
     functools.partial,
 )
 
-# By `id`, the objects that this turn has searched in vain, and each other argument's generators
-_turn_search = contextvars.ContextVar[tuple[dict[int, Any], dict[int, tuple[Any, list[Any]]]]](
-    "seqmail.generators"
-)
+
+class _TurnSearch(NamedTuple):
+    """What the arguments of one turn's calls refer to, by `id`."""
+
+    reached_objects: dict[int, Any]
+    # Those that lead to no generator
+    searched_objects: dict[int, Any]
+    # Each argument, with its generators
+    generators: dict[int, tuple[Any, list[Any]]]
+
+
+_turn_search = contextvars.ContextVar[_TurnSearch]("seqmail.generators")
 _miss_depth = _max_miss_depth = 0
 _locks_lock = threading.Lock()
 _property_names: set[str] = set()
@@ -98,12 +109,9 @@ class _MissStreams(Streams):
 
     def is_reproducible(self, result: Any, repeat_call: Callable[[], Any]) -> bool:
         """Whether every process gets `result`, and no other argument has got its numbers."""
-        if self and not self.describe_call(None):
-            unused = Streams(self.seed, self.owner)
-            for library, generator in self.items():
-                if read_generator_state(generator) != read_generator_state(unused[library]):
-                    return False
-        if sum(self.entropy_counts.values()) <= self.solver_request_count or self.owner:
+        if self and not self.describe_call(None) and _has_global_draws(self):
+            return False
+        if not _has_unseeded_generators(self) or self.owner:
             return True
         # `jumped` and others create a generator without a seed, and overwrite its state. With fixed
         # numbers, a discrete result that agrees once would agree for every argument.
@@ -111,6 +119,18 @@ class _MissStreams(Streams):
         with StreamScope(Streams(self.seed, (secrets.token_hex(),))):
             repeated_result = repeat_call()
         return snapshot.is_unchanged() and find_difference("", result, repeated_result) is None
+
+
+def _has_global_draws(streams: Streams) -> bool:
+    unused = Streams(streams.seed, streams.owner)
+    return any(
+        read_generator_state(generator) != read_generator_state(unused[library])
+        for library, generator in streams.items()
+    )
+
+
+def _has_unseeded_generators(streams: Streams) -> bool:
+    return sum(streams.entropy_counts.values()) > streams.solver_request_count
 
 
 def select_caches(found: list[Global]) -> list[Global]:
@@ -139,7 +159,12 @@ def wrap_caches(caches: list[Global], seed: int) -> None:
             )
             names.add(name)
             replace_field(cache, cache.__wrapped__, _wrap_function(cache, path, seed, is_unique))
-    _replace_clear_methods([cache for _, cache in caches if type(cache) is CACHED_FUNCTION_TYPE])
+    functions = [cache for _, cache in caches if type(cache) is CACHED_FUNCTION_TYPE]
+    if _property_names:
+        # The script may have called them.
+        for instance in _find_new_instances(list(map(list_cached_results, functions))):
+            mark_instance(instance)
+    _replace_clear_methods(functions)
 
 
 def _replace_clear_methods(functions: list[Any]) -> None:
@@ -161,9 +186,9 @@ def _wrap_property(function: Any, name: str, path: Path, seed: int) -> Any:
 
     @functools.wraps(function)
     def compute_value(instance: Any) -> Any:
-        key = (instance_path := scan.find_path(instance)) or instance_keys.get(id(instance))
+        instance_path = scan.find_path(instance)
         # The value of any other instance is saved with it.
-        if not (key or is_watched_object(instance)):
+        if not (instance_path or id(instance) in marked_instances or is_watched_object(instance)):
             return function(instance)
         # Overlapping turns would each assign their own result, which is a change of a global.
         with _locks_lock:
@@ -171,22 +196,17 @@ def _wrap_property(function: Any, name: str, path: Path, seed: int) -> Any:
         with lock:
             if name in vars(instance):
                 return vars(instance)[name]
-            label = f".{name}"
-            if instance_path and (settings := read_settings()):
-                label = PropertyLabel(label, pickle.dumps(settings, 5))
-            streams = _MissStreams(seed, name, key or instance, None)
+            streams = _MissStreams(seed, name, instance_path or (), None)
             with StreamScope(streams):
-                result = function(instance)
-            if not streams.is_reproducible(result, lambda: function(instance)):
-                raise _build_draw_error("".join(path))
-            if instance_path:
-                _add_instance_keys(result, streams, (), set())
-            else:
-                _add_instance_keys(result, streams, (instance,), _find_shared_ids([result]))
-            # A save may precede the next comparison of the globals, and needs the result's path.
-            if instance_path and type(result) not in ATOM_TYPES:
-                with scan.lock:
-                    scan.add_globals([Global((*instance_path, label), result)])
+                result = call_with_script_settings(lambda: function(instance))
+            if not instance_path:
+                if _has_global_draws(streams) or _has_unseeded_generators(streams):
+                    raise _build_property_error("".join(path))
+                _mark_new_instances(result, (instance,), _find_shared_ids([result]))
+            elif type(result) not in ATOM_TYPES and scan.is_watched(vars(instance), name):
+                _mark_new_instances(result, (), set())
+                # A save may precede the next comparison of the globals, and needs this path.
+                watch_property_value(Global((*instance_path, f".{name}"), result))
             vars(instance)[name] = result
             return result
 
@@ -202,7 +222,8 @@ def _wrap_function(cached_function: Any, path: Path, seed: int, has_unique_name:
     if not has_unique_name:
         stream_name += get_stable_name(path[0]) + "".join(path[1:])
     # A driver has no watches.
-    watch = ResultWatch(name, cached_function) if scan.on_found else None
+    variable_name = name if has_unique_name else get_variable_name(path)
+    watch = ResultWatch(variable_name, cached_function) if scan.on_found else None
 
     def handle_miss(*arguments: Any, **options: Any) -> Any:
         global _miss_depth
@@ -228,12 +249,10 @@ def _wrap_function(cached_function: Any, path: Path, seed: int, has_unique_name:
         if states != list(map(read_generator_state, generators)) or not streams.is_reproducible(
             result, functools.partial(function, *arguments, **options)
         ):
-            raise _build_draw_error(name)
+            raise _build_draw_error(name, variable_name)
         if type(result) not in ATOM_TYPES and not isinstance(result, np.number):
             shared_ids = _find_shared_ids([result]) if watch and not is_immutable else set()
-            may_refer_to_state = _property_names and shared_ids and not streams.describe_call(None)
-            inputs = (*arguments, *options.values()) if may_refer_to_state else ()
-            _add_instance_keys(result, streams, inputs, shared_ids)
+            _mark_new_instances(result, (*arguments, *options.values()), shared_ids)
             if watch:
                 watch.add_result(result, shared_ids)
         return result
@@ -263,55 +282,55 @@ def _compute_clear_key(stream_name: str) -> bytes:
     return hashlib.sha256(stream_name.encode()).digest()[:8]
 
 
-def _build_draw_error(name: str) -> StateError:
+def _build_draw_error(name: str, variable_name: str) -> StateError:
     return StateError(
         f"the cached function {name} draws random numbers, and would draw others after a "
         "failover, which empties its cache. Keep its results in an attribute of the actor. "
-        f"If they do not depend on those numbers, call seqmail.declare_cache({name!r})"
+        f"If they do not depend on those numbers, call seqmail.declare_cache({variable_name!r})"
     )
 
 
-def _add_instance_keys(
-    result: Any, streams: _MissStreams, inputs: tuple[Any, ...], shared_ids: set[int]
-) -> None:
-    """The cached properties of a result's new instances draw numbers that depend on its call.
+def _build_property_error(name: str) -> StateError:
+    return StateError(
+        f"the cached property {name} draws random numbers for an instance in a cached result or in "
+        "a global set, and would draw others after a failover. Draw them where the instance is "
+        "created, or from a generator with a seed"
+    )
 
-    Whatever `inputs` refer to may be the actor's state, which a miss must not affect.
-    """
 
-    def is_new(value: Any) -> bool:
-        return not (
-            id(value) in input_ids or id(value) in instance_keys or is_watched_object(value)
-        )
-
-    def list_objects(should_enter: Callable[[Any], bool]) -> list[tuple[str, Any]]:
-        objects = walk_objects(result, "", should_enter)
-        return list(itertools.islice(objects, _MAX_KEYED_OBJECT_COUNT))
-
+def _mark_new_instances(result: Any, inputs: tuple[Any, ...], shared_ids: set[int]) -> None:
+    """The parts with `shared_ids` may be the actor's state, which `inputs` then refer to."""
     if not _property_names:
         return
-    input_ids = set(map(id, inputs))
-    instances = {
-        id(value): (path, value)
-        for path, value in list_objects(is_new)
-        if type(value).__weakrefoffset__
-        and any(hasattr(type(value), name) for name in _property_names)
-        and UNORDERED_LABEL not in path
-        and is_new(value)
-        and streams.owner
-    }
-    if instances and inputs:
+    search = _turn_search.get(None) if shared_ids else None
+    old_ids = collections.ChainMap(
+        dict.fromkeys(map(id, inputs)), search.reached_objects if search else {}
+    )
+    instances = {id(value): value for value in _find_new_instances(result, old_ids)}
+    if instances and shared_ids:
         # The state may be large, so it is searched only for instances that may have another holder.
-        objects = list_objects(lambda value: id(value) not in shared_ids and is_new(value))
-        exclusive_ids = {id(value) for _, value in objects} - shared_ids
-        for instance_id in _find_reachable_ids(inputs, instances.keys() - exclusive_ids):
+        exclusive = _find_new_instances(result, old_ids.new_child(dict.fromkeys(shared_ids)))
+        for instance_id in _find_reachable_ids(inputs, instances.keys() - map(id, exclusive)):
             del instances[instance_id]
-    for path, value in instances.values():
-        set_instance_key(value, (streams.owner, path))
+    for instance in instances.values():
+        mark_instance(instance)
+
+
+def _find_new_instances(root: Any, old_ids: Container[int] = ()) -> list[Any]:
+    """Returns those that have a cached property."""
+
+    def is_new(value: Any) -> bool:
+        return not (id(value) in old_ids or id(value) in marked_instances or scan.find_path(value))
+
+    return [
+        value
+        for value in iterate_objects(root, is_new)
+        if any(hasattr(type(value), name) for name in _property_names)
+    ]
 
 
 def _find_reachable_ids(root: Any, candidate_ids: set[int]) -> list[int]:
-    ids = (id(value) for _, value in walk_objects(root, ""))
+    ids = map(id, iterate_objects(root, lambda _: True))
     return list(itertools.islice(filter(candidate_ids.__contains__, ids), len(candidate_ids)))
 
 
@@ -327,20 +346,21 @@ def _enter_miss() -> None:
 def _find_generators(arguments: list[Any]) -> list[Any]:
     """An argument may be the whole actor, so a turn searches each one only once."""
     # The limit keeps a long turn from holding all of its temporary arguments.
-    if (search := _turn_search.get(None)) is None or len(search[1]) > _MAX_SEARCHED_ARGUMENT_COUNT:
-        _turn_search.set(search := ({}, {}))
-    (searched, found), generators = search, []
+    search, generators = _turn_search.get(None), []
+    if search is None or len(search.generators) > _MAX_SEARCHED_ARGUMENT_COUNT:
+        _turn_search.set(search := _TurnSearch({}, {}, {}))
     for argument in arguments:
         if type(argument) in ATOM_TYPES:
             continue
-        if id(argument) not in found:
-            found[id(argument)] = argument, _search_generators(argument, searched)
-        generators += found[id(argument)][1]
+        if id(argument) not in search.generators:
+            search.generators[id(argument)] = argument, _search_generators(argument, search)
+        generators += search.generators[id(argument)][1]
     return generators
 
 
-def _search_generators(root: Any, searched: dict[int, Any]) -> list[Any]:
-    """Adds its objects to `searched` if it finds none. No Python code runs for each object."""
+def _search_generators(root: Any, search: _TurnSearch) -> list[Any]:
+    """No Python code runs for each object."""
+    searched = search.searched_objects
     visited: dict[int, Any] = {}
     level, generators = [root], []
     while level:
@@ -357,6 +377,9 @@ def _search_generators(root: Any, searched: dict[int, Any]) -> list[Any]:
         level = gc.get_referents(*objects.values())
         if np.ndarray in types:
             level += (item for value in objects.values() for _, item in iterate_elements(value))
+    # The argument of a nested call may be part of the outer call's result.
+    if _property_names and not _miss_depth:
+        search.reached_objects.update(visited)
     if not generators:
         searched |= visited
     return generators

@@ -40,7 +40,8 @@ def restore_container(path: Path | None, length: int, saved: Any) -> list[Any]:
 
     In a cycle, `saved` may not have all of its `length` items yet.
     """
-    with contextlib.suppress(ImportError, LookupError):
+    # A `cached_property` on the path may raise any exception.
+    with contextlib.suppress(Exception):
         found: Any = path and resolve_path(path)
         is_comparable = type(found) is type(saved) and len(saved) == length
         if is_comparable and are_equivalent(_list_items(found), _list_items(saved)):

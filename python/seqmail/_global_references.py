@@ -8,13 +8,14 @@ import functools
 import io
 import pickle
 from types import FunctionType
-from typing import Any
+from typing import Any, NoReturn
 
 import numpy as np
 
 from seqmail._errors import StateError
-from seqmail._global_scan import Path, resolve_path, scan
+from seqmail._global_scan import Path, PropertyLabel, resolve_path, scan
 from seqmail._streams import reduce_global_generator
+from seqmail._turn_settings import list_differences_from_script
 
 
 def reduce_global(value: Any) -> Any:
@@ -34,6 +35,8 @@ def reduce_global(value: Any) -> Any:
 
 def restore_global(path: Path, pickled: bytes | None) -> Any:
     """A global that has another value here, after an edit or by chance, yields to the saved one."""
+    if pickled is None and (error := _find_settings_error(path)):
+        raise StateError(error)
     if _is_unchanged(path, pickled):
         return resolve_path(path)
     if pickled is None:
@@ -48,7 +51,34 @@ def reduce_function(function: Any) -> Any:
 
 
 def restore_function(path: Path) -> Any:
-    return resolve_path(path)
+    error = _find_settings_error(path)
+    return _UnavailableFunction(path, error) if error else resolve_path(path)
+
+
+class _UnavailableFunction:
+    """Lets a state load, and be saved again, although this process would create another closure."""
+
+    def __init__(self, path: Path, error: str) -> None:
+        self._path, self._error = path, error
+
+    def __call__(self, *_arguments: Any, **_options: Any) -> NoReturn:
+        raise StateError(self._error)
+
+    def __reduce__(self) -> Any:
+        return restore_function, (self._path,)
+
+
+def _find_settings_error(path: Path) -> str | None:
+    for label in path:
+        if isinstance(label, PropertyLabel) and (
+            differences := list_differences_from_script(pickle.loads(label.pickled_settings))
+        ):
+            return (
+                f"the state refers to {''.join(path)} as computed with "
+                f"{' and '.join(differences)}, but a global's cached_property gets the script's "
+                "settings. Make the same setting in the script, before app.main()"
+            )
+    return None
 
 
 def is_picklable(value: Any) -> bool:

@@ -2,7 +2,6 @@
 
 import functools
 import importlib
-import pickle
 import re
 import sys
 import threading
@@ -50,7 +49,7 @@ class Global(NamedTuple):
 class PropertyLabel(str):
     """The label of a `cached_property` that was computed with settings other than the script's.
 
-    A saved path keeps those, so saved states name this class and its arguments.
+    Only the paths in states of format 3 have one. They name this class and its arguments.
     """
 
     pickled_settings: bytes
@@ -71,9 +70,24 @@ def declare_cache(*names: str) -> None:
         names: Each is a variable or a `Class.attribute` of the calling module, the same after
             another module's name, or a whole module or package.
     """
+    _exclude_names("declare_cache", names)
+
+
+def declare_external(*names: str) -> None:
+    """States that these globals stand for something outside the run, such as a database or a pool.
+
+    They are neither saved nor checked, and a failover replaces them with those of another process.
+
+    Args:
+        names: As for `declare_cache`.
+    """
+    _exclude_names("declare_external", names)
+
+
+def _exclude_names(function_name: str, names: tuple[str, ...]) -> None:
     if not all(isinstance(name, str) for name in names):
-        raise TypeError(f"declare_cache takes the names of variables, as strings, not {names!r}")
-    caller = sys._getframe(1).f_globals["__name__"]
+        raise TypeError(f"{function_name} takes the names of variables, as strings, not {names!r}")
+    caller = sys._getframe(2).f_globals["__name__"]
     scan.cache_names.update(names, (f"{caller}.{name}" for name in names))
 
 
@@ -85,6 +99,7 @@ class GlobalScan:
         self._max_object_count = max_object_count
         self._outer_globals: dict[int, Global] = outer._globals if outer else {}
         self.on_modules_added: Callable[[list[Global]], None] | None = None
+        # Declared caches and external objects, which are treated alike
         self.cache_names: set[str] = set()
         self.on_found: Callable[[Global, Description], None] | None = None
         self.lock: threading.RLock = threading.RLock()
@@ -275,21 +290,24 @@ def resolve_path(path: Path) -> Any:
     for label in path[1:]:
         # This process may not have computed it yet.
         if type(getattr(type(value), label[1:], None)) is functools.cached_property:
-            value = _read_cached_property(value, label)
+            value = getattr(value, label[1:])
         else:
             value = dict(_iterate_children(description, lambda *_: True))[label]
         description = describe_value(value)
     return value
 
 
-def _read_cached_property(instance: Any, label: str) -> Any:
-    # It imports this module.
-    from seqmail._turn_settings import call_with_settings
-
-    if (name := label[1:]) in vars(instance):
-        return getattr(instance, name)
-    settings = pickle.loads(label.pickled_settings) if isinstance(label, PropertyLabel) else {}
-    return call_with_settings(settings, lambda: getattr(instance, name))
+def get_variable_name(path: Path) -> str:
+    """Returns the name that declares the innermost variable or attribute that holds the global."""
+    name, namespace, owner = path[0], get_namespace(sys.modules.get(path[0])), None
+    for label in path[1:]:
+        attribute = label[1:]
+        is_lazy = type(getattr(type(owner), attribute, None)) is functools.cached_property
+        if namespace is None or not (is_lazy or attribute in namespace):
+            break
+        name, owner = name + label, namespace.get(attribute)
+        namespace = describe_value(owner).namespace
+    return name
 
 
 def _list_named_containers(found: list[Global]) -> list[int]:

@@ -1,6 +1,8 @@
 """What a global of each type refers to, and how a change of it shows."""
 
 import array
+import contextlib
+import csv
 import ctypes
 import enum
 import functools
@@ -16,7 +18,7 @@ import sys
 import threading
 import zlib
 from collections import deque
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Mapping, MutableMapping
 from types import (
     BuiltinMethodType,
     CellType,
@@ -29,9 +31,9 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from seqmail._databases import build_database_reader
 from seqmail._library_objects import (
     LibraryObject,
+    has_hidden_state,
     hash_array,
     is_pickled_by_name,
     read_file_position,
@@ -51,12 +53,13 @@ from seqmail._object_graph import (
     list_slot_names,
 )
 from seqmail._streams import is_stream_proxy, read_generator_state
-from seqmail._subclasses import find_attribute_names
-from seqmail._thread_objects import THREAD_OBJECT_TYPES, ThreadObject
+from seqmail._subclasses import find_attribute_names, has_user_pickling
 from seqmail._user_code import is_user_class, is_user_module
 
 CACHED_FUNCTION_TYPE = type(functools.cache(abs))
 _FILE_TYPES = io.FileIO, io.BufferedReader, io.TextIOWrapper
+_LOCK_TYPES = type(threading.Lock()), type(threading.RLock()), threading.Condition
+_CSV_WRITER_TYPE = type(csv.writer(io.StringIO()))
 
 # The attributes of these libraries' objects are the user's data. Those of others include
 # caches, so `LibraryObject` compares them.
@@ -67,7 +70,7 @@ _DATA_MODULES = (
 # Their objects are constants, or belong to the process.
 _UNCOMPARED_PACKAGES = {
     *("__future__", "_pytest", "dataclasses", "logging", "operator", "os", "seqmail"),
-    *("decimal", "typing_extensions"),
+    *("_struct", "decimal", "re", "typing_extensions"),
     # A call stores compiled code, a drawing or intermediate results in their objects.
     *("matplotlib", "numba", "statsmodels"),
 }
@@ -165,6 +168,27 @@ def is_library_value(value: Any) -> bool:
     return has_hash and not (
         callable(value) or isinstance(value, tuple) or is_user_class(value_type)
     )
+
+
+def is_stateless_resource(value: Any) -> bool:
+    """Whether a handler can read back nothing that it has changed in this opaque object."""
+    value_type = type(value)
+    return (
+        _is_output_file(value)
+        or value_type in _LOCK_TYPES
+        or is_instance_of_library(value, "multiprocessing.synchronize", "Lock", "RLock")
+        or (issubclass(value_type, Mapping) and not issubclass(value_type, MutableMapping))
+    )
+
+
+def _is_output_file(value: Any) -> bool:
+    """A closed file counts as one."""
+    if not issubclass(type(value), io.IOBase):
+        return type(value) is _CSV_WRITER_TYPE
+    # A text file whose buffer is detached refuses every call.
+    with contextlib.suppress(ValueError):
+        return bool(value.closed or not value.readable())
+    return True
 
 
 def is_instance_of_library(value: Any, module_name: str, *class_names: str) -> bool:
@@ -293,11 +317,12 @@ def _hash_tensor(tensor: Any) -> Any:
 
 
 def hash_sparse_matrix(matrix: Any) -> Any:
-    # An operation that only reads may sort the entries in place.
-    entries = matrix.copy() if hasattr(matrix, "sum_duplicates") else matrix.tocoo(copy=True)
-    entries.sum_duplicates()
-    entries = entries.tocoo()
-    return entries.shape, *map(hash_array, (entries.row, entries.col, entries.data))
+    """It covers the order of the entries, which reads such as `max()` sort in place."""
+    entries = matrix.tocoo() if matrix.format in ("dok", "lil") else matrix
+    names = "data", "indices", "indptr", "offsets", "row", "col", "coords"
+    fields = [vars(entries).get(name, ()) for name in names]
+    arrays = [part for field in fields for part in (field if type(field) is tuple else [field])]
+    return matrix.shape, *map(hash_array, arrays)
 
 
 def _list_thread_values(local: threading.local) -> Any:
@@ -390,18 +415,19 @@ def _describe_library_object(value: Any, is_compared: bool) -> Description:
     is_opaque = value_type.__hash__ in (None, object.__hash__)
     if is_user_class(value_type):
         names = _find_library_names(value_type)
+        if (
+            is_opaque
+            and is_compared
+            and not has_user_pickling(value_type)
+            and has_hidden_state(value)
+        ):
+            return Description(iter(children), is_opaque=True, ignored_names=names)
         is_opaque = is_opaque and not names.isdisjoint(get_attributes(value))
     elif str(value_type.__module__).partition(".")[0] in _UNCOMPARED_PACKAGES:
         is_opaque = False
-    if is_instance_of_library(value, "sqlite3", "Cursor"):
-        children.append((".connection", value.connection))
     read_content: Callable[[], Any] | None = None
-    if is_compared and value_type in THREAD_OBJECT_TYPES:
-        read_content = ThreadObject(value).read_content
-    elif is_compared and value_type.__module__ in ("_hashlib", "_blake2") and value.digest_size:
+    if is_compared and value_type.__module__ in ("_hashlib", "_blake2") and value.digest_size:
         read_content = value.digest
-    elif is_compared and is_instance_of_library(value, "sqlite3", "Connection"):
-        read_content = build_database_reader(value)
     elif is_opaque and is_compared:
         library_object = LibraryObject(value, _has_own_watch, names)
         if library_object.start_comparing():
@@ -417,6 +443,7 @@ def _has_own_watch(value: Any) -> bool:
         is_user_class(type(value))
         or is_stream_proxy(value)
         or issubclass(type(value), logging.Logger)
+        or _is_output_file(value)
         or (_describe_memory(value) or _describe_iterator(value)) is not None
     )
 

@@ -6,7 +6,6 @@ decides when a check runs.
 
 import functools
 import gc
-import itertools
 import os
 import threading
 from collections import defaultdict
@@ -16,8 +15,22 @@ from typing import Any
 
 import numpy as np
 
-from seqmail._global_scan import MAX_OBJECT_COUNT, Global, GlobalScan, Path, scan
-from seqmail._global_values import Description, is_generator, is_instance_of_library, view_memory
+from seqmail._errors import StateError
+from seqmail._global_scan import (
+    MAX_OBJECT_COUNT,
+    Global,
+    GlobalScan,
+    Path,
+    get_variable_name,
+    scan,
+)
+from seqmail._global_values import (
+    Description,
+    is_generator,
+    is_instance_of_library,
+    is_stateless_resource,
+    view_memory,
+)
 from seqmail._native import (
     MIN_PROTECTED_BYTES,
     ChangeDetector,
@@ -172,6 +185,8 @@ class _WatchSet:
             watch = _ContainerWatch(owner, container, description.ignored_names)
             self._choose_group(watch.cost).add_watch(watch, container, watch.cost)
         if description.read_content is None:
+            if description.is_opaque and not is_stateless_resource(owner.value):
+                _opaque_globals.append(owner)
             return
         content_watch = _ContentWatch(owner, description)
         if issubclass(type(owner.value), np.ndarray):
@@ -195,11 +210,11 @@ class _WatchSet:
 class ResultWatch:
     """Watches the results of a cached function, which its callers share, until their eviction."""
 
-    def __init__(self, name: str, cached_function: Any) -> None:
-        self._path, self._function = (name, UNORDERED_LABEL), cached_function
+    def __init__(self, variable_name: str, cached_function: Any) -> None:
+        self._path, self._function = (variable_name, UNORDERED_LABEL), cached_function
         self._permanent_count = 0
         self._replace_results({})
-        for result in self._list_cached_objects():
+        for result in list_cached_results(cached_function):
             self.add_result(result, set())
 
     def add_result(self, result: Any, excluded_ids: set[int]) -> None:
@@ -221,7 +236,7 @@ class ResultWatch:
     def find_changes(self) -> list[Path]:
         paths = self._watches.find_changes()
         if len(self._results) > 2 * self._function.cache_info().currsize:
-            cached_ids = set(map(id, self._list_cached_objects()))
+            cached_ids = set(map(id, list_cached_results(self._function)))
             self._replace_results(
                 {key: self._results[key] for key in cached_ids & self._results.keys()}
             )
@@ -237,14 +252,6 @@ class ResultWatch:
         for result, excluded_ids in results.values():
             self._scan.add_globals([Global(self._path, result)], excluded_ids=excluded_ids)
 
-    def _list_cached_objects(self) -> list[Any]:
-        """A bounded cache refers to each key, result and link type, and then to its dictionary."""
-        _, *referents = gc.get_referents(self._function)
-        info = self._function.cache_info()
-        if info.maxsize is None:
-            return list(referents[0].values())
-        return referents[1 : 3 * info.currsize : 3]
-
 
 # The first group has the small globals nearest to their modules, and is compared after every turn.
 _watches = _WatchSet(_TURN_GROUP_COST)
@@ -252,6 +259,8 @@ _turn_group = _watches.groups[0]
 _result_watches: set[ResultWatch] = set()
 # The error for each path that is not a variable
 _messages: dict[Path, str] = {}
+# Those that need a declaration, and have none
+_opaque_globals: list[Global] = []
 # A forked child may have inherited the scan's lock from another thread.
 _node_process_id = os.getpid()
 # For each import that runs, whether its module is the user's
@@ -260,8 +269,27 @@ _import_ended = threading.Condition(scan.lock)
 
 
 def watch_globals() -> None:
+    """Raises `StateError` if one cannot be compared. One that appears later fails the turns."""
     scan.on_found = _watches.add_watches
     scan.add_new_modules()
+    if _opaque_globals:
+        raise StateError(_describe_opaque_globals())
+
+
+def watch_property_value(found: Global) -> None:
+    with scan.lock:
+        scan.add_globals([found])
+        if scan.on_found:
+            _report_changes([])
+
+
+def list_cached_results(cached_function: Any) -> list[Any]:
+    """A bounded cache refers to each key, result and link type, and then to its dictionary."""
+    _, *referents = gc.get_referents(cached_function)
+    info = cached_function.cache_info()
+    if info.maxsize is None:
+        return list(referents[0].values())
+    return referents[1 : 3 * info.currsize : 3]
 
 
 def watch_memory(array: Any, message: str) -> None:
@@ -323,6 +351,8 @@ def _find_changes(watches: Sequence[_ContainerWatch | _ContentWatch]) -> list[Pa
 def _report_changes(paths: list[Path]) -> None:
     if paths:
         fail_unchecked_turns(_messages.get(paths[0]) or _describe_change(paths[0]))
+    elif _opaque_globals:
+        fail_unchecked_turns(_describe_opaque_globals())
     is_complete = len(_watches.groups) == 1 and not (_watches.polled_watches or _result_watches)
     watch_every_turn(_turn_group.detector, is_complete)
 
@@ -353,15 +383,25 @@ def _is_equivalent(before: Any, after: Any) -> bool:
     )
 
 
-def _describe_change(path: Path) -> str:
-    def is_attribute(label: str) -> bool:
-        return label[1:].isidentifier() and not label.endswith("__")
+def _describe_opaque_globals() -> str:
+    paths = {get_variable_name(found.path): found for found in _opaque_globals}
+    subjects = [f"{''.join(path)} ({type(value).__qualname__})" for path, value in paths.values()]
+    return (
+        f"cannot check the global {', '.join(subjects)} for changes, which a failover would reset. "
+        "If no result depends on what it holds in this process, call "
+        f"seqmail.declare_external({', '.join(map(repr, paths))}) beside its definition. "
+        "Otherwise keep that data in an attribute of the actor"
+    )
 
-    variable = path[0] + "".join(itertools.takewhile(is_attribute, path[1:]))
+
+def _describe_change(path: Path) -> str:
+    variable = get_variable_name(path)
     remedy = "Keep the value in an attribute of the actor"
     value = scan.find_value(path)
     if is_instance_of_library(value, "torch", "Tensor") and value.requires_grad:
         remedy += ", or call requires_grad_(False) if only its grad changes"
+    if is_instance_of_library(value, "scipy.sparse", "spmatrix", "sparray"):
+        remedy += ", or call its sum_duplicates() where it is created if a read has sorted it"
     if is_generator(value):
         remedy = "Draw from context.random, or from a generator in an attribute of the actor"
     return (

@@ -9,12 +9,12 @@ from collections.abc import Callable
 from typing import Any
 
 from seqmail._cached_functions import select_caches, wrap_caches
+from seqmail._errors import StateError
 from seqmail._generator_state import find_table_addresses
 from seqmail._global_scan import scan
 from seqmail._global_values import view_memory
 from seqmail._global_watch import accept_changes_of_import, watch_globals, watch_memory
 from seqmail._native import call_with_streams
-from seqmail._process_settings import add_unsorted_matrices
 from seqmail._streams import install_stream_proxies, replaced_generators
 from seqmail._torch_streams import install_torch_streams
 from seqmail._turn_settings import (
@@ -26,15 +26,13 @@ from seqmail._user_code import is_user_spec
 
 def prepare_handler_process(seed: int) -> None:
     """Call it before `gc.freeze`, which hides the references that it replaces."""
-
-    def prepare_globals(found: list[Any]) -> None:
-        wrap_caches(select_caches(found), seed)
-        add_unsorted_matrices(found)
-
     _install_streams()
     capture_script_settings()
-    scan.on_modules_added = prepare_globals
-    watch_globals()
+    scan.on_modules_added = lambda found: wrap_caches(select_caches(found), seed)
+    try:
+        watch_globals()
+    except StateError as error:
+        sys.exit(f"error: {error}")
     for library in "random", "numpy":
         watch_memory(
             view_memory(find_table_addresses(replaced_generators[library])),

@@ -44,6 +44,8 @@ class LibraryObject:
         # By class and name. An attribute that the first reads have not seen is a cache if private.
         self._is_cache: dict[tuple[type, str], bool] = {}
         self._is_learning = True
+        # Pickling creates parts of these types anew, so they are compared by their content.
+        self._temporary_types: set[type] = set()
         self._detector: ChangeDetector | None = None
         self._digest: int | None = None
 
@@ -53,10 +55,14 @@ class LibraryObject:
             if self._compute_digest() is None:
                 return False
             self._is_learning = False
-            # Holding the parts keeps the `id` of a temporary one from being reused.
-            digest, _parts = self._compute_digest(), self.parts
-            self._digest = self._compute_digest()
-        return digest == self._digest
+            while True:
+                # Holding the parts keeps the `id` of a temporary one from being reused.
+                digest, parts = self._compute_digest(), {id(part): part for part in self.parts}
+                self._digest = self._compute_digest()
+                new_types = {type(part) for part in self.parts if id(part) not in parts}
+                if digest == self._digest or new_types <= self._temporary_types:
+                    return digest is not None and digest == self._digest
+                self._temporary_types |= new_types
 
     def read_digest(self) -> int | None:
         if self._detector is None or self._detector.has_changed():
@@ -91,7 +97,7 @@ class LibraryObject:
         if issubclass(value_type, type | ModuleType | FunctionType | weakref.ref):
             self.parts += [value] if value_type is FunctionType else []
             return id(value.__code__ if value_type is FunctionType else value)
-        if self._is_followed(value):
+        if value_type not in self._temporary_types and self._is_followed(value):
             self.parts.append(value)
             return id(value)
         return None
@@ -212,6 +218,15 @@ def _remove_broadcast(array: Any) -> Any:
 
 def is_empty(value: Any) -> bool:
     return value is None or value is False or (isinstance(value, CONTAINER_TYPES) and not value)
+
+
+def has_hidden_state(value: Any) -> bool:
+    """Whether a native base class of `value`, such as that of a connection, cannot be pickled."""
+    try:
+        value.__reduce_ex__(4)
+    except Exception:
+        return True
+    return False
 
 
 def _has_native_state(value_type: Any) -> bool:

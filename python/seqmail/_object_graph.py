@@ -101,6 +101,18 @@ def iterate_children(value: Any) -> Iterator[Child]:
                 yield f".{name}", item
 
 
+def iterate_objects(root: Any, is_included: Callable[[Any], object]) -> Iterator[Any]:
+    """Like `walk_objects`, without paths, which would take quadratic memory for a long chain."""
+    pending, visited = deque([root]), {id(root)}
+    while pending:
+        if is_included(parent := pending.popleft()):
+            yield parent
+            for _, child in iterate_children(parent):
+                if id(child) not in visited:
+                    visited.add(id(child))
+                    pending.append(child)
+
+
 def walk_objects(
     root: Any, root_path: str, should_enter: Callable[[Any], bool] = lambda _: True
 ) -> Iterator[Child]:

@@ -19,12 +19,12 @@ from numpy.typing import NDArray
 from seqmail._errors import StateError
 from seqmail._generator_state import restore_generators
 from seqmail._hashed_containers import RefillingUnpickler, refill_containers
-from seqmail._instance_keys import add_key_to_reduction, instance_keys
 from seqmail._load_check import check_loaded_state
 from seqmail._loading import Load, current_load, set_state
 from seqmail._native import Address
 from seqmail._random import restore_generator
 from seqmail._reducers import reduce_special_object
+from seqmail._result_markers import add_marker_to_reduction, marked_instances
 from seqmail._sentinels import SentinelId, restore_sentinel
 from seqmail._streams import Streams
 
@@ -45,7 +45,7 @@ _COMPLETE_KEY_PACKAGES = {"datetime", "fractions", "pandas", "pathlib", "uuid"}
 
 def _reduce_state_object(value: Any) -> Any:
     reduced = reduce_special_object(value)
-    return add_key_to_reduction(value, reduced) if id(value) in instance_keys else reduced
+    return add_marker_to_reduction(value, reduced) if id(value) in marked_instances else reduced
 
 
 class StatePickler(pickle.Pickler):

@@ -6,8 +6,9 @@ A turn starts with the script's settings and the actor's earlier changes, which 
 
 import contextlib
 import contextvars
+import importlib
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -15,15 +16,11 @@ import numpy as np
 from seqmail._global_scan import resolve_path, scan
 from seqmail._native import get_streams, set_turn_context
 from seqmail._object_graph import is_constant
-from seqmail._process_settings import (
-    MODULE_NAMES,
-    SETTINGS_NAME,
-    apply_process_settings,
-    collect_process_settings,
-    has_process_changes,
-    install_setter_hooks,
-    read_process_settings,
-    use_process_settings,
+from seqmail._process_settings import MODULE_NAMES, install_setter_guards
+from seqmail._stored_settings import (
+    PROCESS_SETTINGS_NAME,
+    check_process_settings,
+    describe_process_differences,
 )
 from seqmail._user_code import is_user_spec
 
@@ -108,7 +105,7 @@ _context = contextvars.Context()
 
 def capture_script_settings() -> None:
     for module_name in sys.modules.keys() & MODULE_NAMES:
-        install_setter_hooks(module_name)
+        install_setter_guards(module_name)
     _add_libraries(set(sys.modules), contextvars.copy_context())
     _publish_context(dict(contextvars.copy_context()))
 
@@ -120,7 +117,7 @@ def accept_settings_of_import(spec: Any, import_module: Callable[[], Any]) -> An
     old_values, old_context = _read_all_values(), contextvars.copy_context()
     module = import_module()
     if spec.name in MODULE_NAMES:
-        install_setter_hooks(spec.name)
+        install_setter_guards(spec.name)
     for name, values in list(_script_values.items()):
         values |= _list_changes(old_values.get(name, values), _read_values(name))
     _add_libraries({spec.name}, contextvars.Context())
@@ -131,8 +128,9 @@ def accept_settings_of_import(spec: Any, import_module: Callable[[], Any]) -> An
 def apply_settings() -> None:
     streams = get_streams(should_create=False)
     settings = {} if streams is None else streams.settings
-    apply_process_settings(settings.get(SETTINGS_NAME, {}))
-    for name in _explicit_names | (settings.keys() - {SETTINGS_NAME}):
+    if PROCESS_SETTINGS_NAME in settings:
+        check_process_settings(settings[PROCESS_SETTINGS_NAME])
+    for name in _explicit_names | (settings.keys() - {PROCESS_SETTINGS_NAME}):
         if name == _VARIABLES_NAME:
             _set_variables(settings[name])
             continue
@@ -152,49 +150,43 @@ def collect_settings() -> None:
         if variables or not _LIBRARIES[name].uses_context
     }
     changes[_VARIABLES_NAME] = _index_by_path(variables)
-    streams = get_streams(should_create=False)
-    own_values = {} if streams is None else streams.settings.get(SETTINGS_NAME, {})
-    changes[SETTINGS_NAME] = collect_process_settings(own_values)
-    if has_process_changes():
-        set_turn_context(_context, True)
     settings = _select_settings(changes)
     if (streams := get_streams(should_create=bool(settings))) is not None:
         streams.revision += settings != streams.settings
         streams.settings = settings
 
 
-def read_settings() -> dict[str, Values]:
-    """Returns the settings in effect that differ from the script's. Only a node has any."""
-    if not _script_values:
-        return {}
-    # A read of the context of `decimal` may set its variable.
-    all_values = contextvars.copy_context().run(_read_all_values)
-    changes = {name: _list_changes(_script_values[name], all_values[name]) for name in all_values}
-    changes[_VARIABLES_NAME] = _index_by_path(_list_changed_variables(_context))
-    changes[SETTINGS_NAME] = read_process_settings()
-    return _select_settings(changes)
-
-
-def call_with_settings(settings: dict[str, Values], function: Callable[[], Any]) -> Any:
-    """Applies the script's settings and `settings` for one call. A load runs outside of turns."""
+def call_with_script_settings(function: Callable[[], Any]) -> Any:
+    """Only a node has captured them. Elsewhere `function` gets the settings in effect."""
 
     def call_function() -> Any:
         with contextlib.ExitStack() as stack:
-            stack.enter_context(use_process_settings(settings.get(SETTINGS_NAME, {})))
-            if _script_values and has_process_changes():
-                set_turn_context(_context, True)
-            _set_variables(settings.get(_VARIABLES_NAME, {}))
-            for name in _LIBRARIES.keys() & {*_script_values, *settings}:
-                library = _LIBRARIES[name]
-                old_values = library.read_values(module := __import__(library.module_name))
-                values = _script_values.get(name, old_values) | settings.get(name, {})
+            for name, values in list(_script_values.items()):
+                library, old_values = _LIBRARIES[name], _read_values(name)
                 if values != old_values:
+                    module = sys.modules[library.module_name]
                     stack.callback(library.write_values, module, old_values)
                     library.write_values(module, values)
             return function()
 
-    # A client has not captured the script's settings.
-    return (_context.copy() if _script_values else contextvars.copy_context()).run(call_function)
+    return _context.copy().run(call_function) if _script_values else function()
+
+
+def list_differences_from_script(settings: dict[str, Values]) -> list[str]:
+    """Describes each of `settings` that has another value in the script."""
+
+    def describe_differences() -> Iterator[str]:
+        yield from describe_process_differences(settings.get(PROCESS_SETTINGS_NAME, {}))
+        for path, value in settings.get(_VARIABLES_NAME, {}).items():
+            with contextlib.suppress(ImportError, KeyError):
+                if contextvars.copy_context().get(resolve_path(path)) != value:
+                    yield f"the context variable {''.join(path)} = {value!r}"
+        for name in sorted(settings.keys() & _LIBRARIES.keys()):
+            importlib.import_module(_LIBRARIES[name].module_name)
+            for key, value in _list_changes(_read_values(name), settings[name]).items():
+                yield f"the {name} setting {key} = {value!r}"
+
+    return list(call_with_script_settings(lambda: list(describe_differences())))
 
 
 def _set_variables(values: Values) -> None:
@@ -220,7 +212,7 @@ def _publish_context(variables: Values) -> None:
     for name, values in list(_script_values.items()):
         if not _LIBRARIES[name].uses_context or values != context.copy().run(_read_values, name):
             _explicit_names.add(name)
-    set_turn_context(_context := context, bool(_explicit_names) or has_process_changes())
+    set_turn_context(_context := context, bool(_explicit_names))
 
 
 def _read_values(name: str) -> Values:

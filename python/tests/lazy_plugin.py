@@ -2,7 +2,7 @@
 
 import random
 
-from test_globals import REGISTRY
+from global_application import REGISTRY
 
 REGISTRY["plugin"] = random.random()
 CALLS: list[int] = []

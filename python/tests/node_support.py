@@ -37,8 +37,11 @@ class Node(NamedTuple):
         address = Address(actor_class, self.find_key(actor_class, min_key))
         return self.cluster.connect().request(address, expression)
 
-    def wait_for_error(self, actor_class: type[Evaluator], expression: str) -> str:
-        client, address = self.cluster.connect(), Address(actor_class, self.find_key(actor_class))
+    def wait_for_error(
+        self, actor_class: type[Evaluator], expression: str, min_key: int = 0
+    ) -> str:
+        address = Address(actor_class, self.find_key(actor_class, min_key))
+        client = self.cluster.connect()
         client.start_request(address, expression)
         return self.cluster.wait_until(
             lambda: client.get_failures().get(address), allow_failures=True

@@ -1,200 +1,18 @@
 """A `functools` cache gives the same results in every process, or its use is an error."""
 
-import cmath  # noqa: F401
 import contextlib
-import dataclasses
-import functools
-import importlib
-import math  # noqa: F401
 import subprocess
 import sys
-import time
-import weakref
 from collections.abc import Iterator
-from decimal import Decimal  # noqa: F401
-from fractions import Fraction  # noqa: F401
 from pathlib import Path
-from types import MappingProxyType  # noqa: F401
-from typing import Any
 
 import numpy as np
-import pandas as pd  # noqa: F401
 import pytest
-from scipy.sparse.linalg import eigs, eigsh, svds  # noqa: F401
 
 import seqmail
-from node_support import Evaluator, Node, iterate_unused_nodes
+from cached_function_application import Module, app
+from node_support import Node, iterate_unused_nodes
 from seqmail.testing import LocalCluster
-
-app = seqmail.App("cached-functions")
-
-
-@dataclasses.dataclass(frozen=True)
-class Config:
-    size: int = 3
-
-
-class Encoder:
-    @functools.cached_property
-    def activation(self) -> Any:
-        return lambda value: 2 * value
-
-    @functools.cached_property
-    def decoder(self) -> "Encoder":
-        return Encoder()
-
-    @functools.cached_property
-    def images(self) -> Any:
-        time.sleep(0.5)
-        return np.ones(3)
-
-    @functools.cached_property
-    def weight(self) -> float:
-        return np.random.rand()
-
-
-@functools.cache
-def permutation(size: int) -> Any:
-    return np.random.permutation(size).tolist()
-
-
-@functools.cache
-def get_code(key: Any) -> float:
-    return np.random.rand()
-
-
-@functools.cache
-def sum_draws(count: int) -> float:
-    return np.random.rand() + sum_draws(count - 1) if count else 0
-
-
-@functools.cache
-def get_prior(key: Any) -> Any:
-    return np.ones(3)
-
-
-@functools.lru_cache(4)
-def get_kernel(key: Any) -> Any:
-    return np.ones(3)
-
-
-def create_codebook() -> Any:
-    return functools.cache(lambda key: np.random.rand())
-
-
-@dataclasses.dataclass(frozen=True)
-class Tree:
-    key: int
-    children: tuple["Tree", ...] = ()
-    value: int = dataclasses.field(default=0, compare=False)
-
-    def __hash__(self) -> int:
-        return self.key
-
-
-@functools.cache
-def double_tree(tree: Tree) -> Tree:
-    return Tree(tree.key + 1, (tree, tree))
-
-
-@dataclasses.dataclass
-class Neuron:
-    potential: float = 0.0
-
-    def __hash__(self) -> int:
-        return 0
-
-
-class Sampler:
-    def __call__(self, key: int) -> float:
-        return np.random.rand()
-
-
-@functools.cache
-def get_encoders(key: int) -> list[Encoder]:
-    return [Encoder(), Encoder()]
-
-
-class Adapter(Encoder):
-    def __init__(self, parent: Any) -> None:
-        self.parent = parent
-
-    def __reduce__(self) -> Any:
-        return Adapter, (self.parent,)
-
-    @functools.cached_property
-    def parts(self) -> Any:
-        return self.parent.parts
-
-
-@functools.cache
-def build_adapter_chain(length: int) -> Any:
-    return functools.reduce(lambda parent, _: Adapter(parent), range(length), None)
-
-
-@functools.cache
-def build_population(size: int) -> list[Encoder]:
-    return [Encoder() for _ in range(size)]
-
-
-@functools.cache
-def build_unordered_population() -> frozenset[Encoder]:
-    return frozenset([Encoder()])
-
-
-SAMPLERS = [functools.cache(Sampler().__call__) for _ in range(2)]
-get_second_code = functools.cache(get_code.__wrapped__)
-get_sample = functools.cache(Sampler())
-get_dispatched_code = functools.singledispatch(lambda key: 0.0)
-get_dispatched_code.register(int, create_codebook())
-UNORDERED_ENCODERS = frozenset([Encoder()])
-CODEBOOKS = [create_codebook(), create_codebook()]
-ENCODER = Encoder()
-for function in get_code, get_prior, get_kernel:
-    function("first")
-    function("second")
-REFERENCES: list[weakref.ref[Any]] = []
-seqmail.declare_cache("REFERENCES")
-
-
-@app.actor(1)
-class Module(Evaluator):
-    def __init__(self, key: int) -> None:
-        self.weights, self.generator = np.ones(3), np.random.default_rng(0)
-
-    @functools.cache  # noqa: B019
-    def get_trace(self) -> Any:
-        return {"trace": np.ones(4).reshape(2, 2)}
-
-    @functools.cache  # noqa: B019
-    def get_views(self) -> Any:
-        return [self.weights, self.weights[1:], np.poly1d(self.weights)]
-
-    @functools.cache  # noqa: B019
-    def get_weights(self) -> Any:
-        return self.weights
-
-    @functools.cache  # noqa: B019
-    def get_noise(self, index: int) -> float:
-        return self.generator.random() if index > 20 else 0
-
-    @functools.cache  # noqa: B019
-    def get_draw(self, create_generator: Any, seed: int | None) -> Any:
-        return create_generator(seed).random()
-
-    @functools.cache  # noqa: B019
-    def get_value(self, expression: str, key: Any = None) -> Any:
-        return eval(f"lambda self: {expression}")(self)
-
-    @functools.cache  # noqa: B019
-    def get_chain(self, container_type: type) -> Any:
-        return functools.reduce(lambda tail, _: container_type([tail]), range(3000), None)
-
-
-clear_values = Module.get_value.cache_clear
-# No replacement reaches the item of a set, which must not count as a changed global.
-CLEAR_METHODS = {get_kernel.cache_clear}
-CLEAR_REGISTRY: list[Any] = []
 
 
 @pytest.fixture(scope="module")
@@ -203,14 +21,9 @@ def unused_nodes() -> Iterator[Iterator[Node]]:
         yield nodes
 
 
-def get_late_code() -> Any:
-    return importlib.import_module("lazy_settings").get_code(1)
-
-
 def test_random_results_are_the_same_on_every_node() -> None:
     expressions = [
         *("CODEBOOKS[0](1)", "CODEBOOKS[1](1)", "get_code(Config)"),
-        *(f"get_encoders({key})[{index}].weight" for key in range(20) for index in (0, 1)),
         *("SAMPLERS[0](1)", "SAMPLERS[1](1)", "get_second_code(1)", "get_code(0.0)"),
         *("get_sample(1)", "get_dispatched_code(1)", "get_code(np.longdouble(0.5))"),
         "get_code(functools.reduce(lambda tree, _: double_tree(tree), range(60), Tree(0)))",
@@ -275,8 +88,8 @@ def test_unseeded_generator_of_a_cached_method_depends_only_on_its_actor() -> No
 def test_cached_method_may_leave_a_generator_unused(unused_nodes: Iterator[Node]) -> None:
     node = next(unused_nodes)
     for call in (
-        "eigsh(np.diag([1.0, 2, 3, 4]), 1, v0=np.ones(4))[0][0]",
-        "svds(np.diag([1.0, 2, 3, 4]), 1, v0=np.ones(4))[1][0]",
+        "import_solvers().eigsh(np.diag([1.0, 2, 3, 4]), 1, v0=np.ones(4))[0][0]",
+        "import_solvers().svds(np.diag([1.0, 2, 3, 4]), 1, v0=np.ones(4))[1][0]",
         "np.random.PCG64(0).jumped().random_raw()",
     ):
         assert node.evaluate_expression(Module, f"self.get_value({call!r}, object())") > 0
@@ -308,7 +121,7 @@ def test_cached_method_without_a_result_may_leave_a_generator_unused(
 def test_cached_method_with_a_solver_runs_once(
     unused_nodes: Iterator[Node], solver: str, start_vector: str
 ) -> None:
-    solve = f"{solver}(np.diag([1.0, 2, 3, 4]), 1, v0={start_vector})[0][0]"
+    solve = f"import_solvers().{solver}(np.diag([1.0, 2, 3, 4]), 1, v0={start_vector})[0][0]"
     call = f"self.weights.fill(self.weights[0] + 1) or (lambda radius={solve}: radius)"
     expression = f"self.get_value({call!r}, object())(), self.weights[0]"
     assert next(unused_nodes).evaluate_expression(Module, expression) == pytest.approx((4, 2))
@@ -409,7 +222,7 @@ def test_result_may_refer_to_its_actor(unused_nodes: Iterator[Node]) -> None:
     results = [
         *("self.handle_request", "lambda: self.weights", "self.weights.sum"),
         *("functools.partial(np.dot, self.weights)", "MappingProxyType(vars(self))"),
-        "pd.DataFrame(self.weights, copy=False)",
+        "__import__('pandas').DataFrame(self.weights, copy=False)",
     ]
     node.evaluate_expression(Module, f"len(list(map(self.get_value, {results})))")
     assert node.evaluate_expression(Module, "self.weights.fill(2) or self.weights.sum()") == 6
@@ -481,7 +294,9 @@ def test_overlapping_turns_share_one_value_of_a_property(unused_nodes: Iterator[
 def test_numbers_do_not_depend_on_the_order_of_imports(
     unused_nodes: Iterator[Node], tmp_path: Path
 ) -> None:
-    (tmp_path / "world.py").write_text(f"import {__name__} as model; WORLD = model.Encoder()")
+    (tmp_path / "world.py").write_text(
+        f"import {Module.__module__} as model; WORLD = model.Encoder()"
+    )
     (tmp_path / "agent.py").write_text("from world import WORLD")
     expression = f"sys.path.append({str(tmp_path)!r}) or __import__({{!r}}).WORLD.weight"
     first, second = (
@@ -507,16 +322,23 @@ def test_lazy_parts_of_a_global_keep_their_identity() -> None:
         assert client.request(address, f"self.parts == {parts}")
 
 
-def test_property_of_a_stored_result_keeps_its_numbers_through_restarts() -> None:
-    with LocalCluster(app, 2) as cluster:
-        client, address = cluster.connect(), seqmail.Address(Module, 0)
-        client.request(address, "setattr(self, 'parts', get_encoders(1))")
-        cluster.restart_all()
-        client.request(address, "self.parts.append(self.parts[0].decoder)")
-        cluster.restart_all()
-        expression = "[part.weight for part in (*get_encoders(1), get_encoders(1)[0].decoder)]"
-        expected = client.request(address, expression)
-        assert client.request(address, "[part.weight for part in self.parts]") == expected
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "get_encoders(1)[0].weight",
+        "get_encoders(1)[0].decoder.weight",
+        "get_encoders(1)[0].sign",
+        "list(map(build_evicted_encoder, range(100)))[50].weight",
+        "self.get_value('[Adapter(self), *[Adapter(self.weights)] * 2]')[1].weight",
+    ],
+)
+def test_random_property_of_a_cached_result_is_refused(
+    unused_nodes: Iterator[Node], expression: str
+) -> None:
+    node = next(unused_nodes)
+    seeded_weight = node.evaluate_expression(Module, "get_encoders(1)[0].seeded_weight")
+    assert seeded_weight == np.random.default_rng(5).random()
+    assert "Draw them where the instance is created" in node.wait_for_error(Module, expression)
 
 
 @pytest.mark.parametrize(
@@ -537,16 +359,6 @@ def test_cached_method_leaves_the_state_its_actors_stream(
     assert node.evaluate_expression(Module, expression)[2] == np.random.RandomState(5).rand()
 
 
-def test_new_instances_of_a_cached_method_keep_their_numbers_through_a_restart() -> None:
-    call = "self.get_value('[Adapter(self), *[Adapter(self.weights)] * 2]')"
-    expression = f"[adapter.weight for adapter in {call}[1:]]"
-    with LocalCluster(app, 2) as cluster:
-        client, address = cluster.connect(), seqmail.Address(Module, 0)
-        expected = client.request(address, expression)
-        cluster.restart_all()
-        assert client.request(address, expression) == expected
-
-
 def test_stored_result_may_be_a_deep_chain(unused_nodes: Iterator[Node]) -> None:
     node = next(unused_nodes)
     client, address = node.cluster.connect(), seqmail.Address(Module, node.find_key(Module))
@@ -557,16 +369,26 @@ def test_stored_result_may_be_a_deep_chain(unused_nodes: Iterator[Node]) -> None
     assert address not in client.get_failures()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the instance has no key")
-@pytest.mark.parametrize("call", ["build_population(1500)", "build_unordered_population()"])
-def test_every_instance_of_a_stored_result_gets_the_same_numbers(call: str) -> None:
+def test_random_property_of_a_stored_result_is_refused_after_restarts() -> None:
+    calls = [
+        *("get_encoders(0)", "get_encoders(1)", "[get_encoders(2)[0].decoder]"),
+        *("build_population(1500)", "build_unordered_population()", "build_ring(9, self)"),
+    ]
+    addresses = [seqmail.Address(Module, key) for key in range(len(calls))]
     with LocalCluster(app, 2) as cluster:
-        client, addresses = cluster.connect(), [seqmail.Address(Module, key) for key in (0, 1)]
-        for address in addresses:
+        client = cluster.connect()
+        for address, call in zip(addresses, calls, strict=True):
             client.request(address, f"setattr(self, 'parts', list({call}))")
         cluster.restart_all()
-        first, second = (client.request(address, "self.parts[-1].weight") for address in addresses)
-        assert first == second
+        # The second load reads the state that a loaded actor has saved.
+        for address in addresses:
+            client.request(address, "self.parts.insert(0, None)")
+        cluster.restart_all()
+        for address in addresses:
+            client.start_request(address, "self.parts[-1].weight")
+        cluster.wait_until(lambda: len(client.get_failures()) == len(calls), allow_failures=True)
+        for error in client.get_failures().values():
+            assert "Encoder.weight draws random numbers" in error
 
 
 MODEL = """

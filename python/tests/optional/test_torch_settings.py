@@ -79,13 +79,14 @@ def test_modes_and_large_seeds_follow_the_script_and_the_actor(
         assert cluster.connect().request(addresses[0], "torch.rand(1).item()") != number
 
 
-def test_settings_of_the_process_follow_their_actor() -> None:
-    change = "torch.set_default_dtype(torch.float64), torch.use_deterministic_algorithms(True)"
+@pytest.mark.parametrize(
+    "change", ["torch.set_default_dtype(torch.float64)", "torch.use_deterministic_algorithms(True)"]
+)
+def test_change_of_a_process_setting_is_refused(change: str) -> None:
+    repeat = "torch.set_default_dtype(torch.float32), torch.use_deterministic_algorithms(False)"
     read = "torch.ones(1).dtype, torch.are_deterministic_algorithms_enabled()"
     with LocalCluster(app, 2) as cluster:
         node = Node(cluster, 0)
-        address = seqmail.Address(Module, node.find_key(Module))
-        node.evaluate_expression(Module, change)
+        node.evaluate_expression(Module, repeat)
+        assert "is a setting of the whole process" in node.wait_for_error(Module, change)
         assert node.evaluate_expression(Module, read, 1000) == (torch.float32, False)
-        cluster.restart_all()
-        assert cluster.connect().request(address, read) == (torch.float64, True)
