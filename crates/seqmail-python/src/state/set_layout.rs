@@ -61,14 +61,10 @@ pub fn apply_set_layout(
 /// From Python 3.14 a tuple keeps its hash, in the one field between its length and its items.
 #[pyfunction]
 pub fn clear_tuple_hashes(py: Python<'_>, tuples: Vec<Bound<'_, PyTuple>>) -> PyResult<()> {
-    let byte_count: usize = py.get_type::<PyTuple>().getattr("__basicsize__")?.extract()?;
-    if byte_count == size_of::<ffi::PyVarObject>() + size_of::<ffi::Py_hash_t>() {
+    if has_tuple_hash_field(py)? {
         for tuple in tuples {
             // SAFETY: the tuple is alive and has that field, and the thread is attached.
-            unsafe {
-                let header = tuple.as_ptr().cast::<ffi::PyVarObject>();
-                header.add(1).cast::<ffi::Py_hash_t>().write(UNKNOWN_HASH);
-            }
+            unsafe { (*tuple.as_ptr().cast::<TupleFields>()).hash = UNKNOWN_HASH };
         }
     }
     Ok(())
@@ -92,6 +88,13 @@ struct SetFields {
     finger: isize,
     inline_table: [Entry; INLINE_SLOT_COUNT],
     weak_references: *mut ffi::PyObject,
+}
+
+/// Its items follow.
+#[repr(C)]
+struct TupleFields {
+    header: ffi::PyVarObject,
+    hash: isize,
 }
 
 #[repr(C)]
@@ -180,6 +183,31 @@ fn get_fields(set: &Bound<'_, PyAny>) -> PyResult<*mut SetFields> {
 unsafe fn get_entries<'a>(fields: *const SetFields) -> &'a [Entry] {
     // SAFETY: a set's table has `mask + 1` slots.
     unsafe { slice::from_raw_parts((*fields).table, (*fields).mask as usize + 1) }
+}
+
+/// Returns an error if this interpreter's tuples have other fields than those of `TupleFields`.
+fn has_tuple_hash_field(py: Python<'_>) -> PyResult<bool> {
+    static HAS_FIELD: PyOnceLock<bool> = PyOnceLock::new();
+    let has_field = HAS_FIELD.get_or_try_init(py, || {
+        let tuple = PyTuple::new(py, [1, 2])?;
+        let byte_count: usize = tuple.get_type().getattr("__basicsize__")?.extract()?;
+        if byte_count == size_of::<ffi::PyVarObject>() {
+            return Ok(false);
+        }
+        // SAFETY: the tuple is alive, and its size is checked before each call.
+        let read_hash = || unsafe { (*tuple.as_ptr().cast::<TupleFields>()).hash };
+        let is_expected = byte_count == size_of::<TupleFields>()
+            && read_hash() == UNKNOWN_HASH
+            && tuple.hash()? == read_hash();
+        is_expected.then_some(true).ok_or_else(|| {
+            StateError::new_err(format!(
+                "keys with their own __hash__ cannot be loaded in Python {}, whose tuples have an \
+                 unknown layout; use an earlier version",
+                Python::version_str()
+            ))
+        })
+    })?;
+    Ok(*has_field)
 }
 
 /// Returns the static object that marks the slot of a removed element, or an error if this
