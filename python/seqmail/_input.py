@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 
 from seqmail._global_values import is_instance_of_library
+from seqmail._message_pickling import check_first_instance, dump_message
 from seqmail._padding import clear_padding
 from seqmail._reducers import reduce_special_object
 from seqmail._streams import reduce_global_generator
@@ -17,7 +18,7 @@ from seqmail._streams import reduce_global_generator
 
 def dump_input(message: Any) -> bytes:
     if "torch" not in sys.modules:
-        return pickle.dumps(message, 5)
+        return dump_message(message)
     file = io.BytesIO()
     _TensorPickler(file, 5).dump(message)
     return file.getvalue()
@@ -88,6 +89,6 @@ class _TensorPickler(pickle.Pickler):
     @staticmethod
     def reducer_override(value: Any) -> Any:
         if not is_instance_of_library(value, "torch", "Tensor"):
-            return NotImplemented
+            return check_first_instance(value)
         is_leaf = value.grad_fn is None
         return reduce_special_object(value if is_leaf else value.detach().requires_grad_())

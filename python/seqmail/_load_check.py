@@ -30,10 +30,9 @@ from seqmail._subclasses import (
     REDUCE_NAMES,
     get_added_attributes,
     has_user_method,
-    has_user_pickling,
     list_items,
 )
-from seqmail._user_code import is_user_class
+from seqmail._type_changes import REGISTRY_REMEDY, is_other_registry, may_change_type
 
 _REMEDY = "Give its class a __reduce__ that restores it, or keep its data instead"
 _IMMUTABLE_TYPES = (*ATOM_TYPES, tuple, frozenset, np.generic, MethodType)
@@ -90,7 +89,9 @@ class _Comparison:
         live, loaded = pair.live, pair.loaded
         if live is loaded:
             return []
-        if type(live) is not type(loaded) and _may_change_type(type(live)):
+        if type(live) is not type(loaded) and may_change_type(type(live)):
+            if is_other_registry(type(live), type(loaded)):
+                raise LoadDifferenceError(f"{pair.path} cannot be saved. {REGISTRY_REMEDY}")
             return []
         _require_equal("the type", type(live), type(loaded))
         if type(live) in ATOM_TYPES:
@@ -174,13 +175,6 @@ def _require_equal(subject: str, live: Any, loaded: Any) -> None:
     if live != loaded and repr(live) != repr(loaded):
         values = map(reprlib.repr, (live, loaded))
         raise _DifferenceError("has {} {}, and would have {} after a load".format(subject, *values))
-
-
-def _may_change_type(value_type: type) -> bool:
-    """A class's own `__reduce__` decides, as that of an iterator does."""
-    if is_user_class(value_type):
-        return has_user_pickling(value_type)
-    return not has_default_pickling(value_type)
 
 
 def _is_user_value(pair: _Pair) -> bool:

@@ -1,5 +1,6 @@
 """States and messages with a library's object whose own pickling copies or changes a value."""
 
+import pickle
 from typing import Any
 
 import numpy as np
@@ -8,10 +9,11 @@ import scipy.spatial
 import scipy.stats
 
 import seqmail
-from seqmail.testing import LocalCluster, StateRecorder
+from seqmail._message_pickling import dump_message
+from seqmail.testing import StateRecorder
 
 app = seqmail.App("library-pickling")
-KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError)
+LOST_SHARING = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a documented limit")
 
 
 @app.actor(1, verify_every_save=True)
@@ -19,8 +21,8 @@ class Holder:
     def __init__(self, key: int) -> None:
         self.values: Any = None
 
-    def handle_request(self, context: seqmail.Context, reply_to: Any, distribution: Any) -> None:
-        context.reply(reply_to, float(distribution.cdf(5.0)))
+    def handle(self, context: seqmail.Context, sender: seqmail.Address, message: Any) -> None:
+        pass
 
 
 class LabeledPolynomial(np.polynomial.Polynomial):
@@ -55,14 +57,14 @@ def test_tree_beside_its_points_is_saved() -> None:
     assert tree.query(points)[1].tolist() == [0, 1, 2]
 
 
-@KNOWN_ISSUE
+@LOST_SHARING
 def test_tree_keeps_sharing_its_points() -> None:
     points = np.eye(3)
     tree, points = reload_values(scipy.spatial.KDTree(points), points)
     assert np.shares_memory(tree.data, points)
 
 
-@KNOWN_ISSUE
+@LOST_SHARING
 def test_iterator_keeps_reading_its_dictionary() -> None:
     rates = {"a": 1}
     iterator, rates = reload_values(iter(rates.values()), rates)
@@ -70,8 +72,26 @@ def test_iterator_keeps_reading_its_dictionary() -> None:
     assert next(iterator) == 2
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="SciPy 1.17 loads a StandardNormal")
-def test_message_keeps_the_parameters_of_a_distribution() -> None:
-    with LocalCluster(app) as cluster:
-        distribution = scipy.stats.Normal(mu=5.0, sigma=2.0)
-        assert cluster.connect().request(seqmail.Address(Holder, 0), distribution) == 0.5
+class Registry:
+    """Like Pint's, it generates a class, whose instances load into the default registry."""
+
+    def __init__(self) -> None:
+        members = {"__module__": "json", "__reduce__": lambda _: (load_quantity, ())}
+        self.quantity_type = type("JSONDecoder", (), members)
+
+
+REGISTRIES = Registry(), Registry()
+
+
+def load_quantity() -> Any:
+    return REGISTRIES[0].quantity_type()
+
+
+def test_object_of_another_registry_is_refused() -> None:
+    default_quantity, other_quantity = (registry.quantity_type() for registry in REGISTRIES)
+    assert type(reload_values(default_quantity)[0]) is type(default_quantity)
+    assert dump_message(default_quantity) == pickle.dumps(default_quantity, 5)
+    with pytest.raises(seqmail.StateError, match=r"self.values\[0\] .* another registry"):
+        reload_values(other_quantity)
+    with pytest.raises(TypeError, match="another registry"):
+        dump_message(other_quantity)

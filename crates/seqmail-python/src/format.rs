@@ -4,13 +4,16 @@ use numpy::{PyArrayDescr, PyArrayDescrMethods, PyUntypedArrayMethods};
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::intern;
 use pyo3::prelude::*;
-use pyo3::types::{PyBytes, PyList};
+use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
 use smallvec::SmallVec;
 
+use crate::address::Address;
 use crate::array::{Array, cast_plain_array, concatenate_bytes, read_contiguous};
 use crate::interpreter::import_cached;
 
 const PICKLE_PROTOCOL: u8 = 5;
+/// A larger message takes much longer to pickle than the check of its classes takes to start.
+const MAX_PLAIN_OBJECT_COUNT: usize = 128;
 
 pub enum Format {
     Pickle,
@@ -59,6 +62,10 @@ impl Format {
     #[inline]
     pub fn encode<'py>(&self, value: &Bound<'py, PyAny>) -> PyResult<Encoded<'py>> {
         match self {
+            Self::Pickle if !is_small_plain_value(value, &mut { MAX_PLAIN_OBJECT_COUNT }) => {
+                let dump = import_cached!(value.py(), "seqmail._message_pickling", "dump_message")?;
+                Ok(Encoded::Bytes(dump.call1((value,))?.cast_into()?))
+            }
             Self::Pickle => {
                 let dumps = import_cached!(value.py(), "pickle", "dumps")?;
                 Ok(Encoded::Bytes(dumps.call1((value, PICKLE_PROTOCOL))?.cast_into()?))
@@ -109,6 +116,31 @@ impl Format {
             Some(*end)
         };
         Some(parts.iter().scan(0, add_rows).collect())
+    }
+}
+
+/// Whether `value` has at most `remaining_count` objects, none of whose classes needs a check.
+fn is_small_plain_value(value: &Bound<'_, PyAny>, remaining_count: &mut usize) -> bool {
+    if *remaining_count == 0 {
+        return false;
+    }
+    *remaining_count -= 1;
+    let mut is_plain = |item: Bound<'_, PyAny>| is_small_plain_value(&item, remaining_count);
+    if let Ok(tuple) = value.cast_exact::<PyTuple>() {
+        tuple.iter().all(is_plain)
+    } else if let Ok(list) = value.cast_exact::<PyList>() {
+        list.iter().all(is_plain)
+    } else if let Ok(dictionary) = value.cast_exact::<PyDict>() {
+        dictionary.iter().all(|(key, item)| is_plain(key) && is_plain(item))
+    } else {
+        value.is_none()
+            || value.is_exact_instance_of::<PyInt>()
+            || value.is_exact_instance_of::<PyFloat>()
+            || value.is_exact_instance_of::<PyString>()
+            || value.is_exact_instance_of::<PyBool>()
+            || value.is_exact_instance_of::<PyBytes>()
+            || value.is_exact_instance_of::<Address>()
+            || cast_plain_array(value).is_some_and(|array| !array.dtype().has_object())
     }
 }
 
