@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from seqmail._global_values import is_instance_of_library
+from seqmail._plain_numbers import describe_dropped_part, is_plain_type
 
 # For each kind of dtype, the further kinds that a record's field accepts if the value is exact.
 _FIELD_SOURCE_KINDS = {"b": "iuf", "i": "f", "u": "f", "S": "U", "M": "iu"}
@@ -37,6 +38,8 @@ def convert_array(
         return _build_records(_name_fields(value, dtype.names, field), dtype, (), field)
     if isinstance(value, list | tuple | collections.deque | collections.UserList):
         return _convert_sequence(value, dtype, shape, field)
+    if not is_plain_type(type(value)) and (description := describe_dropped_part(value)):
+        raise ConversionError(TypeError, field, description)
     if _has_masked_element(value):
         raise ConversionError(ValueError, field, "that has a masked element")
     if isinstance(value, str):
@@ -82,11 +85,15 @@ def _stack_plain_items(items: Any, dtype: np.dtype[Any]) -> NDArray[Any] | None:
     types = _find_leaf_types(items)
     if types in ({str}, {bytes}):
         return np.asarray(items) if dtype.kind in "SU" else None
-    if types and all(kind is np.ndarray or issubclass(kind, numbers.Number) for kind in types):
+    if types and all(kind is np.ndarray or _is_plain_number(kind) for kind in types):
         source = np.asarray(items)
         if source.dtype.kind in ("biufc" if dtype.kind in "fc" else "biu"):
             return source
     return None
+
+
+def _is_plain_number(value_type: type) -> bool:
+    return is_plain_type(value_type) and issubclass(value_type, numbers.Number)
 
 
 def _find_leaf_types(items: Any) -> set[type]:

@@ -20,6 +20,7 @@ import numpy as np
 from seqmail._global_references import is_picklable
 from seqmail._global_values import is_generator, is_instance_of_library
 from seqmail._native import Address
+from seqmail._plain_numbers import get_subclass_attributes, get_unit, list_numpy_attributes
 from seqmail._streams import is_stream_proxy, reduce_global_generator
 from seqmail._user_code import is_user_class
 
@@ -86,6 +87,12 @@ def simplify_object(value: Any) -> Any:
         return value.to_pylist()
     if is_instance_of_library(value, "torch", "Tensor"):
         return attach_attributes(_simplify_tensor(value), value)
+    if (
+        hasattr(type(value), "magnitude")
+        and not is_user_class(type(value))
+        and get_unit(value) is not None
+    ):
+        return {"$value": value.magnitude, "$attributes": {"units": str(get_unit(value))}}
     if hasattr(type(value), "tolist") and not is_user_class(type(value)):
         return value.tolist()
     has_own_reducer = is_overridden(value, "__reduce__") or is_overridden(value, "__reduce_ex__")
@@ -120,10 +127,8 @@ def is_overridden(value: Any, method_name: str) -> bool:
 
 def _list_internal_names(array: Any) -> tuple[str, ...]:
     """Returns the attributes that NumPy or PyTorch sets, which are not part of the content."""
-    if isinstance(array, np.matrix):
-        return ("_getitem",)
-    if isinstance(array, np.memmap):
-        return "_mmap", "filename", "offset", "mode"
+    if isinstance(array, np.ndarray):
+        return list_numpy_attributes(array)
     return ("_is_buffer", "persistent") if getattr(array, "_is_buffer", False) else ()
 
 
@@ -146,6 +151,9 @@ def _simplify_array(array: Any) -> Any:
     is_masked = isinstance(array, np.ma.MaskedArray)
     if isinstance(array, np.ndarray) and type(array) is not np.ndarray and not is_masked:
         return attach_attributes(np.asarray(array), array)
+    if is_masked and (attributes := get_subclass_attributes(array)):
+        content = np.ma.MaskedArray(np.asarray(array), np.ma.getmask(array))
+        return {"$value": content, "$attributes": attributes}
     if array.dtype.names:
         return {name: array[name] for name in array.dtype.names}
     if array.dtype.kind in "mM":

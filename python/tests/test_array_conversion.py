@@ -4,14 +4,17 @@ import collections
 import datetime
 import decimal
 import enum
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
 import pandas as pd
 import pytest
 
-from seqmail import Array
+from seqmail import Address, Array
 from seqmail._array_conversion import convert_array
+from seqmail.testing import LocalCluster
+from unit_application import Quantity, ScaledArray, Seconds, Sensor, UnitArray, app
 
 RECORD = Array([("count", "i4"), ("label", "S4"), ("cells", "u1", 3)])
 POINT = np.dtype([("x", "f4"), ("y", "f4")])
@@ -21,6 +24,13 @@ MASKED: Any = np.ma.masked_equal([1.0, -999.0], -999.0)
 SwappedPoint = collections.namedtuple("SwappedPoint", "y x")
 ShiftedPoint = collections.namedtuple("ShiftedPoint", "y z")
 FAR_DATE = np.datetime64("3000-01-01")
+UNIT_ARRAY = np.ones(2, np.float32).view(UnitArray)
+
+
+@pytest.fixture(scope="module")
+def cluster() -> Iterator[LocalCluster]:
+    with LocalCluster(app, 2) as cluster:
+        yield cluster
 
 
 def build_field_format(dtype: Any) -> Array:
@@ -51,6 +61,14 @@ def build_field_format(dtype: Any) -> Array:
         (FLOATS, MASKED, "masked"),
         (Array(np.float64, (None, 2)), [MASKED], "masked"),
         (Array(np.float64, (None, 2)), collections.deque([MASKED]), "masked"),
+        (FLOATS, UNIT_ARRAY, "unit ms"),
+        (FLOATS, Quantity([1, 2]), "unit ms"),
+        (FLOATS, [Quantity(1), Quantity(2)], "unit ms"),
+        (FLOATS, [Seconds(1), Seconds(2)], "unit s"),
+        (FLOATS, ScaledArray([1, 2]), "attributes .*scale"),
+        (Array(np.float64, (None, 2)), [UNIT_ARRAY], "unit ms"),
+        (POINTS, [(1, Quantity(2))], "'y' that has the unit ms"),
+        (RECORD, (2, b"cat", Quantity([1, 2, 3])), "'cells' that has the unit ms"),
         (Array("U3", 2), ["a", 1], "of dtype int64"),
         (Array("M8[ns]"), FAR_DATE, "does not fit"),
         (Array("M8[ns]", 2), [FAR_DATE, np.datetime64(1, "ns")], "does not fit"),
@@ -81,6 +99,13 @@ def test_value_that_would_change_is_rejected(array_format: Array, value: Any, te
         (FLOATS, (-np.inf, 1e-300), [-np.inf, 0]),
         (FLOATS, MASKED[[0, 0]], [1, 1]),
         (FLOATS, pd.Series([1, 2]), [1, 2]),
+        (FLOATS, pd.Series([1, 2], ["unit", "units"]), [1, 2]),
+        (FLOATS, np.asarray(UNIT_ARRAY), [1, 1]),
+        (FLOATS, range(2), [0, 1]),
+        (Array(np.float64, (1, 1)), pd.DataFrame({"unit": [7]}), [[7]]),
+        (Array(POINT, None), np.ones(1, POINT).view(np.recarray), [(1, 1)]),
+        (Array("M8[s]", 1), pd.DatetimeIndex(["2020-01-02"]), ["2020-01-02"]),
+        (Array("m8[s]", 1), pd.Series([pd.Timedelta(minutes=1)]), [60]),
         (Array("U3", 2), np.array(["a", "cat"], "T"), ["a", "cat"]),
         (Array(np.uint8, (None, 2)), [np.array([1, 2]), [3, True]], [[1, 2], [3, 1]]),
         (Array("M8[ns]", 2), np.array(["2020", "NaT"], "M8[Y]"), ["2020", "NaT"]),
@@ -91,6 +116,21 @@ def test_value_that_fits_is_converted(array_format: Array, value: Any, expected:
     assert (type(array), array.dtype, array.shape) == (np.ndarray, expected.dtype, expected.shape)
     assert array.flags.c_contiguous
     assert array.tobytes() == expected.tobytes()
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "context.send(context.address, value)",
+        "context.send_vote(Sensor, [0], value)",
+        "context.contribute(TOTAL, value)",
+        "context.set_timer(0, value)",
+        "context.set_timer_at(0, value)",
+        "context.set_step_rate(value)",
+    ],
+)
+def test_handler_cannot_drop_a_unit(cluster: LocalCluster, call: str) -> None:
+    assert "has the unit s" in cluster.connect().request(Address(Sensor, 0), call)
 
 
 class Direction(str, enum.Enum):  # noqa: UP042

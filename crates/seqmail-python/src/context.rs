@@ -16,7 +16,7 @@ use crate::application::Registry;
 use crate::batch::{Batch, BatchBuilder};
 use crate::errors::convert_refusals;
 use crate::format::Format;
-use crate::interpreter::{convert_seconds, import_cached};
+use crate::interpreter::{convert_seconds, extract_plain_number, import_cached};
 use crate::message::ReplyTo;
 
 /// Collects a turn's sends and timer changes. They commit together with the actor's state and the
@@ -207,8 +207,8 @@ impl Context {
     }
 
     /// Limits the actor to `rate` steps a second. `None`, the default, removes the limit.
-    fn set_step_rate(&self, rate: Option<f64>) -> PyResult<()> {
-        let rate = rate.unwrap_or(f64::INFINITY);
+    fn set_step_rate(&self, rate: Option<&Bound<'_, PyAny>>) -> PyResult<()> {
+        let rate = rate.map_or(Ok(f64::INFINITY), |rate| extract_plain_number("rate", rate))?;
         let period = Duration::try_from_secs_f64(rate.recip()).ok().filter(|_| rate > 0.0);
         let period = period.ok_or_else(|| {
             PyValueError::new_err(format!("rate must be a positive number or None, not {rate}"))
@@ -232,8 +232,8 @@ impl Context {
     /// Sets or replaces a durable timer, which fires once after at least `delay` seconds. A `paced`
     /// one also waits until the actor's recipients have room, so that its sends are not refused.
     #[pyo3(signature = (timer_id, delay, *, paced = false))]
-    fn set_timer(&self, timer_id: TimerId, delay: f64, paced: bool) -> PyResult<()> {
-        let delay = convert_seconds("delay", delay)?;
+    fn set_timer(&self, timer_id: TimerId, delay: &Bound<'_, PyAny>, paced: bool) -> PyResult<()> {
+        let delay = convert_seconds("delay", extract_plain_number("delay", delay)?)?;
         self.use_context(|context| match paced {
             true => context.set_paced_timer(timer_id, delay),
             false => context.set_timer(timer_id, delay),
@@ -242,8 +242,9 @@ impl Context {
 
     /// Like `set_timer`, with the Unix time at which the timer is due.
     #[pyo3(signature = (timer_id, due, *, paced = false))]
-    fn set_timer_at(&self, timer_id: TimerId, due: f64, paced: bool) -> PyResult<()> {
-        let due = SystemTime::UNIX_EPOCH + convert_seconds("due", due)?;
+    fn set_timer_at(&self, timer_id: TimerId, due: &Bound<'_, PyAny>, paced: bool) -> PyResult<()> {
+        let due =
+            SystemTime::UNIX_EPOCH + convert_seconds("due", extract_plain_number("due", due)?)?;
         self.use_context(|context| match paced {
             true => context.set_paced_timer_at(timer_id, due),
             false => context.set_timer_at(timer_id, due),

@@ -5,6 +5,7 @@ use std::time::Duration;
 use pyo3::exceptions::PyValueError;
 use pyo3::ffi;
 use pyo3::prelude::*;
+use pyo3::types::{PyFloat, PyInt};
 
 use crate::turn_lock::run_exclusively;
 
@@ -60,6 +61,16 @@ pub fn check_call_result<'py>(
         return Ok(result);
     }
     import_cached!(result.py(), "seqmail._deferred_calls", "check_result")?.call1((name, result))
+}
+
+/// Converts the argument `name`, unless that would drop a physical unit.
+#[inline]
+pub fn extract_plain_number(name: &str, value: &Bound<'_, PyAny>) -> PyResult<f64> {
+    if !(value.is_exact_instance_of::<PyFloat>() || value.is_exact_instance_of::<PyInt>()) {
+        import_cached!(value.py(), "seqmail._plain_numbers", "check_plain_numbers")?
+            .call1((name, value))?;
+    }
+    value.extract()
 }
 
 /// Converts the argument `name`. Infinity becomes a duration that never passes.
