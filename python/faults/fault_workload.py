@@ -39,12 +39,14 @@ from seqmail import (
     MissingReplyError,
     RefusedError,
     UnknownOutcomeError,
+    declare_external,
 )
 
 _CALL_INTERVAL_SECONDS = 0.005
 _CELL_READ_INTERVAL_SECONDS = 0.1
 
 _stop_event = threading.Event()
+declare_external("_stop_event")
 
 
 def main() -> None:

@@ -70,7 +70,7 @@ _DATA_MODULES = (
 # Their objects are constants, or belong to the process.
 _UNCOMPARED_PACKAGES = {
     *("__future__", "_pytest", "dataclasses", "logging", "operator", "os", "seqmail"),
-    *("_struct", "decimal", "re", "typing_extensions"),
+    *("_abc", "_struct", "decimal", "re", "typing_extensions"),
     # A call stores compiled code, a drawing or intermediate results in their objects.
     *("matplotlib", "numba", "statsmodels"),
 }

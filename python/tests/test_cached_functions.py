@@ -141,7 +141,7 @@ def test_side_effect_of_a_second_run_is_refused(unused_nodes: Iterator[Node], ef
     assert "Module.get_value draws random numbers" in error
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the second run replaces the array")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a documented limit")
 @pytest.mark.parametrize("reseed", ["PCG64(0).jumped()", "RandomState().seed(3)"])
 def test_cached_method_that_reseeds_may_store_an_array(
     unused_nodes: Iterator[Node], reseed: str

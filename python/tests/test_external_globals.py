@@ -71,7 +71,7 @@ def query(connection=connect()):
 """
 
 ORDINARY_GLOBALS = """
-import argparse, configparser, csv, gzip, json, logging, os, pathlib, re, struct, sys, tempfile
+import abc, argparse, configparser, csv, gzip, logging, pathlib, re, struct, sys, tempfile, typing
 import numpy as np, pandas as pd, scipy.stats
 from numpy import r_
 from sklearn.linear_model import LinearRegression
@@ -99,6 +99,12 @@ GROUPS, DISTRIBUTION = TABLE.groupby("b"), scipy.stats.norm(0, 1)
 COLUMNS, LABELS = TABLE.columns, pd.MultiIndex.from_tuples([(1, "a")])
 WRITER, CONDITION = csv.DictWriter(LOG, ["a"]), threading.Condition()
 MODEL = LinearRegression().fit([[0], [1]], [0, 1])
+
+class Shape(abc.ABC):
+    pass
+
+class Sized(typing.Protocol):
+    size: int
 
 def use_globals():
     with LOCK, REENTRANT_LOCK:
