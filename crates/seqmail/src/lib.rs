@@ -28,6 +28,7 @@ mod reply;
 mod state;
 mod step;
 pub mod testing;
+mod thread_failure;
 mod topology;
 mod transport;
 mod turn;

@@ -9,6 +9,7 @@ use seqmail_core::journal::BLOCK_BYTES;
 
 use super::segment_files::{build_panic_error, is_out_of_space};
 use crate::data_directory::{DataDirectory, write_zeros};
+use crate::thread_failure::report_thread_failure;
 
 /// Dropping it waits for at most one file. After a restart, the journal names the others again.
 pub(super) struct FileEmptier {
@@ -46,7 +47,11 @@ impl FileEmptier {
             Ok(())
         };
         // If the thread cannot start, the next call tries again.
-        self.thread = thread::Builder::new().name("seqmail-segment".into()).spawn(empty_files).ok();
+        self.thread = thread::Builder::new()
+            .name("seqmail-segment".into())
+            .spawn(empty_files)
+            .inspect_err(report_thread_failure)
+            .ok();
         Ok(())
     }
 

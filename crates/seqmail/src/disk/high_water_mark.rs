@@ -13,6 +13,7 @@ use std::time::Duration;
 use seqmail_core::journal::JournalWrite;
 
 use crate::data_directory::{HIGH_WATER_MARK_FILE, PathContext, sync_path};
+use crate::thread_failure::report_thread_failure;
 
 /// Bounds the age of the mark after a power loss.
 const SYNC_INTERVAL: Duration = Duration::from_secs(2);
@@ -20,8 +21,8 @@ const SYNC_INTERVAL: Duration = Duration::from_secs(2);
 /// Dropping it writes and fsyncs the newest mark.
 pub(super) struct HighWaterMark {
     file: Arc<MarkFile>,
-    stop: Sender<()>,
-    thread: Option<JoinHandle<()>>,
+    /// With the sender that stops it. `None` until the thread could be started.
+    sync_thread: Option<(Sender<()>, JoinHandle<()>)>,
 }
 
 struct MarkFile {
@@ -38,30 +39,36 @@ impl HighWaterMark {
         let result = File::options().write(true).create(true).truncate(false).open(&path);
         let file = result.with_path("open", &path)?;
         let file = Arc::new(MarkFile { path, file, is_dirty: AtomicBool::new(false) });
-        let (stop, stop_receiver) = mpsc::channel();
-        let thread_file = Arc::clone(&file);
-        let thread = thread::Builder::new().name("seqmail-mark".into()).spawn(move || {
-            // An old mark detects less but is never wrong, so the node continues.
-            if let Err(error) = thread_file.sync_until_stopped(&stop_receiver) {
-                tracing::warn!(%error, "the journal's high-water mark is no longer fsynced");
-            }
-        })?;
-        Ok(Self { file, stop, thread: Some(thread) })
+        Ok(Self { file, sync_thread: None })
     }
 
     /// Records that `write` is durable. This touches at most the page cache.
-    pub fn record_write(&self, write: &JournalWrite) -> io::Result<()> {
+    pub fn record_write(&mut self, write: &JournalWrite) -> io::Result<()> {
+        if self.sync_thread.is_none() {
+            self.sync_thread = self.start_sync_thread().inspect_err(report_thread_failure).ok();
+        }
         let MarkFile { path, file, is_dirty } = &*self.file;
         file.write_all_at(&write.encode_high_water_mark(), 0).with_path("write", path)?;
         is_dirty.store(true, Ordering::Release);
         Ok(())
     }
+
+    fn start_sync_thread(&self) -> io::Result<(Sender<()>, JoinHandle<()>)> {
+        let ((stop, stop_receiver), file) = (mpsc::channel(), Arc::clone(&self.file));
+        let thread = thread::Builder::new().name("seqmail-mark".into()).spawn(move || {
+            // An old mark detects less but is never wrong, so the node continues.
+            if let Err(error) = file.sync_until_stopped(&stop_receiver) {
+                tracing::warn!(%error, "the journal's high-water mark is no longer fsynced");
+            }
+        })?;
+        Ok((stop, thread))
+    }
 }
 
 impl Drop for HighWaterMark {
     fn drop(&mut self) {
-        let _ = self.stop.send(());
-        if let Some(thread) = self.thread.take() {
+        if let Some((stop, thread)) = self.sync_thread.take() {
+            let _ = stop.send(());
             let _ = thread.join();
         }
     }

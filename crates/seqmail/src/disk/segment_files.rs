@@ -9,6 +9,7 @@ use seqmail_core::journal::JournalWrite;
 
 use super::file_emptier::FileEmptier;
 use crate::data_directory::{DataDirectory, PathContext, write_zeros};
+use crate::thread_failure::report_thread_failure;
 
 /// Dropping it waits for a creation in progress, then unlocks the data directory.
 pub(super) struct SegmentFiles {
@@ -54,8 +55,10 @@ impl SegmentFiles {
                 (self.directory.clone(), self.last_index, self.segment_bytes);
             let builder = thread::Builder::new().name("seqmail-segment".into());
             // Without the thread, the file is created when a write needs it.
-            self.creation =
-                builder.spawn(move || prepare_file(&directory, index, segment_bytes)).ok();
+            self.creation = builder
+                .spawn(move || prepare_file(&directory, index, segment_bytes))
+                .inspect_err(report_thread_failure)
+                .ok();
         }
         self.emptier.add_segments(&write.emptied_segments)
     }

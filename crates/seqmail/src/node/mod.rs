@@ -201,7 +201,8 @@ impl Node {
         node.watchdog = Some(watchdog.map_err(NodeError::Start)?);
         if app.has_global_lock {
             runtime.spawn_thread("seqmail-io", run_io_thread).map_err(NodeError::Start)?;
-        } else if let Ok(mut state) = runtime.lock_state() {
+        }
+        if let Ok(mut state) = runtime.lock_state() {
             runtime.spawn_worker(&mut state).map_err(NodeError::Start)?;
         }
         Ok(node)

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-/// A worker that has been parked for this long exits.
+/// A worker that has been parked for this long exits, unless it is the only one.
 pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Workers are identified by their index in `Runtime::monitors`.
@@ -23,6 +23,10 @@ impl WorkerPool {
     #[inline]
     pub fn get_awake_count(&self) -> usize {
         self.index_count - self.parked.len() - self.vacant.len()
+    }
+
+    pub fn get_thread_count(&self) -> usize {
+        self.index_count - self.vacant.len()
     }
 
     /// Returns the index for a new thread, which counts as awake.

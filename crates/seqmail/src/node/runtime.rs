@@ -28,10 +28,13 @@ use super::watchdog::{WatchdogState, WorkerMonitor};
 use super::worker::run_worker;
 use crate::App;
 use crate::context::{to_microseconds, to_wall_time};
+use crate::thread_failure::report_thread_failure;
 
 /// Handler code may be written for a main thread's 8 MiB, and Python's checks of a cached function
 /// more than double the stack of its recursion. Unused pages take no memory.
 const STACK_BYTES: usize = 32 << 20;
+
+const SPAWN_RETRY_DELAY: Duration = Duration::from_millis(20);
 
 /// A delay of zero disarms a `timerfd`.
 const MIN_TIMER_DELAY: Duration = Duration::from_nanos(1);
@@ -47,6 +50,8 @@ pub(super) struct Runtime {
     pub markers: TurnMarkers,
     /// The monitors that have ever had a worker. Changes only while `state` is locked.
     pub used_monitor_count: AtomicUsize,
+    /// A task has no thread, because none could start. Changes only while `state` is locked.
+    pub is_worker_missing: AtomicBool,
     /// A `timerfd`, because setting it wakes no thread.
     watchdog_timer: OwnedFd,
     /// Never held during a poll, TLS or a handler.
@@ -63,6 +68,7 @@ pub(super) struct State {
     pub scheduler: Scheduler,
     pub unchecked_turns: UncheckedTurns,
     pool: WorkerPool,
+    spawn_failure_time: Option<Instant>,
     /// Whether a thread may be waiting in a poll, and so does not see changes to `core`.
     pub is_poll_blocking: bool,
     /// The time that threads have worked under loans since the last I/O pass.
@@ -101,6 +107,7 @@ impl Runtime {
             scheduler,
             unchecked_turns: UncheckedTurns::new(app.turn_check.clone()),
             pool,
+            spawn_failure_time: None,
             is_poll_blocking: false,
             loan_time: Duration::ZERO,
             watchdog: WatchdogState::Awake,
@@ -113,6 +120,7 @@ impl Runtime {
             monitors: (0..MAX_WORKER_COUNT).map(WorkerMonitor::new).collect(),
             markers,
             used_monitor_count: AtomicUsize::new(0),
+            is_worker_missing: AtomicBool::new(false),
             watchdog_timer: timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?,
             state: Mutex::new(state),
             unpark_signals: (0..MAX_WORKER_COUNT).map(|_| Condvar::new()).collect(),
@@ -127,7 +135,8 @@ impl Runtime {
         self.state.lock().ok().filter(|_| !self.is_stopping()).ok_or(Stopped)
     }
 
-    /// Parks worker `index` until a task is dispatched. Fails after `IDLE_TIMEOUT` without one.
+    /// Parks worker `index` until a task is dispatched. Fails after `IDLE_TIMEOUT` without one, except for
+    /// the last worker, so that turns still run while no thread can start.
     pub fn wait_for_task<'a>(
         &self,
         index: usize,
@@ -138,6 +147,9 @@ impl Runtime {
         let (mut state, _) = self.unpark_signals[index]
             .wait_timeout_while(state, IDLE_TIMEOUT, is_parked)
             .map_err(|_| Stopped)?;
+        if state.pool.is_parked(index) && state.pool.get_thread_count() == 1 {
+            state.pool.unpark_worker();
+        }
         if state.pool.is_parked(index) || self.is_stopping() {
             state.pool.remove_worker(index);
             return Err(Stopped);
@@ -164,10 +176,35 @@ impl Runtime {
         while state.pool.get_awake_count() < state.scheduler.get_busy_count() {
             if let Some(index) = state.pool.unpark_worker() {
                 self.unpark_signals[index].notify_one();
-            } else if let Err(error) = self.spawn_worker(state) {
-                tracing::warn!(%error, "cannot start a worker thread; its task waits for another");
-                return;
+            } else if !self.try_add_worker(state) {
+                return self.request_worker_retry(state);
             }
+        }
+    }
+
+    /// The watchdog calls it until every task has a thread.
+    pub fn retry_missing_workers(self: &Arc<Self>) -> Result<(), Stopped> {
+        if self.is_worker_missing.load(Ordering::Relaxed) {
+            let mut state = self.lock_state()?;
+            self.is_worker_missing.store(false, Ordering::Relaxed);
+            self.wake_workers(&mut state);
+        }
+        Ok(())
+    }
+
+    fn try_add_worker(self: &Arc<Self>, state: &mut State) -> bool {
+        if state.spawn_failure_time.is_none_or(|time| time.elapsed() >= SPAWN_RETRY_DELAY) {
+            let result = self.spawn_worker(state).inspect_err(report_thread_failure);
+            state.spawn_failure_time = result.is_err().then(Instant::now);
+        }
+        state.spawn_failure_time.is_none()
+    }
+
+    #[cold]
+    fn request_worker_retry(&self, state: &mut State) {
+        self.is_worker_missing.store(true, Ordering::Relaxed);
+        if std::mem::replace(&mut state.watchdog, WatchdogState::Awake) != WatchdogState::Awake {
+            self.set_watchdog_timer(Some(MIN_TIMER_DELAY));
         }
     }
 

@@ -131,6 +131,7 @@ fn watch_workers(runtime: &Arc<Runtime>) -> Result<(), Stopped> {
             check_worker(runtime, index, sample)?;
         }
         check_computing_workers(runtime, &samples, &mut sleep_count)?;
+        runtime.retry_missing_workers()?;
         if try_fall_asleep(runtime, &samples)? {
             runtime.wait_for_watchdog_timer()?;
             runtime.lock_state()?.watchdog = WatchdogState::Awake;
@@ -210,10 +211,11 @@ fn check_computing_workers(
     Ok(())
 }
 
-/// Asks the next slice to arm the timer, unless one that is not overdue is running.
+/// Asks the next slice to arm the timer, unless one that is not overdue is running or a task has no thread.
 fn try_fall_asleep(runtime: &Runtime, samples: &[Sample]) -> Result<bool, Stopped> {
     let are_all_idle = || {
-        samples.len() == runtime.used_monitor_count.load(Relaxed)
+        !runtime.is_worker_missing.load(Relaxed)
+            && samples.len() == runtime.used_monitor_count.load(Relaxed)
             && samples.iter().zip(&runtime.monitors).all(|(sample, monitor)| {
                 let slice_number = monitor.slice_number.load(Relaxed);
                 slice_number.is_multiple_of(2)

@@ -66,8 +66,9 @@ impl<J: Job> JobPool<J> {
         drop(queues);
         if unfinished_count <= self.threads.len() {
             self.shared.has_job.notify_one();
-        } else if self.threads.len() < self.max_thread_count && self.add_thread().is_err() {
-            self.max_thread_count = self.threads.len();
+        } else if self.threads.len() < self.max_thread_count {
+            // Without it, the job waits for a running thread.
+            let _ = self.add_thread();
         }
     }
 

@@ -14,6 +14,7 @@ use super::framing::FrameQueue;
 use super::job_pool::{Job, JobPool};
 use super::stream::{Readiness, Scratch, Stream};
 use super::{State, Transport};
+use crate::thread_failure::report_thread_failure;
 
 /// Fewer bytes take less time than a hand-off.
 const MIN_LENT_BYTES: usize = 32 << 10;
@@ -81,7 +82,9 @@ impl Transport {
             let thread_count = (self.saturation.get_core_count() - 1).min(MAX_THREAD_COUNT);
             let waker = self.waker.clone();
             // If the wake-up fails, the connection returns at the core's next deadline.
-            self.pool = JobPool::start(thread_count, move || drop(waker.wake())).ok();
+            self.pool = JobPool::start(thread_count, move || drop(waker.wake()))
+                .inspect_err(report_thread_failure)
+                .ok();
             self.saturation.should_offload = self.pool.is_some();
         }
     }

@@ -12,6 +12,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use crate::thread_failure::report_thread_failure;
+
 /// Has the format's version.
 const DIRECTORY_EXTENSION: &str = "redirects-1";
 /// A dial lists the directory again if the last listing is older than this.
@@ -57,8 +59,12 @@ impl Redirects {
         if let Some(time) = listing.time.take_if(|time| time.elapsed() > MAX_LISTING_AGE) {
             let (builder, redirects) = (thread::Builder::new(), self.clone());
             let refresh = move || redirects.refresh_listing();
-            listing.time =
-                builder.name("seqmail-resolve".into()).spawn(refresh).err().map(|_| time);
+            listing.time = builder
+                .name("seqmail-resolve".into())
+                .spawn(refresh)
+                .inspect_err(report_thread_failure)
+                .err()
+                .map(|_| time);
         }
         listing.addresses.get(address).map_or(address, String::as_str).to_owned()
     }

@@ -14,6 +14,8 @@ use std::time::{Duration, Instant};
 use mio::Waker;
 use rustc_hash::FxHashSet;
 
+use crate::thread_failure::report_thread_failure;
+
 /// A dial repeats a lookup that is older than this.
 const MAX_ANSWER_AGE: Duration = Duration::from_secs(2);
 /// Covers two name servers that are down, at the C library's 5 s each.
@@ -151,6 +153,7 @@ fn start_lookup(address: &str, report: impl Fn(Resolution) + Clone + Send + 'sta
         }
     };
     if let Err(error) = thread::Builder::new().name("seqmail-resolve".into()).spawn(run_lookup) {
+        report_thread_failure(&error);
         finish(address.to_owned(), Err(error));
     }
 }
