@@ -4,7 +4,8 @@
 #   sbatch launch.sbatch RUN_DIRECTORY CONFIG_FILE ./model
 #   sbatch launch.sbatch RUN_DIRECTORY CONFIG_FILE python model.py
 #
-# RUN_DIRECTORY and the program must be on storage that all nodes share.
+# RUN_DIRECTORY and the program must be on storage that all nodes share. In a job array, %a in
+# RUN_DIRECTORY and CONFIG_FILE is the index of the task.
 #
 #SBATCH --nodes=4
 #SBATCH --time=06:00:00
@@ -29,6 +30,14 @@ run_directory=$1
 config_file=$2
 program=("${@:3}")
 max_restart_count=20
+
+# One task of a job array has the array's own id as its SLURM_JOB_ID, and that names all its tasks.
+job_id=$SLURM_JOB_ID
+if [[ -v SLURM_ARRAY_TASK_ID ]]; then
+  job_id=${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID
+  run_directory=${run_directory//%a/$SLURM_ARRAY_TASK_ID}
+  config_file=${config_file//%a/$SLURM_ARRAY_TASK_ID}
+fi
 
 # Prints the number of the latest launch that has the file $1, or 0.
 find_latest_launch() {
@@ -55,7 +64,7 @@ read_exit_status() {
 
 # Takes the launch's exit status, which is 75 after a signal and a checkpoint.
 requeue_if_interrupted() {
-  (($1 == 75 && ${SLURM_RESTART_COUNT:-0} < max_restart_count)) && scontrol requeue "$SLURM_JOB_ID"
+  (($1 == 75 && ${SLURM_RESTART_COUNT:-0} < max_restart_count)) && scontrol requeue "$job_id"
 }
 
 # If the node of this script fails, Slurm keeps the job until its time limit. This function, on
@@ -66,11 +75,11 @@ run_standby() {
   local status
   until read_exit_status >/dev/null && sleep 30 && status=$(read_exit_status); do sleep 30; done
   "${program[@]}" outcome --run-dir "$run_directory"
-  requeue_if_interrupted "$status" || scancel "$SLURM_JOB_ID"
+  requeue_if_interrupted "$status" || scancel "$job_id"
 }
 
 earlier_launch=$(find_latest_launch outcome.json)
-definitions=$(declare -f && declare -p run_directory program max_restart_count earlier_launch)
+definitions=$(declare -f && declare -p run_directory program job_id max_restart_count earlier_launch)
 srun --no-kill --overlap --mem=0 --nodes=1 --ntasks=1 --exclude="$SLURMD_NODENAME" --job-name=standby \
   bash -c "$definitions; run_standby" &
 

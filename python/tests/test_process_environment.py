@@ -46,6 +46,33 @@ def test_terminal_does_not_stop_the_driver_for_its_output(tmp_path: Path) -> Non
     assert workspace.read_result("run")[0] == [1]
 
 
+def test_slurm_template_requeues_and_cancels_only_its_own_array_task(tmp_path: Path) -> None:
+    # The launch has an outcome at once. The standby finds it, and its own requeue fails.
+    commands = SLURM_COMMANDS | {
+        "scontrol": 'echo "$*" >>calls; false',
+        "scancel": 'echo "cancel $*" >>calls',
+        "model": '[[ $1 == launch ]] || exit 0; echo "$*" >>calls; mkdir -p "$3/launch-1"; '
+        """cd "$3/launch-1"; touch plan.json; echo '"status": "interrupted"' >outcome.json""",
+    }
+    for name, source in commands.items():
+        (tmp_path / name).write_text(f"#!/bin/bash\n{source}\n")
+        (tmp_path / name).chmod(0o755)
+    template = Path(__file__).parents[2] / "scripts/launch.sbatch"
+    variables = {"PATH": f"{tmp_path}:{os.environ['PATH']}", "SLURMD_NODENAME": "a"}
+    variables |= {"SLURM_JOB_ID": "36", "SLURM_ARRAY_JOB_ID": "36", "SLURM_ARRAY_TASK_ID": "3"}
+    command = ["bash", str(template), "run-%a", "%a.toml", "model"]
+    # The standby shares the output, so this waits for it too.
+    job = subprocess.run(
+        command, cwd=tmp_path, env=os.environ | variables, capture_output=True, timeout=120
+    )
+    assert job.returncode == 75, job.stderr
+    assert sorted((tmp_path / "calls").read_text().splitlines()) == [
+        "cancel 36_3",
+        "launch --run-dir run-3 --config 3.toml",
+        *["requeue 36_3"] * 2,
+    ]
+
+
 def test_slurm_template_does_not_depend_on_the_program_after_its_start(tmp_path: Path) -> None:
     def count_polls() -> int:
         return (tmp_path / "polls").stat().st_size
