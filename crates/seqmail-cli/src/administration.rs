@@ -1,4 +1,4 @@
-//! The `drain`, `declare-lost` and `resume` subcommands.
+//! The `drain`, `declare-lost`, `discard-generation` and `resume` subcommands.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -40,6 +40,17 @@ pub struct DeclareLostArguments {
 }
 
 #[derive(Debug, clap::Args)]
+pub struct DiscardGenerationArguments {
+    #[command(flatten)]
+    cluster: ClusterPath,
+    /// The generation's number, as `status` shows it
+    generation: u64,
+    /// How long to wait until the other generation has recorded it
+    #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_timeout)]
+    timeout: Duration,
+}
+
+#[derive(Debug, clap::Args)]
 pub struct ResumeArguments {
     #[command(flatten)]
     cluster: ClusterPath,
@@ -75,6 +86,7 @@ impl DeclareLostArguments {
         let status = wait_for_table(&client, self.timeout)?;
         let members = &status.table.as_ref().context(NO_TABLE_ERROR)?.members;
         let mut awaited_addresses = status.list_awaited_addresses();
+        awaited_addresses.extend(status.list_declared_addresses());
         let (mut node_ids, mut addresses, mut subjects) =
             (BTreeSet::new(), Vec::new(), BTreeSet::new());
         for name in self.machines.iter().map(|name| name.trim()) {
@@ -111,11 +123,24 @@ impl DeclareLostArguments {
         let is_pending = |table: &seqmail::Table| node_ids.iter().any(|id| !table.is_lost(*id));
         if status.table.as_ref().is_some_and(is_pending) && !awaited_addresses.is_empty() {
             write_output(format_args!(
-                "The cluster still waits for {}: start the nodes there, or declare them lost too.\n",
+                "The cluster still waits for {}: start the nodes there, or repeat this command and \
+                 name them too.\n",
                 awaited_addresses.join(", ")
             ))?;
         }
         Ok(())
+    }
+}
+
+impl DiscardGenerationArguments {
+    pub(crate) fn run(self) -> Result<()> {
+        let client = self.cluster.connect(self.timeout)?;
+        client.discard_generation(self.generation)?;
+        write_output(format_args!(
+            "Generation {} is discarded. Restart its nodes: each sets its journal aside, and joins as \
+             a new node.\n",
+            self.generation
+        ))
     }
 }
 

@@ -82,8 +82,12 @@ pub enum Command {
     /// Stop waiting for machines that are gone for good
     ///
     /// If such a machine still has its disk and another machine has an old copy of its own, the run
-    /// continues without commits that only the first one holds. That is reported only if it returns.
+    /// continues without commits that only the first one holds. The run stops if that one returns.
     DeclareLost(administration::DeclareLostArguments),
+    /// Give up one of two conflicting histories, so that the other continues
+    ///
+    /// The sends that only that generation has accepted are lost. Its journals stay on disk.
+    DiscardGeneration(administration::DiscardGenerationArguments),
     /// Let suspended actors run again
     Resume(administration::ResumeArguments),
     /// Write a consistent checkpoint of the running cluster
@@ -132,6 +136,7 @@ impl Command {
             Self::Dashboard(arguments) => arguments.run(app),
             Self::Drain(arguments) => arguments.run(),
             Self::DeclareLost(arguments) => arguments.run(),
+            Self::DiscardGeneration(arguments) => arguments.run(),
             Self::Resume(arguments) => arguments.run(app),
             Self::Checkpoint(arguments) => arguments.run(),
             Self::Restore(arguments) => arguments.run(app),

@@ -26,6 +26,10 @@ pub struct NodeStatus {
     /// The silent addresses that may have a newer table. Each must answer or be declared lost
     /// before this member relies on the loss of a voter.
     pub awaited_addresses: Vec<String>,
+    /// The addresses that are declared lost for this wait. A further declaration must repeat them.
+    pub declared_addresses: Vec<String>,
+    /// The generations whose conflict with the node's own keeps it from accepting sends.
+    pub conflicting_generations: BTreeSet<u64>,
     /// Whether a partner has seen this node's disk ahead of what this run of the process recovered.
     pub has_lost_writes: bool,
     /// The node is not admitted, and knows of a commit that the history of its table lacks.
@@ -40,6 +44,13 @@ pub struct NodeStatus {
     pub metrics: Box<NodeMetrics>,
     /// The shards of which this node is the running primary.
     pub shards: Vec<ShardStatus>,
+}
+
+impl NodeStatus {
+    /// Returns the generation of the node's table.
+    pub fn get_generation(&self) -> u64 {
+        crate::placement::get_generation(self.table_version)
+    }
 }
 
 /// The frames that a node has sent to other nodes since it started, before encryption.

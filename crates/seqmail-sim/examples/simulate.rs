@@ -31,7 +31,8 @@ struct Arguments {
     /// Uses keys above 31 bits and payloads above 32 KiB.
     #[arg(long, conflicts_with_all = ["checkpoints", "steps"])]
     long_forms: bool,
-    /// Adds, retires, replaces and declares machines, and then starts some on old disks.
+    /// Adds, retires, replaces and declares machines, and then starts some on old disks. Also splits
+    /// the history by wrong declarations.
     #[arg(long, conflicts_with_all = ["checkpoints", "steps", "long_forms"])]
     histories: bool,
     /// Runs a generated step model, and compares each step with a serial reference.

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use crate::checker::Violation;
 use crate::config::WorldConfig;
+use crate::declaration_schedule::run_declaration_seed;
 use crate::disk::DiskImage;
 use crate::random::{Draw, Rng, millis};
 use crate::runner::{SeedReport, run_scenario};
@@ -30,9 +31,13 @@ struct HistorySchedule<'a> {
 }
 
 /// Adds, retires, replaces and declares machines, with old disks in between. Each event is repaired
-/// before the next. In odd seeds, the machines also have the disks of an earlier creation.
+/// before the next. In odd seeds, the machines also have the disks of an earlier creation. In every
+/// fourth, a wrong declaration splits the history instead.
 pub fn run_history_seed(seed: u64) -> SeedReport {
     let mut rng = Rng::with_seed(seed.rotate_left(16));
+    if seed % 4 == 2 {
+        return run_declaration_seed(seed, rng);
+    }
     let mut config = WorldConfig::draw(seed);
     config.node_counts.truncate([2, 2, 3, 3, 3, 5][rng.usize(..6)]);
     config.workload.amplification_probability = 0.0;

@@ -9,6 +9,7 @@ mod checkpoint_process;
 mod checkpoint_schedule;
 mod client_process;
 mod config;
+pub mod declaration_schedule;
 mod disk;
 mod fault_schedule;
 mod history_schedule;

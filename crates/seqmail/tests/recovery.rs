@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 
 use seqmail::testing::{TIMEOUT, TestCluster, allocate_address, wait_until};
 use seqmail::{
-    Actor, ActorId, Address, App, CheckpointError, Client, ClusterFile, Context, Limits, Mismatch,
-    Node, NodeId, NodeOptions, ReplyTo,
+    Actor, ActorId, Address, App, CheckpointError, Client, ClientError, ClusterFile, Context,
+    Limits, Mismatch, Node, NodeId, NodeOptions, NodeStatus, ReplyTo,
 };
 use seqmail_core::format::codec::Reader;
 use seqmail_core::format::encode_value;
@@ -297,10 +297,11 @@ fn machine_that_was_wrongly_declared_lost_keeps_its_commits_and_fails_the_audit(
     let result = client.write_checkpoint(tempfile::tempdir().unwrap());
     assert!(matches!(result, Err(CheckpointError::LostCommits(_))));
 
+    client.discard_generation(0).unwrap();
     // At its next start the node sets its journal aside, and rejoins with an empty one.
     wait_until("the node has stored the report", || {
         let status = client.get_status().unwrap();
-        let version = status.table?.version;
+        let version = status.table.filter(|table| table.is_excluded(peer_id))?.version;
         let mut statuses = status.nodes.iter().flat_map(|node| &node.status);
         statuses.any(|node| node.node_id == peer_id && node.table_version == version).then_some(())
     });
@@ -311,7 +312,9 @@ fn machine_that_was_wrongly_declared_lost_keeps_its_commits_and_fails_the_audit(
     client.wait_until_redundant().unwrap();
     assert_ne!(get_node_id(&cluster, peer), peer_id);
     assert!(read_files(&journal_path) == journal);
-    assert!(!client.audit().unwrap().is_balanced());
+    let report = client.audit().unwrap();
+    assert!(report.is_balanced() && report.possible_losses[0].is_discarded, "{report:?}");
+    assert_eq!(increment_counter(&cluster), 2);
 }
 
 /// Runs `action` while only the nodes of `half` run. They keep their indexes in the cluster file.
@@ -371,17 +374,18 @@ fn wait_for_merge(cluster: &TestCluster) -> Vec<usize> {
     })
 }
 
-#[test]
-fn idle_generation_does_not_displace_an_earlier_one_with_accepted_sends() {
-    let (mut cluster, [earlier, later]) = fork_cluster();
-    assert_eq!(run_half(&mut cluster, earlier, increment_counter), 2);
-    cluster.start_all();
-    assert_eq!(wait_for_merge(&cluster), later);
-    assert_eq!(increment_counter(&cluster), 3);
+/// Returns the two generations, once every node refuses sends.
+fn wait_for_conflict(cluster: &TestCluster) -> [u64; 2] {
+    let client = connect_anonymously(cluster);
+    wait_until("every node reports the conflict", || {
+        let status = client.get_status().ok()?;
+        let has_conflict = |status: &NodeStatus| !status.conflicting_generations.is_empty();
+        let is_reported =
+            status.nodes.iter().all(|it| it.status.as_ref().is_some_and(has_conflict));
+        status.list_conflicts().pop_first().filter(|_| is_reported)
+    })
 }
 
-/// An expected failure: the session tells the new client of the send from before the fork, which
-/// ends the idleness although both histories have that send.
 #[test]
 fn client_that_only_connects_does_not_make_a_generation_displace_accepted_sends() {
     let (mut cluster, [earlier, later]) = fork_cluster();
@@ -390,22 +394,35 @@ fn client_that_only_connects_does_not_make_a_generation_displace_accepted_sends(
         assert_eq!(cluster.connect(NAME).read(COUNTER).unwrap().unwrap().0, 1);
     });
     cluster.start_all();
-    let is_send_kept = wait_for_merge(&cluster) == later;
-    assert!(!is_send_kept, "the bug is fixed: assert is_send_kept");
-    assert!(!connect_anonymously(&cluster).audit().unwrap().is_balanced());
+    let [_, later_generation] = wait_for_conflict(&cluster);
+    connect_anonymously(&cluster).discard_generation(later_generation).unwrap();
+    assert_eq!(wait_for_merge(&cluster), later);
+    assert_eq!(increment_counter(&cluster), 3);
 }
 
 #[test]
-fn generations_that_both_have_accepted_sends_report_the_loss() {
-    let (mut cluster, halves @ [earlier, _]) = fork_cluster();
-    for half in halves {
-        assert_eq!(run_half(&mut cluster, half, increment_counter), 2);
+fn generations_that_both_have_accepted_sends_stop_until_either_is_discarded() {
+    for (discarded_index, expected_count) in [(0, 4), (1, 3)] {
+        let (mut cluster, halves @ [earlier, later]) = fork_cluster();
+        for (half, count) in [(earlier, 2), (later, 2), (later, 3)] {
+            assert_eq!(run_half(&mut cluster, half, increment_counter), count);
+        }
+        cluster.start_all();
+        let generations = wait_for_conflict(&cluster);
+        let client = connect_anonymously(&cluster);
+        wait_until("the audit names both nodes of the earlier generation", || {
+            let mismatches = client.audit().ok()?.mismatches;
+            matches!(mismatches[..], [Mismatch::LostCommits(_), Mismatch::LostCommits(_)])
+                .then_some(())
+        });
+        let result = client.write_checkpoint(tempfile::tempdir().unwrap());
+        assert!(matches!(result, Err(CheckpointError::LostCommits(_))));
+        assert_eq!(client.discard_generation(0), Err(ClientError::NoConflict(0)));
+
+        client.discard_generation(generations[discarded_index]).unwrap();
+        assert_eq!(wait_for_merge(&cluster), halves[discarded_index]);
+        assert_eq!(increment_counter(&cluster), expected_count);
+        assert!(client.get_status().unwrap().list_conflicts().is_empty());
+        client.write_checkpoint(tempfile::tempdir().unwrap()).unwrap();
     }
-    cluster.start_all();
-    assert_eq!(wait_for_merge(&cluster), earlier);
-    let client = connect_anonymously(&cluster);
-    let mismatches = client.audit().unwrap().mismatches;
-    assert!(matches!(mismatches[..], [Mismatch::LostCommits(_), Mismatch::LostCommits(_)]));
-    let result = client.write_checkpoint(tempfile::tempdir().unwrap());
-    assert!(matches!(result, Err(CheckpointError::LostCommits(_))));
 }

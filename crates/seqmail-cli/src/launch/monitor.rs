@@ -83,7 +83,8 @@ impl Monitor {
             return;
         }
         tracing::warn!(?machines, "the cluster waits for unlisted hosts; declaring them lost");
-        if let Err(error) = self.client.declare_lost(&node_ids) {
+        let addresses = Vec::from_iter(status.list_declared_addresses());
+        if let Err(error) = self.client.declare_lost_with_addresses(&node_ids, &addresses) {
             tracing::warn!("{error}; retrying");
         }
     }
@@ -177,10 +178,16 @@ pub fn spawn_final_task(
 
 /// No checkpoint is possible then, since a restore would forget the loss.
 fn describe_lost_commits(status: &ClusterStatus, launch_number: u32) -> Option<String> {
-    let mut divergences = status.table.as_ref()?.recovery.diverged_nodes.values();
-    let divergence = divergences.find(|divergence| divergence.has_lost_commit())?;
+    let recovery = &status.table.as_ref()?.recovery;
+    let cause = match recovery.diverged_nodes.values().find(|divergence| divergence.is_failure()) {
+        Some(divergence) => divergence.to_string(),
+        None => format!(
+            "generation {} has commits that the run's history lacks",
+            recovery.conflicting_generations.first()?
+        ),
+    };
     Some(format!(
-        "data is lost: {divergence}.\nThe run cannot continue from its disks. Delete any checkpoint \
+        "data is lost: {cause}.\nThe run cannot continue from its disks. Delete any checkpoint \
          written since that machine was declared lost, and add `--abandon {launch_number}`."
     ))
 }

@@ -11,8 +11,9 @@ use crate::format::format_variant;
 use crate::launch::LaunchState;
 
 /// A cause precedes its effects.
-const CHECKS: [fn(&Report, &ClusterStatus) -> Vec<Finding>; 12] = [
+const CHECKS: [fn(&Report, &ClusterStatus) -> Vec<Finding>; 13] = [
     check_run_phase,
+    check_conflicts,
     check_diverged_nodes,
     check_other_histories,
     check_sequence_gaps,
@@ -107,21 +108,53 @@ fn check_run_phase(report: &Report, _: &ClusterStatus) -> Vec<Finding> {
     vec![Finding::new(Health::Stopped, text)]
 }
 
+fn check_conflicts(_: &Report, cluster: &ClusterStatus) -> Vec<Finding> {
+    let describe_generation = |generation| {
+        let nodes = cluster.nodes.iter().chain(&cluster.duplicate_nodes).filter(|node| {
+            node.status.as_ref().is_some_and(|status| status.get_generation() == generation)
+        });
+        let addresses: Vec<_> = nodes.map(|node| node.address.clone()).collect();
+        let location = if addresses.is_empty() {
+            "no node that answers".into()
+        } else {
+            format_names(&addresses)
+        };
+        format!("generation {generation} is at {location}")
+    };
+    let findings = cluster.list_conflicts().into_iter().map(|pair @ [earlier, later]| {
+        let text = format!(
+            "generations {earlier} and {later} each have commits that the other lacks, and refuse \
+             sends: give up one with `discard-generation N`"
+        );
+        Finding::new(Health::Failed, text).with_details(pair.into_iter().map(describe_generation))
+    });
+    findings.collect()
+}
+
 fn check_diverged_nodes(_: &Report, cluster: &ClusterStatus) -> Vec<Finding> {
     let Some(table) = &cluster.table else { return Vec::new() };
     let findings = table.recovery.diverged_nodes.iter().map(|(node_id, divergence)| {
-        let finding = match divergence.has_lost_commit() {
-            true => Finding::new(Health::Failed, format!("data is lost: {divergence}")),
-            false => Finding::new(Health::Degraded, divergence.to_string()),
+        let journal = format!("journal-{node_id} of its data directory");
+        let (state, detail) = match divergence.generation {
+            Some(generation) if !divergence.is_discarded => {
+                (Health::Failed, format!("they belong to generation {generation}, and stay in {journal}"))
+            }
+            _ if !table.is_excluded(*node_id) => {
+                (Health::Healthy, "the node drops them when it rejoins, and keeps its other data".into())
+            }
+            _ if cluster.has_answer_from(*node_id) => {
+                (Health::Degraded, format!("they stay in {journal}; restart the node, which then joins with an empty journal"))
+            }
+            _ => (Health::Healthy, format!("they stay in {journal}")),
         };
-        let detail = match table.is_excluded(*node_id) {
-            true => format!(
-                "they stay in journal-{node_id} of its data directory; the node rejoins with an \
-                 empty journal at its next start"
-            ),
-            false => "the node drops them when it rejoins, and keeps its other data".to_owned(),
+        let (state, text) = match divergence.generation {
+            Some(_) => (state, divergence.to_string()),
+            None if divergence.is_failure() => (Health::Failed, format!("data is lost: {divergence}")),
+            None => (Health::Degraded, divergence.to_string()),
         };
-        finding.with_location(None, [divergence.machine.clone()]).with_details([detail].into_iter())
+        Finding::new(state, text)
+            .with_location(None, [divergence.machine.clone()])
+            .with_details([detail].into_iter())
     });
     findings.collect()
 }
@@ -135,7 +168,10 @@ fn check_other_histories(_: &Report, cluster: &ClusterStatus) -> Vec<Finding> {
         let divergence = table.recovery.diverged_nodes.get(&status.node_id);
         if status.has_lost_commit && divergence.is_none_or(|entry| !entry.has_lost_commit()) {
             diverged_addresses.push(node.address.clone());
-        } else if status.is_joined && cluster.has_other_generation(status) {
+        } else if status.is_joined
+            && status.conflicting_generations.is_empty()
+            && cluster.has_other_generation(status)
+        {
             uncompared_addresses.push(node.address.clone());
         }
     }
@@ -181,6 +217,11 @@ fn check_awaited_nodes(report: &Report, cluster: &ClusterStatus) -> Vec<Finding>
         names.extend(get_name(node_id));
         machines.extend(table.members.get(&node_id).map(|member| member.machine.clone()));
     }
+    // The command replaces the earlier declaration.
+    let named: BTreeSet<_> = cluster.list_awaited_nodes();
+    names.extend(cluster.list_declared_addresses().into_iter().filter(|address| {
+        !members().any(|(node_id, member)| named.contains(node_id) && member.address == *address)
+    }));
     let machines = Vec::from_iter(machines);
     let advice = match machines.len() {
         0 => return Vec::new(),

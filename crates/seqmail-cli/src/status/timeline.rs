@@ -305,7 +305,7 @@ fn describe_disk_change(change: &DiskChange) -> (Health, String) {
         DiskChange::LostWrites { .. } => {
             (Health::Degraded, "a node started on a disk that had lost synced writes".to_owned())
         }
-        DiskChange::Diverged(divergence) if divergence.has_lost_commit() => {
+        DiskChange::Diverged(divergence) if divergence.is_failure() => {
             (Health::Failed, divergence.to_string())
         }
         DiskChange::Diverged(divergence) => (Health::Degraded, divergence.to_string()),

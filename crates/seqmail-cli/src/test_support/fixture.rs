@@ -90,6 +90,8 @@ fn build_status(table: &Table, node_id: NodeId) -> NodeStatus {
         awaited_voters: Vec::new(),
         awaited_addresses: Vec::new(),
         has_lost_commit: false,
+        declared_addresses: Vec::new(),
+        conflicting_generations: Default::default(),
         has_lost_writes: false,
         node_id,
         incarnation: Incarnation(node_id.0),

@@ -149,6 +149,20 @@ pub fn returned_machine_with_lost_commits_fails_the_cluster() {
     let parts = ["host1 has commits that the run's history lacks: shard ", " up to record "];
     dashboard.wait_for_element("#findings", &parts);
     dashboard.wait_for_element("#events", &parts);
+    dashboard.wait_for_element("#findings", &["Generations 0 and ", "`discard-generation N`"]);
+
+    let output = workspace.run_command("discard-generation 7");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("conflict with generation 7"));
+    assert!(workspace.run_command("discard-generation 0").status.success());
+    wait_until("the restarted node has joined", || {
+        let output = workspace.run_command("status --json");
+        if String::from_utf8_lossy(&output.stdout).contains("restart the node") {
+            workspace.nodes[1] = None;
+            workspace.start_node(1);
+        }
+        output.status.success().then_some(())
+    });
+    dashboard.wait_for_element("#findings", &["host1 has discarded commits"]);
 }
 
 pub fn launch_declares_an_unlisted_host_lost_and_fails_if_it_had_commits() {

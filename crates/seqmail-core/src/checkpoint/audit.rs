@@ -80,7 +80,7 @@ impl AuditReport {
 
     /// A cut from which commits are missing as a whole still balances, so the table names them.
     pub fn add_divergence(&mut self, divergence: Divergence) {
-        if divergence.has_lost_commit() {
+        if divergence.is_failure() {
             self.add_mismatch(Mismatch::LostCommits(divergence));
         } else {
             self.possible_losses.push(divergence);

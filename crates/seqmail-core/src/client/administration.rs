@@ -83,8 +83,9 @@ fn is_applied(administration: &Administration, table: &Table) -> bool {
             table.limits.version != *expected_version
         }
         Administration::DeclareLost { node_id, .. } => table.is_lost(*node_id),
-        Administration::DeclareAddressLost { .. } | Administration::RecordDivergence { .. } => {
-            false
+        Administration::DeclareAddressesLost { .. } | Administration::RecordConflict(_) => false,
+        Administration::DiscardGeneration { generation } => {
+            table.recovery.discarded_generations.contains(generation)
         }
         Administration::SetDraining { node_id, sequence, .. } => {
             table.members.get(node_id).is_none_or(|member| member.drain_sequence >= *sequence)

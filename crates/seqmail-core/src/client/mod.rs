@@ -425,7 +425,7 @@ impl ClientCore {
                 if let Some(creation) = &mut self.creation {
                     creation.handle_status(&status);
                 }
-                self.node_calls.handle_reply(request_id, Reply::Status(status), events);
+                self.node_calls.handle_reply(request_id, Reply::Status(Box::new(status)), events);
             }
             Response::Query { request_id, body } => {
                 self.node_calls.handle_reply(request_id, Reply::Query(body), events);

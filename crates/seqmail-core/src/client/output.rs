@@ -57,7 +57,7 @@ pub enum Reply {
     Done,
     /// In the order of the requested actors. `None` is an actor that has committed nothing.
     Values(Vec<Option<Bytes>>),
-    Status(NodeStatus),
+    Status(Box<NodeStatus>),
     Query(Bytes),
 }
 

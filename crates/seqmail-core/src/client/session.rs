@@ -180,7 +180,6 @@ impl Session {
                     attempt: self.attempt,
                     is_reconnect: self.has_opened,
                     predecessor: self.predecessor,
-                    confirmed_count: self.sends.get_count_bounds().0,
                 };
                 links.send(*connection, &request);
             }

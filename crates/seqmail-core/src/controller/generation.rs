@@ -6,10 +6,8 @@
 //! and a fork in every shard says where it has branched off.
 
 use crate::id::{Epoch, NodeId};
-use crate::placement::{Fork, Table, get_first_version};
+use crate::placement::{EPOCH_SHIFT, Fork, Table, get_first_version};
 
-/// A generation has room for more epochs than a shard can have in it.
-const EPOCH_SHIFT: u32 = 20;
 /// Two generations from one table are equal with the inverse of this probability.
 const MAX_GENERATION_STEP: u64 = 1 << 20;
 

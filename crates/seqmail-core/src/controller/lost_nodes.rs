@@ -19,7 +19,7 @@ use crate::format::handshake::NodeHello;
 use crate::id::NodeId;
 use crate::link::Links;
 use crate::placement::gossip::TableCopy;
-use crate::placement::{Member, Table};
+use crate::placement::{Member, Table, get_generation};
 use crate::time::Instant;
 
 #[derive(Default)]
@@ -27,6 +27,8 @@ pub(super) struct LostNodes {
     /// Declared or replaced, until the table shows them as lost or they return. A new disk's link
     /// may come and go before it is admitted.
     declared: BTreeSet<NodeId>,
+    /// The last new disk at the address of each replaced member.
+    new_disks: BTreeMap<String, NodeId>,
     /// For each replaced member, the addresses in the cluster file of its new disk.
     seed_addresses: BTreeMap<NodeId, Vec<String>>,
     /// For each declared member, the addresses in the cluster file of the operator.
@@ -37,8 +39,14 @@ pub(super) struct LostNodes {
 }
 
 impl LostNodes {
-    pub fn declare(&mut self, node_id: NodeId, seed_addresses: &[String]) {
-        self.declared.insert(node_id);
+    pub fn declare(&mut self, node_id: NodeId, member: Option<&Member>, seed_addresses: &[String]) {
+        // Declarations without the member's address are those of an earlier command.
+        let addresses = self.survey.get_declared_addresses();
+        if self.declared.insert(node_id)
+            && member.is_some_and(|it| !addresses.contains(&it.address))
+        {
+            self.survey.restart();
+        }
         self.operator_addresses.insert(node_id, seed_addresses.to_vec());
     }
 
@@ -50,9 +58,15 @@ impl LostNodes {
         self.operator_addresses.keys().map(build_request)
     }
 
-    /// Declares the members that the node of `hello` replaces.
+    /// Declares the members that the node of `hello` replaces. That shows that their disks are gone,
+    /// and not that the address has no newer table, so the survey still asks it.
     pub fn declare_replaced(&mut self, table: &Table, hello: &NodeHello) {
-        self.declared.extend(iter_replaced_members(table, hello));
+        for node_id in iter_replaced_members(table, hello) {
+            self.declared.insert(node_id);
+            if self.new_disks.insert(hello.address.clone(), hello.node_id) != Some(hello.node_id) {
+                self.survey.restart();
+            }
+        }
     }
 
     /// Undoes `declare_replaced` for `address`, whose node now belongs to another creation. Otherwise
@@ -64,7 +78,8 @@ impl LostNodes {
                 || table.members.get(node_id).is_none_or(|member| member.address != address)
         });
         if self.declared.len() < previous_count {
-            self.survey.revoke_address(address);
+            self.new_disks.remove(address);
+            self.survey.restart();
         }
     }
 
@@ -98,10 +113,17 @@ impl LostNodes {
         let Some(table) = &tables.table else { return Vec::new() };
         let hellos = links.iter_links().filter_map(|(_, link)| link.get_hello());
         hellos.for_each(|hello| self.declare_replaced(table, hello));
-        // A node of a rejected generation takes no part in this one until it is superseded.
-        let is_foreign = |version| tables.is_generation_rejected(version);
-        let foreign = links.iter_links().filter(|(_, link)| is_foreign(link.table_version));
-        self.declared.extend(foreign.map(|(node_id, _)| node_id));
+        // A node of a superseded generation takes no part in this one.
+        let superseded = tables.conflicts.list_superseded_generations(table);
+        let is_foreign = |version| {
+            get_generation(version) > table.get_generation()
+                && superseded.contains(&get_generation(version))
+        };
+        for (node_id, _) in links.iter_links().filter(|(_, link)| is_foreign(link.table_version)) {
+            if !table.is_lost(node_id) && self.declared.insert(node_id) {
+                self.survey.restart();
+            }
+        }
         // A declaration of this member would keep its survey, and so old answers, for good.
         self.declared.remove(&config.node_id);
         self.declared.retain(|node_id| {
@@ -128,9 +150,6 @@ impl LostNodes {
         let announced = announced.filter(|(node_id, _)| lost_voters.contains(node_id));
         let announced_addresses = announced.flat_map(|(_, addresses)| addresses);
         if !is_follower && ((may_be_outdated && is_awaiting_voters) || !lost_voters.is_empty()) {
-            for member in self.declared.iter().filter_map(|node_id| table.members.get(node_id)) {
-                self.survey.declare_address(&member.address);
-            }
             // The file of a member that has kept running may list machines that were retired since.
             let own_addresses = if may_be_outdated { &config.seed_addresses[..] } else { &[] };
             let mut addresses = list_surveyed_addresses(table, &voters, own_addresses);

@@ -31,7 +31,7 @@ use crate::format::peer::{ControlReport, PeerMessage};
 use crate::id::NodeId;
 use crate::journal::Lsn;
 use crate::link::Links;
-use crate::placement::gossip::TableCopy;
+use crate::placement::gossip::{PositionReader, TableCopy};
 use crate::placement::{Stored, Table, TableDelta};
 use crate::storage::Storage;
 use crate::time::Instant;
@@ -76,6 +76,8 @@ pub(crate) struct Controller {
     unresolved_version: u64,
     /// The last generation that this run has proposed.
     proposed_generation: Option<u64>,
+    /// A node has rejected a table of its own generation, which is this one.
+    contested_generation: Option<u64>,
     next_probe_at: Instant,
     probe_count: usize,
     /// Each node extends the wait of a cold start once, however often it restarts.
@@ -229,10 +231,18 @@ impl Controller {
         match &request {
             _ if self.consensus.is_none() => {}
             Administration::DeclareLost { node_id, seed_addresses } => {
-                self.lost_nodes.declare(*node_id, seed_addresses)
+                let table = self.consensus.as_ref().and_then(Consensus::get_state);
+                let member = table.and_then(|table| table.members.get(node_id));
+                self.lost_nodes.declare(*node_id, member, seed_addresses)
             }
-            Administration::DeclareAddressLost { address } => {
-                return self.lost_nodes.survey.declare_address(address);
+            Administration::DeclareAddressesLost { addresses } => {
+                return self.lost_nodes.survey.declare_addresses(addresses);
+            }
+            Administration::RecordConflict(report)
+                if report.generation == report.rejected_generation =>
+            {
+                self.contested_generation = self.contested_generation.max(Some(report.generation));
+                return;
             }
             _ => {}
         }
@@ -257,7 +267,6 @@ impl Controller {
         config: &NodeConfig,
         links: &mut Links,
     ) {
-        tables.report_rejection(links);
         self.update_lost_voters(now, tables, config, links);
         self.probe_other_generations(now, tables, config, links);
         let table = self.consensus.as_ref().and_then(Consensus::get_state);
@@ -278,6 +287,7 @@ impl Controller {
         now: Instant,
         config: &NodeConfig,
         tables: &mut TableCopy,
+        read_positions: PositionReader<'_>,
         links: &mut Links,
         storage: &mut Storage,
     ) {
@@ -290,10 +300,10 @@ impl Controller {
         consensus.set_disk_progress_time(storage.get_write_started_at().unwrap_or(now));
         consensus.handle_time(now);
         consensus.set_join_version(links.get_last_join_version());
-        self.process_outputs(now, config, tables, links, storage);
+        self.process_outputs(now, config, tables, read_positions, links, storage);
         self.propose_generation(config, tables);
         self.propose_change(now, config, links, storage);
-        self.process_outputs(now, config, tables, links, storage);
+        self.process_outputs(now, config, tables, read_positions, links, storage);
     }
 
     fn process_outputs(
@@ -301,6 +311,7 @@ impl Controller {
         now: Instant,
         config: &NodeConfig,
         tables: &mut TableCopy,
+        read_positions: PositionReader<'_>,
         links: &mut Links,
         storage: &mut Storage,
     ) {
@@ -337,7 +348,7 @@ impl Controller {
                     (self.last_change_at, self.is_plan_due) = (now, true);
                     let has_few_reports = self.reports.len() <= MAX_DIRECT_RECIPIENTS;
                     let affected = list_affected_nodes(&delta).filter(|_| has_few_reports);
-                    tables.install_delta(delta, storage);
+                    tables.install_delta(delta, read_positions, storage);
                     if consensus.is_leader() {
                         affected
                             .filter(|peer| *peer != config.node_id)
@@ -351,10 +362,11 @@ impl Controller {
         if is_state_changed && let Some(table) = consensus.get_state() {
             consensus.set_desired_voters(&table.controllers.clone());
         }
-        if let Some(table) =
-            consensus.get_state().filter(|table| table.version > tables.get_version())
+        if let Some(table) = consensus.get_state()
+            && table.version > tables.get_version()
+            && !tables.conflicts.is_rejected(table.version)
         {
-            tables.install_table(table.clone(), storage);
+            tables.install_table(table.clone(), read_positions, storage);
         }
     }
 

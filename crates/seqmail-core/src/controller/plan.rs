@@ -16,7 +16,7 @@ use crate::id::{Epoch, NodeId, ShardId};
 use crate::placement::ring::Ring;
 use crate::placement::{Assignment, Divergence, Member, Table};
 
-/// The table keeps no more reports of diverged nodes than this. Later ones are treated alike.
+/// Beyond this many diverged nodes, the table records only those with commits.
 const MAX_DIVERGED_NODE_COUNT: usize = 256;
 
 pub(super) fn plan_table(
@@ -28,7 +28,6 @@ pub(super) fn plan_table(
     may_rebalance: bool,
 ) -> Table {
     let mut next = table.clone();
-    let mut has_pending_confirmation = false;
     for report in reports.iter().filter(|report| is_admitted(table, report)) {
         for &(shard, epoch, shard_report) in &report.shards {
             if let Some(assignment) = next.assignments.get_mut(shard.to_index())
@@ -36,7 +35,6 @@ pub(super) fn plan_table(
                 && assignment.primary == Some(report.node_id)
             {
                 apply_shard_report(assignment, shard_report);
-                has_pending_confirmation |= shard_report == ShardReport::ConfirmationPending;
                 if let ShardReport::Overloaded { target, table_version } = shard_report
                     && table_version == table.version
                     && may_rebalance
@@ -46,9 +44,6 @@ pub(super) fn plan_table(
                 }
             }
         }
-    }
-    if has_pending_confirmation {
-        next.end_idleness();
     }
     for (node_id, member) in &mut next.members {
         member.is_up &= !decision.evicted.contains(node_id);
@@ -137,13 +132,15 @@ fn apply_shard_report(assignment: &mut Assignment, report: ShardReport) {
 
 /// Records what the node has beyond the forks of `table`, and returns whether it is admitted.
 ///
-/// Records that may never have committed are dropped like any such tail. A known commit keeps the
-/// node out, so that its journal is preserved, unless a shard cannot continue without its copy.
+/// Records that may never have committed are dropped like any such tail. A node has a commit
+/// here only once that is discarded. It then stays out, so that its journal is preserved, unless a
+/// shard cannot continue without its copy.
 fn check_lost_records(table: &Table, next: &mut Table, request: &JoinRequest) -> bool {
     let JoinRequest { hello, lost_records, .. } = request;
     let has_lost_commit = lost_records.iter().any(|records| records.is_committed);
     let (machine, records) = (hello.machine.clone(), lost_records.clone());
-    record_divergence(next, hello.node_id, Divergence { machine, records });
+    let divergence = Divergence { machine, records, generation: None, is_discarded: false };
+    record_divergence(next, hello.node_id, divergence);
     !table.is_excluded(hello.node_id) && (!has_lost_commit || table.is_copy_needed(hello.node_id))
 }
 
@@ -154,7 +151,7 @@ fn record_divergence(table: &mut Table, node_id: NodeId, divergence: Divergence)
         .is_some_and(|previous| previous.has_lost_commit() || !divergence.has_lost_commit());
     if !divergence.records.is_empty()
         && !is_recorded
-        && diverged_nodes.len() < MAX_DIVERGED_NODE_COUNT
+        && (divergence.has_lost_commit() || diverged_nodes.len() < MAX_DIVERGED_NODE_COUNT)
     {
         diverged_nodes.insert(node_id, divergence);
     }
@@ -207,12 +204,8 @@ fn apply_administration(table: &mut Table, request: &Administration) {
                 member.is_lost |= !member.is_up;
             }
         }
-        Administration::DeclareAddressLost { .. } => {}
-        Administration::RecordDivergence { generation, node_id, divergence } => {
-            if *generation == table.get_generation() {
-                record_divergence(table, *node_id, divergence.clone());
-            }
-        }
+        Administration::DeclareAddressesLost { .. } | Administration::DiscardGeneration { .. } => {}
+        Administration::RecordConflict(report) => table.record_conflict(report),
         Administration::SetDraining { node_id, is_draining, min_machine_count, sequence } => {
             let has_enough_machines = table.count_machines_without(*node_id) >= *min_machine_count;
             if let Some(member) = table.members.get_mut(node_id)

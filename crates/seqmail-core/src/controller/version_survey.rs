@@ -3,6 +3,9 @@
 //! Each address must answer this run of the member, or be declared lost to it. What the member's own
 //! disk says about an address never counts. An answer with a newer version stops the member's
 //! campaigns, like any version that it observes.
+//!
+//! An answer or a declaration settles one wait. The member may be cut off while a new disk at that
+//! address joins another history, so each further loss starts the survey again.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -19,6 +22,8 @@ const MAX_CONTACTS_PER_INTERVAL: usize = 128;
 
 #[derive(Default)]
 pub(super) struct VersionSurvey {
+    /// An earlier sign of life on a link is no answer.
+    started_at: Option<Instant>,
     answered_addresses: BTreeSet<String>,
     declared_addresses: BTreeSet<String>,
     silent_addresses: Vec<String>,
@@ -51,6 +56,10 @@ impl VersionSurvey {
         &self.silent_addresses
     }
 
+    pub fn get_declared_addresses(&self) -> &BTreeSet<String> {
+        &self.declared_addresses
+    }
+
     /// The caller has observed the version of the node that has answered a dial of `address`.
     pub fn record_answer(&mut self, address: String) {
         if self.silent_addresses.contains(&address) {
@@ -58,22 +67,25 @@ impl VersionSurvey {
         }
     }
 
-    /// The cluster may have moved from this address to one that has answered earlier, so those are
-    /// asked again.
-    pub fn declare_address(&mut self, address: &str) {
-        if self.declared_addresses.insert(address.to_owned()) {
-            self.answered_addresses.clear();
+    /// Replaces the earlier declarations. The cluster may have moved from one of `addresses` to one
+    /// that has answered earlier, so those are asked again.
+    pub fn declare_addresses(&mut self, addresses: &BTreeSet<String>) {
+        if self.declared_addresses != *addresses {
+            self.restart();
+            self.declared_addresses.clone_from(addresses);
         }
     }
 
-    /// Makes the survey wait for `address` again.
-    pub fn revoke_address(&mut self, address: &str) {
-        self.declared_addresses.remove(address);
-        self.answered_addresses.remove(address);
+    /// Forgets all answers and declarations. A command that still runs repeats its own.
+    pub fn restart(&mut self) {
+        self.started_at = None;
+        self.answered_addresses.clear();
+        self.declared_addresses.clear();
     }
 
-    /// Keeps the declarations, which an operator may give one by one.
+    /// Keeps the declarations, which can arrive ahead of the loss that starts the survey.
     pub fn pause(&mut self) {
+        self.started_at = None;
         self.answered_addresses.clear();
         self.silent_addresses.clear();
     }
@@ -87,7 +99,11 @@ impl VersionSurvey {
         config: &NodeConfig,
         links: &mut Links,
     ) {
-        let hellos = links.iter_links().filter_map(|(_, link)| link.get_hello());
+        if self.started_at.is_none() {
+            (self.started_at, self.next_contact_at) = (Some(now), now);
+        }
+        let alive = links.iter_links().filter(|(_, link)| link.last_alive_at >= self.started_at);
+        let hellos = alive.filter_map(|(_, link)| link.get_hello());
         let linked = hellos.map(|hello| &hello.address).chain([&config.address]);
         self.answered_addresses.extend(linked.cloned());
         addresses.retain(|address| {

@@ -31,6 +31,11 @@ impl Controller {
         if self.list_missing_voters().is_empty() { Vec::new() } else { addresses.to_vec() }
     }
 
+    pub fn list_declared_addresses(&self) -> Vec<String> {
+        let addresses = self.lost_nodes.survey.get_declared_addresses().iter().cloned();
+        if self.list_awaited_addresses().is_empty() { Vec::new() } else { addresses.collect() }
+    }
+
     /// A dial of a replaced disk opens no link, so only its answer shows the new disk and its version.
     pub fn handle_dial_answer(&mut self, tables: &TableCopy, address: String, hello: &NodeHello) {
         if let Some(table) = tables.table.as_ref().filter(|_| self.consensus.is_some()) {
@@ -65,7 +70,7 @@ impl Controller {
             consensus.observe_version(version);
         }
         let versions = [self.unresolved_version, version].into_iter();
-        let unresolved = versions.filter(|&it| is_later(it) && !tables.is_rejected(it));
+        let unresolved = versions.filter(|&it| is_later(it) && !tables.conflicts.is_rejected(it));
         self.unresolved_version = unresolved.max().unwrap_or(0);
         consensus.set_required_version(self.unresolved_version);
     }
@@ -91,7 +96,10 @@ impl Controller {
             }
             false => Vec::new(),
         };
-        consensus.set_lost_members(&lost_voters);
+        // Relying on a loss starts a generation, and the operator must be able to name this one.
+        let is_undecided =
+            tables.has_conflict() && tables.conflicts.discarded_generations.is_empty();
+        consensus.set_lost_members(if is_undecided { &[] } else { &lost_voters });
     }
 
     /// Probes the listed addresses without a member that is up, one at a time. If this generation
@@ -144,7 +152,8 @@ impl Controller {
         }
     }
 
-    /// Starts a generation after a commit that has relied on a lost voter, or above a rejected one.
+    /// Starts a generation after a commit that has relied on a lost voter, above a superseded one, or
+    /// to give a number to each side of a conflict.
     pub(super) fn propose_generation(&mut self, config: &NodeConfig, tables: &TableCopy) {
         let Some(consensus) = self.consensus.as_mut().filter(|member| member.can_propose()) else {
             return;
@@ -155,13 +164,20 @@ impl Controller {
         if self.proposed_generation == Some(table.get_generation()) {
             lost_voters.retain(|node_id| !table.is_lost(*node_id));
         }
-        let rejected_generation = tables.get_rejected_generation();
-        if lost_voters.is_empty() && rejected_generation.is_none() {
+        // The conflicts are about the node's table, which may have rejected the log's.
+        let is_current = table.get_generation() == tables.get_generation();
+        let superseded = tables.conflicts.list_superseded_generations(table);
+        let superseded = superseded.last().filter(|_| is_current);
+        let is_contested = self.contested_generation == Some(table.get_generation());
+        if lost_voters.is_empty() && superseded.is_none() && !is_contested {
             return;
         }
-        let previous = table.get_generation().max(rejected_generation.unwrap_or(0));
+        let previous = table.get_generation().max(superseded.copied().unwrap_or(0));
         let generation = draw_generation(previous, config.incarnation.0);
-        let next = start_generation(table, generation, lost_voters);
+        let mut next = start_generation(table, generation, lost_voters);
+        for &discarded in tables.conflicts.discarded_generations.iter().filter(|_| is_current) {
+            next.discard_generation(discarded);
+        }
         let delta = table.compute_delta(&next).expect("a generation changes the table");
         self.proposed_generation = Some(generation);
         consensus.propose(delta.encode_stored());

@@ -5,12 +5,14 @@
 
 use std::time::Duration;
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::{ImportBatch, RunDescription};
 use crate::id::{ActorId, GroupId, NodeId, ShardId};
-use crate::placement::{Divergence, GraphMap, RunLimits, RunPhase, RunState, Table, TableDelta};
+use crate::placement::{GraphMap, LostRecords, RunLimits, RunPhase, RunState, Table, TableDelta};
 use crate::status::NodeStatus;
 use crate::turn::SendError;
 
@@ -67,8 +69,6 @@ pub enum Request {
         /// From the last `SessionHeld`. The name is taken from another instance only if this is
         /// still its session, so the delayed request of a crashed client cannot fence a later one.
         predecessor: Option<SessionId>,
-        /// The name's sends that this instance knows to be accepted.
-        confirmed_count: u64,
     },
     /// `messages` are concatenated `Message`s, addressed by recipient. A name's accepted sends are
     /// numbered 1, 2, 3... and a batch is ignored unless `first_number` is the next number, so a
@@ -143,7 +143,6 @@ pub(crate) struct SessionRequest<'a> {
     pub id: SessionId,
     pub is_reconnect: bool,
     pub predecessor: Option<SessionId>,
-    pub confirmed_count: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -159,13 +158,28 @@ pub enum Administration {
     /// Says that the node's disk is gone, so that nothing waits for it. Ignored while it is up.
     /// An election relies on it only after a survey of `seed_addresses`, the sender's cluster file.
     DeclareLost { node_id: NodeId, seed_addresses: Vec<String> },
-    /// Says that no intact disk is at an address in `NodeStatus::awaited_addresses`. No table records
-    /// it, so it is repeated until it is cancelled.
-    DeclareAddressLost { address: String },
-    /// From a node that has rejected `generation`, and so does not ask to join it. Ignored in any other.
-    RecordDivergence { generation: u64, node_id: NodeId, divergence: Divergence },
+    /// Says that no intact disk is at these of `NodeStatus::awaited_addresses`, and withdraws that for
+    /// all others. No table records it, so it is repeated until it is cancelled.
+    DeclareAddressesLost { addresses: BTreeSet<String> },
+    /// Ignored in a generation that it does not name.
+    RecordConflict(ConflictReport),
     /// A compare-and-swap: ignored unless the table's limits have `expected_version`.
     SetRunLimits { expected_version: u64, limits: RunLimits },
+    /// Gives up the commits that only `generation` has. Ignored in a generation that does not conflict with it.
+    DiscardGeneration { generation: u64 },
+}
+
+/// From a node that has rejected a table, because each of the two histories lacks commits of the other.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ConflictReport {
+    pub node_id: NodeId,
+    /// That of the node's own table.
+    pub generation: u64,
+    /// If it is `generation` too, the controller starts another, so that an operator can name either.
+    pub rejected_generation: u64,
+    pub machine: String,
+    /// The node's commits that the rejected table lacks.
+    pub records: Vec<LostRecords>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

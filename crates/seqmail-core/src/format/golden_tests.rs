@@ -252,7 +252,6 @@ impl Listing {
             ShardReport::Overloaded { target: NODE, table_version: 1 },
             ShardReport::Unconfirmed { position: END },
             ShardReport::WitnessReleased { change_version: 1, floor: BASE },
-            ShardReport::ConfirmationPending,
         ]);
         let mark = DiskMark { table_version: 1, durable_end: Lsn(2) };
         self.add_enum(&[
@@ -335,7 +334,6 @@ impl Listing {
                 attempt: 3,
                 is_reconnect: true,
                 predecessor: Some(SessionId { instance: 4, attempt: 5 }),
-                confirmed_count: 6,
             },
             Request::Send { first_number: 1, messages: BODY },
             Request::Consume { count: 1 },
@@ -349,16 +347,19 @@ impl Listing {
             set_draining,
             Administration::SetRunPhase { expected: build_table().run, phase: RunPhase::Running },
             Administration::DeclareLost { node_id: NODE, seed_addresses: vec!["h:1".into()] },
-            Administration::DeclareAddressLost { address: "host:7400".to_owned() },
-            Administration::RecordDivergence {
-                generation: 7,
+            Administration::DeclareAddressesLost { addresses: ["h:1".into()].into() },
+            Administration::RecordConflict(ConflictReport {
                 node_id: NODE,
-                divergence: build_table().recovery.diverged_nodes.pop_first().unwrap().1,
-            },
+                generation: 7,
+                rejected_generation: 8,
+                machine: "m".into(),
+                records: vec![LOST_RECORDS],
+            }),
             Administration::SetRunLimits {
                 expected_version: 3,
                 limits: build_table().limits.value,
             },
+            Administration::DiscardGeneration { generation: 7 },
         ]);
         self.add_enum(&[
             RunPhase::Running,
@@ -529,12 +530,19 @@ fn build_table() -> Table {
         home: NodeId(12),
         load_home: Some(NodeId(13)),
     };
-    let divergence = Divergence { machine: "m".into(), records: vec![LOST_RECORDS] };
+    let divergence = Divergence {
+        machine: "m".into(),
+        records: vec![LOST_RECORDS],
+        generation: Some(8),
+        is_discarded: true,
+    };
     Table {
         recovery: RecoveryState {
             query_version: 6,
             fork_version: 7,
             excluded_voters: vec![OTHER_NODE],
+            conflicting_generations: [9].into(),
+            discarded_generations: [8].into(),
             diverged_nodes: [(NODE, divergence)].into(),
         },
         version: 1,
@@ -598,6 +606,8 @@ fn build_status() -> NodeStatus {
         awaited_voters: vec![OTHER_NODE],
         awaited_addresses: vec!["host:7400".to_owned()],
         has_lost_commit: false,
+        declared_addresses: Vec::new(),
+        conflicting_generations: Default::default(),
         has_lost_writes: true,
         node_id: NODE,
         incarnation: INCARNATION,

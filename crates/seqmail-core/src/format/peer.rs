@@ -318,8 +318,6 @@ pub enum ShardReport {
         change_version: u64,
         floor: Position,
     },
-    /// The primary withholds the confirmation of a client's sends, because its table is idle.
-    ConfirmationPending,
 }
 
 impl ControlReport {

@@ -68,27 +68,14 @@ impl Node {
                     None => self.respond(connection, &Response::NotPrimary { request_id }),
                 }
             }
-            Request::OpenSession {
-                name,
-                instance,
-                attempt,
-                is_reconnect,
-                predecessor,
-                confirmed_count,
-            } => {
+            Request::OpenSession { name, instance, attempt, is_reconnect, predecessor } => {
                 self.close_session(connection);
                 let shard = self.find_shard(ActorId::for_client_unchecked(&name));
-                let shard = shard.filter(|_| self.run.is_running());
+                let shard = shard.filter(|_| self.run.is_running() && !self.tables.has_conflict());
                 match shard.and_then(|shard| Some((shard, self.shards.get_host(shard)?))) {
                     Some((shard, (host, log))) => {
                         let id = SessionId { instance, attempt };
-                        let request = SessionRequest {
-                            name: &name,
-                            id,
-                            is_reconnect,
-                            predecessor,
-                            confirmed_count,
-                        };
+                        let request = SessionRequest { name: &name, id, is_reconnect, predecessor };
                         let limits = &self.config.limits;
                         let slot = host.open_session(connection, request, limits, log);
                         self.sessions.extend(slot.map(|slot| (connection, (shard, slot))));
@@ -149,6 +136,7 @@ impl Node {
         let Some((host, log)) = self.shards.get_host(shard) else { return Ok(()) };
         let Some(admission) = &self.admission else {
             // The client reconnects and repeats the batch, by when the missing graph map is here.
+            // During a conflict it gets no new session.
             self.links.close_connection(connection);
             return Ok(());
         };

@@ -69,7 +69,7 @@ impl Node {
 
     pub(super) fn install_first_table(&mut self, table: Table) {
         if self.links.accepts_creation(table.creation_id) {
-            self.tables.install_table(table, &mut self.storage);
+            self.tables.install_first_table(table, &mut self.storage);
             self.apply_table();
         }
     }

@@ -1,9 +1,47 @@
-//! Finds what a returning node knows of that the cluster's history has left out.
+//! Finds what a node knows of that another history has left out, and spreads reports of conflicts.
 
 use std::collections::BTreeMap;
 
+use super::Node;
+use super::shards::Shards;
+use crate::config::NodeConfig;
+use crate::format::client::Administration;
+use crate::format::peer::PeerMessage;
 use crate::id::{NodeId, Position, ShardId};
-use crate::placement::{LostRecords, Table};
+use crate::placement::{DiskPositions, LostRecords, Table};
+use crate::replication::Evidence;
+
+impl Node {
+    pub(super) fn handle_peer_administration(&mut self, peer: NodeId, request: Administration) {
+        match (&request, &self.tables.table) {
+            (Administration::RecordConflict(report), Some(table)) => {
+                if self.tables.conflicts.handle_report(report, table) {
+                    self.tables.is_changed = true;
+                    self.links.send_to_partners(&PeerMessage::Administer(request.clone()));
+                }
+                // Its origin may be of the other generation, and have no link to this one's leader.
+                if report.node_id == peer && peer != self.config.node_id {
+                    return self.forward_administration(&request);
+                }
+            }
+            (&Administration::DiscardGeneration { generation }, Some(table)) => {
+                return self.tables.conflicts.discard_generation(generation, table);
+            }
+            _ => {}
+        }
+        self.controller.handle_administration(request);
+    }
+}
+
+pub(super) fn read_disk_positions(
+    config: &NodeConfig,
+    evidence: &Evidence,
+    shards: &Shards,
+) -> DiskPositions {
+    let copies = shards.iter().map(|local| (local.id, local.replica.copy.log.image.position));
+    let floors = evidence.floors.iter_floors().collect();
+    DiskPositions { node_id: config.node_id, floors, copies: copies.collect() }
+}
 
 /// `floors` are known to have committed. `copies` end in records that may have.
 ///

@@ -4,13 +4,11 @@ use std::mem;
 use std::time::Duration;
 
 use super::Node;
-use super::confirmation_gate::ConfirmationGate;
-use super::divergence::find_lost_records;
+use super::divergence::{find_lost_records, read_disk_positions};
 use crate::controller::reporter::ReportInput;
-use crate::format::peer::ShardReport;
-use crate::id::{Epoch, ShardId};
+use crate::id::ShardId;
 use crate::outbox::ChunkChange;
-use crate::placement::Table;
+use crate::placement::DiskPositions;
 use crate::shard::ShardHost;
 
 /// The resolution of heartbeats, failure detection, delayed receipts and parking.
@@ -36,6 +34,7 @@ impl Node {
                 now,
                 &self.config,
                 &mut self.tables,
+                &|| read_disk_positions(&self.config, &self.evidence, &self.shards),
                 &mut self.links,
                 &mut self.storage,
             );
@@ -97,6 +96,9 @@ impl Node {
         if !self.is_joined {
             self.reporter.contact_seed(now, &self.config, &mut self.links);
         }
+        if let Some(table) = &self.tables.table {
+            self.tables.conflicts.send_reports(now, table, &mut self.links);
+        }
         self.controller.handle_tick(now, &self.tables, &self.config, &mut self.links);
         let delivery_count = self.received_count + self.outbox.routed_count;
         self.schedule.handle_tick(now, delivery_count, &self.config.limits);
@@ -147,9 +149,6 @@ impl Node {
     fn flush_shards(&mut self) {
         if self.tables.table.is_none() {
             return;
-        }
-        if self.storage.is_table_durable() {
-            self.confirmation_gate.handle_durable_table();
         }
         let (is_busy, durable_end) = (self.is_busy(), self.storage.get_durable_end());
         for shard in self.shards.list_present_ids() {
@@ -217,20 +216,7 @@ impl Node {
         });
         host.set_window_budget(self.window_budget);
         let (outbox, links) = (&mut self.outbox, &mut self.links);
-        let may_confirm_sends = self.confirmation_gate == ConfirmationGate::Open;
-        host.release_committed(now, log, &table.shard_map, outbox, links, may_confirm_sends);
-        self.is_report_due |= !may_confirm_sends && host.has_pending_confirmation(log);
-    }
-
-    fn build_confirmation_report(&self, table: &Table) -> Option<(ShardId, Epoch, ShardReport)> {
-        if self.confirmation_gate != ConfirmationGate::Closed {
-            return None;
-        }
-        let local = self.shards.iter().find(|local| {
-            let log = &local.replica.copy.log;
-            local.host.as_ref().is_some_and(|host| host.has_pending_confirmation(log))
-        })?;
-        Some((local.id, table.get_assignment(local.id)?.epoch, ShardReport::ConfirmationPending))
+        host.release_committed(now, log, &table.shard_map, outbox, links);
     }
 
     fn send_report(&mut self) {
@@ -239,14 +225,12 @@ impl Node {
             return;
         };
         if !self.is_joined {
-            let floors = self.evidence.floors.iter_floors();
-            let copies =
-                self.shards.iter().map(|local| (local.id, local.replica.copy.log.image.position));
-            let node_id = self.config.node_id;
+            let DiskPositions { node_id, floors, copies } =
+                read_disk_positions(&self.config, &self.evidence, &self.shards);
+            let (floors, copies) = (floors.into_iter(), copies.into_iter());
             self.reporter.set_lost_records(find_lost_records(node_id, table, floors, copies));
         }
         let shards = self.shards.iter().filter_map(|local| local.replica.get_report());
-        let shards = shards.chain(self.build_confirmation_report(table));
         let shards = shards.chain(self.build_overload_report(table)).collect();
         let input = ReportInput {
             is_joined: self.is_joined,

@@ -6,7 +6,6 @@
 mod client_pacing;
 mod clients;
 mod clocks;
-mod confirmation_gate;
 mod crashes;
 mod creation;
 mod delays;
@@ -40,7 +39,6 @@ pub use self::loan::ShardLoan;
 pub use crate::storage::RecoveryError;
 
 use self::clocks::PeerClocks;
-use self::confirmation_gate::ConfirmationGate;
 use self::crashes::Crashes;
 use self::imports::ShardImport;
 use self::load::LoadMeter;
@@ -103,7 +101,6 @@ pub struct Node {
     tables: TableCopy,
     /// The table lists this incarnation as up. Until then the node acts for no shard.
     is_joined: bool,
-    confirmation_gate: ConfirmationGate,
     /// Each member's `join_version`, to notice readmissions. Sorted.
     join_versions: Vec<(NodeId, u64)>,
     /// Peers of which something was dropped on the current connection. It is reset once they are
@@ -197,7 +194,6 @@ impl Node {
             clocks: PeerClocks::default(),
             application,
             tables: TableCopy::new(recovered.table),
-            confirmation_gate: ConfirmationGate::default(),
             is_joined: false,
             join_versions: Vec::new(),
             fenced_peers: BTreeSet::new(),
@@ -362,6 +358,10 @@ impl Node {
             controller_voters: self.controller.get_durable_voters(),
             awaited_voters: self.controller.list_awaited_voters(),
             awaited_addresses: self.controller.list_awaited_addresses(),
+            declared_addresses: self.controller.list_declared_addresses(),
+            conflicting_generations: (self.tables.table.iter())
+                .flat_map(|table| self.tables.conflicts.list_generations(table))
+                .collect(),
             has_lost_writes: self.evidence.has_lost_writes(),
             has_lost_commit: !self.is_joined && self.reporter.has_lost_commit(),
             table_version: self.tables.get_version(),

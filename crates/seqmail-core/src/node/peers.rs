@@ -3,9 +3,9 @@
 use bytes::Bytes;
 
 use super::Node;
+use super::divergence::read_disk_positions;
 use super::loan::DeferredAck;
 use crate::format::DecodeError;
-use crate::format::client::Administration;
 use crate::format::data::visit_sections;
 use crate::format::peer::{
     EvidenceMessage, FrameHeader, LaneMessage, PeerMessage, ReplicationMessage, decode_frame,
@@ -88,11 +88,11 @@ impl Node {
         Ok(())
     }
 
-    /// Whether the table shows that the sender's run is not up, or the sender has a later generation,
-    /// which this node may reject. It may hold commits that a fork leaves out, so nothing that depends
+    /// Whether the table shows that the sender's run is not up, or the sender has another generation,
+    /// which either node may reject. It may hold commits that a fork leaves out, so nothing that depends
     /// on them may spread.
     fn is_fenced(&self, peer: NodeId, header: &FrameHeader) -> bool {
-        if get_generation(header.table_version) > self.tables.get_generation() {
+        if get_generation(header.table_version) != self.tables.get_generation() {
             return true;
         }
         let join_version = header.join_version;
@@ -136,7 +136,9 @@ impl Node {
             }
             PeerMessage::Pacing(message) => self.handle_pacing_message(peer, message),
             PeerMessage::Table(message) => {
-                self.tables.handle_message(peer, message, &mut self.links, &mut self.storage);
+                let Self { config, evidence, shards, tables, links, storage, .. } = self;
+                let read_positions = || read_disk_positions(config, evidence, shards);
+                tables.handle_message(peer, message, &read_positions, links, storage);
             }
             PeerMessage::Consensus { generation } if generation != self.tables.get_generation() => {
             }
@@ -153,13 +155,7 @@ impl Node {
             PeerMessage::Evidence(message) => self.handle_evidence(peer, message),
             PeerMessage::Clock(message) => self.handle_clock_message(peer, message),
             PeerMessage::Crashes(message) => self.handle_crash_message(peer, message),
-            // Its origin is of another generation, and may have no link to this one's leader.
-            PeerMessage::Administer(request @ Administration::RecordDivergence { node_id, .. })
-                if node_id == peer && peer != self.config.node_id =>
-            {
-                self.forward_administration(&request)
-            }
-            PeerMessage::Administer(request) => self.controller.handle_administration(request),
+            PeerMessage::Administer(request) => self.handle_peer_administration(peer, request),
         }
         Ok(())
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::Node;
 use crate::failure_detector::find_partners;
 use crate::id::CLIENT_GROUP;
-use crate::placement::{Assignment, LostRecords};
+use crate::placement::Assignment;
 use crate::shard::WindowBudget;
 use crate::turn::{Admission, Backlogs, GroupRule, Placement};
 
@@ -16,16 +16,10 @@ impl Node {
         if !mem::take(&mut self.tables.is_changed) {
             return;
         }
-        // The node's own floors reach its journal late, so a crash may have left only the table's.
-        for LostRecords { shard, end, .. } in mem::take(&mut self.tables.displaced_floors) {
-            self.evidence.floors.record_first_hand(shard, end);
-            self.evidence.store_floors(&mut self.storage);
-        }
         self.apply_membership();
         self.apply_assignments();
         let Some(table) = &self.tables.table else { return };
         let (node_id, is_joined) = (self.config.node_id, self.is_joined);
-        self.confirmation_gate.handle_table(table);
         if is_joined {
             self.evidence.handle_table(table, &mut self.storage);
         }
@@ -123,6 +117,7 @@ impl Node {
     pub(super) fn update_admission(&mut self) {
         self.outbox.is_admission_changed = false;
         let table = self.tables.table.as_ref().filter(|table| table.run.is_running());
+        let table = table.filter(|_| !self.tables.has_conflict());
         let table = table.filter(|table| table.shard_map.graphs.len() >= self.known_graph_count);
         self.admission_count += 1;
         self.admission = table.map(|table| {

@@ -3,17 +3,16 @@
 //! Deltas are pushed down a tree. Every frame names its sender's version, so a node that the tree
 //! misses pulls what it lacks. No change waits for any node.
 //!
-//! A higher version alone does not make a table right. A node rejects a later generation that its own
-//! table [is ahead of](Table::is_ahead_of), and its controller then starts a generation above that one.
+//! A higher version alone does not make a table right. A node [compares](Table::compare_with) each one
+//! that has a new fork with its own commits, and never gives one up by itself.
 
+use std::collections::VecDeque;
 use std::collections::vec_deque::Iter;
-use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use super::{Divergence, LostRecords, Table, TableDelta, get_generation};
+use super::conflicts::Conflicts;
+use super::{Comparison, DiskPositions, Table, TableDelta, get_generation};
 use crate::config::NodeConfig;
-use crate::format::client::Administration;
-use crate::format::handshake::NodeHello;
 use crate::format::peer::{PeerMessage, TableMessage};
 use crate::id::NodeId;
 use crate::link::Links;
@@ -33,6 +32,9 @@ const PULL_TIMEOUT_PER_SEED: Duration = Duration::from_micros(500);
 const MAX_UNDELAYED_MEMBER_COUNT: usize = 32;
 const TREE_DELAY_PER_MEMBER: Duration = Duration::from_millis(2);
 
+/// Called only for a table with a new fork.
+pub(crate) type PositionReader<'a> = &'a dyn Fn() -> DiskPositions;
+
 #[derive(Default)]
 pub(crate) struct TableCopy {
     pub table: Option<Table>,
@@ -42,13 +44,8 @@ pub(crate) struct TableCopy {
     pull: Option<(u64, Instant)>,
     /// When a controller member first showed a version after this one.
     behind_since: Option<Instant>,
-    /// The highest rejected version of each generation above the table's.
-    rejected_versions: BTreeMap<u64, u64>,
-    /// For each rejected generation that commits, the floors that it lacks, until it records a loss.
-    unreported_floors: BTreeMap<u64, Vec<LostRecords>>,
-    /// The floors of a replaced table that the new generation lacks.
-    pub displaced_floors: Vec<LostRecords>,
-    /// The table has changed since the node last acted on it.
+    pub conflicts: Conflicts,
+    /// The table or a conflict has changed since the node last acted on them.
     pub is_changed: bool,
 }
 
@@ -65,76 +62,52 @@ impl TableCopy {
         get_generation(self.get_version())
     }
 
-    /// Returns the generation above which the controller must start one, if there is any.
-    pub fn get_rejected_generation(&self) -> Option<u64> {
-        self.rejected_versions.keys().next_back().copied()
+    /// Whether the node must refuse sends and run no turn.
+    pub fn has_conflict(&self) -> bool {
+        self.table.as_ref().is_some_and(|table| self.conflicts.has_conflict(table))
     }
 
-    pub fn is_generation_rejected(&self, version: u64) -> bool {
-        self.rejected_versions.contains_key(&get_generation(version))
-    }
-
-    /// A later version of a rejected generation may have commits, so it is compared again.
-    pub fn is_rejected(&self, version: u64) -> bool {
-        self.rejected_versions.get(&get_generation(version)).is_some_and(|max| version <= *max)
-    }
-
-    /// Tells the controller members of a rejected generation, which they may never meet. They may
-    /// have no quorum while that generation serves clients, so it is told what it lacks.
-    pub fn report_rejection(&self, links: &mut Links) {
-        let Some(&version) = self.rejected_versions.values().next_back() else { return };
-        for &controller in self.table.iter().flat_map(|table| &table.controllers) {
-            links.send(controller, PeerMessage::Table(TableMessage::Rejected { version }), vec![]);
-        }
-        for (&generation, records) in &self.unreported_floors {
-            let peers = links.iter_links().filter(|(_, link)| {
-                link.get_hello().is_some() && get_generation(link.table_version) == generation
-            });
-            for peer in peers.map(|(peer, _)| peer).collect::<Vec<_>>() {
-                let NodeHello { node_id, machine, .. } = links.get_node_hello().clone();
-                let divergence = Divergence { machine, records: records.clone() };
-                let request = Administration::RecordDivergence { generation, node_id, divergence };
-                links.send(peer, PeerMessage::Administer(request), vec![]);
-            }
+    /// Adopts `table` if the node has none.
+    pub fn install_first_table(&mut self, table: Table, storage: &mut Storage) {
+        if self.table.is_none() && table.validate().is_ok() {
+            self.replace_table(table, storage);
         }
     }
 
-    /// Adopts `table` if it is a newer one of the same creation.
-    pub fn install_table(&mut self, table: Table, storage: &mut Storage) {
+    /// Adopts `table` if it is a newer one of the same creation, and has the node's commits.
+    pub fn install_table(
+        &mut self,
+        table: Table,
+        read_positions: PositionReader<'_>,
+        storage: &mut Storage,
+    ) {
+        let Some(current) = &self.table else { return self.install_first_table(table, storage) };
         let get_identity = |table: &Table| (table.creation_id, table.assignments.len());
-        if table.version > self.get_version()
+        if table.version > current.version
             && table.validate().is_ok()
-            && self
-                .table
-                .as_ref()
-                .is_none_or(|current| get_identity(current) == get_identity(&table))
+            && get_identity(current) == get_identity(&table)
+            && self.check_history(&table, read_positions)
         {
-            if let Some(current) = self.table.as_ref().filter(|current| current.is_ahead_of(&table))
-            {
-                let mut divergences = table.recovery.diverged_nodes.values();
-                if current.lacks_commits_of(&table) && !divergences.any(Divergence::has_lost_commit)
-                {
-                    let floors = table.iter_lacking_floors(current).collect();
-                    self.unreported_floors.insert(table.get_generation(), floors);
-                } else {
-                    self.unreported_floors.remove(&table.get_generation());
-                }
-                return self.reject_version(table.version);
-            }
-            if let Some(current) = &self.table
-                && table.get_generation() > current.get_generation()
-            {
-                self.displaced_floors.extend(table.iter_lacking_floors(current));
-            }
-            storage.append_table(&table);
-            self.table = Some(table);
-            self.deltas.clear();
-            self.record_change();
+            self.replace_table(table, storage);
         }
     }
 
-    /// Applies `delta` if it follows the current version.
-    pub fn install_delta(&mut self, delta: TableDelta, storage: &mut Storage) {
+    /// Applies `delta` if it follows the current version, and keeps the node's commits.
+    pub fn install_delta(
+        &mut self,
+        delta: TableDelta,
+        read_positions: PositionReader<'_>,
+        storage: &mut Storage,
+    ) {
+        let Some(current) = &self.table else { return };
+        let fork_version = delta.recovery.as_ref().map(|recovery| recovery.fork_version);
+        if fork_version.is_some_and(|version| version != current.recovery.fork_version) {
+            let mut next = current.clone();
+            if !next.apply_delta(&delta) || !self.check_history(&next, read_positions) {
+                return;
+            }
+        }
+        let previous_generation = self.get_generation();
         if self.table.as_mut().is_some_and(|table| table.apply_delta(&delta)) {
             storage.append_table_delta(&delta);
             if self.deltas.len() == MAX_RETAINED_DELTAS {
@@ -146,7 +119,7 @@ impl TableCopy {
             } else {
                 self.deltas.push_back(delta);
             }
-            self.record_change();
+            self.record_change(previous_generation);
         }
     }
 
@@ -162,7 +135,7 @@ impl TableCopy {
         let known_version = self.get_version();
         let is_waiting =
             self.pull.is_some_and(|(version, timeout)| version > known_version && now < timeout);
-        if peer_version <= known_version || is_waiting || self.is_rejected(peer_version) {
+        if peer_version <= known_version || is_waiting || self.conflicts.is_rejected(peer_version) {
             return;
         }
         // A controller member takes no Raft message of a later generation, so it cannot wait.
@@ -186,13 +159,20 @@ impl TableCopy {
         &mut self,
         peer: NodeId,
         message: TableMessage,
+        read_positions: PositionReader<'_>,
         links: &mut Links,
         storage: &mut Storage,
     ) {
         match message {
-            TableMessage::Delta(delta) => self.install_delta(*delta, storage),
-            TableMessage::Full(table) => self.install_table(*table, storage),
-            TableMessage::Rejected { version } => self.reject_version(version),
+            TableMessage::Delta(delta) => self.install_delta(*delta, read_positions, storage),
+            TableMessage::Full(table) => self.install_table(*table, read_positions, storage),
+            TableMessage::Rejected { version } => {
+                if get_generation(version) > self.get_generation()
+                    && !self.conflicts.is_rejected(version)
+                {
+                    self.conflicts.reject_version(version, None);
+                }
+            }
             TableMessage::Request { known_version } => {
                 if !self.send_deltas(peer, known_version, usize::MAX, links)
                     && let Some(table) = &self.table
@@ -244,19 +224,37 @@ impl TableCopy {
         (count_entries(deltas.clone()) <= 2 * shard_count).then_some(deltas)
     }
 
-    fn reject_version(&mut self, version: u64) {
-        let generation = get_generation(version);
-        if generation > self.get_generation() && !self.is_rejected(version) {
-            tracing::warn!(version, "rejected a table that lacks commits of this node's history");
-            self.rejected_versions.insert(generation, version);
+    /// Returns whether the node may adopt `next`, and otherwise records why not.
+    fn check_history(&mut self, next: &Table, read_positions: PositionReader<'_>) -> bool {
+        let Some(current) = &self.table else { return true };
+        if next.recovery.fork_version == current.recovery.fork_version {
+            return true;
+        } else if self.conflicts.is_rejected(next.version) {
+            return false;
         }
+        let lacking_commits = match current.compare_with(next, &read_positions()) {
+            Comparison::Adopt => return true,
+            Comparison::Supersede => None,
+            Comparison::Conflict(records) => Some(records),
+        };
+        self.is_changed |= lacking_commits.is_some() && !self.has_conflict();
+        self.conflicts.reject_version(next.version, lacking_commits);
+        false
     }
 
-    fn record_change(&mut self) {
+    fn replace_table(&mut self, table: Table, storage: &mut Storage) {
+        let previous_generation = self.get_generation();
+        storage.append_table(&table);
+        self.table = Some(table);
+        self.deltas.clear();
+        self.record_change(previous_generation);
+    }
+
+    fn record_change(&mut self, previous_generation: u64) {
         (self.is_changed, self.behind_since) = (true, None);
-        let next_generation = self.get_generation() + 1;
-        self.rejected_versions = self.rejected_versions.split_off(&next_generation);
-        self.unreported_floors = self.unreported_floors.split_off(&next_generation);
+        if self.get_generation() != previous_generation {
+            self.conflicts = Conflicts::default();
+        }
     }
 
     /// Returns false if the deltas from `known_version` onward are not available, or change more

@@ -1,5 +1,7 @@
 //! Where each actor lives: the versioned placement table, and how it is planned and spread.
 
+mod comparison;
+pub(crate) mod conflicts;
 mod genesis;
 pub(crate) mod gossip;
 mod graph_map;
@@ -11,11 +13,12 @@ mod run_state;
 mod stored;
 mod table;
 
+pub use comparison::{Comparison, DiskPositions};
 pub use genesis::{GenesisError, SHARDS_PER_NODE, build_genesis_table};
 pub use graph_map::GraphMap;
 pub(crate) use lookup::ShardLookup;
-pub(crate) use recovery::get_first_version;
-pub use recovery::{Divergence, Fork, LostRecords, RecoveryState, get_generation};
+pub use recovery::{Divergence, Fork, LostRecords, MAX_FORK_COUNT, RecoveryState, get_generation};
+pub(crate) use recovery::{EPOCH_SHIFT, get_first_version};
 pub use run_limits::{RunLimits, VersionedRunLimits};
 pub(crate) use run_state::PAUSE_LEASE;
 pub use run_state::{RunPhase, RunState};

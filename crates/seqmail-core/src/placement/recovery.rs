@@ -10,10 +10,11 @@ use crate::id::{Epoch, NodeId, Position, ShardId};
 
 /// The bits of a table version above these are its *generation*.
 const GENERATION_SHIFT: u32 = 32;
-/// Older forks of a shard are forgotten. Each takes a restart of one replica without the other.
-const MAX_FORK_COUNT: usize = 16;
-/// The index of a generation's fork is beyond every record. It is this one while the history is idle.
-const IDLE_FORK_INDEX: u64 = u64::MAX - 1;
+/// The bits of an epoch above these are its generation, which has room for more epochs than a shard
+/// can have in it.
+pub(crate) const EPOCH_SHIFT: u32 = 20;
+/// A shard's older forks are dropped. See [`Assignment::may_have_dropped_fork_since`].
+pub const MAX_FORK_COUNT: usize = 64;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RecoveryState {
@@ -26,6 +27,11 @@ pub struct RecoveryState {
     pub diverged_nodes: BTreeMap<NodeId, Divergence>,
     /// The lost voters without which the current generation began.
     pub excluded_voters: Vec<NodeId>,
+    /// The generations that have commits that this one lacks, and lack some of its own. While there
+    /// is one, no send is accepted and no turn runs.
+    pub conflicting_generations: BTreeSet<u64>,
+    /// The generations whose commits beyond this history an operator has given up.
+    pub discarded_generations: BTreeSet<u64>,
 }
 
 /// A shard continued without a node that may have had more of its history.
@@ -43,6 +49,12 @@ pub struct Fork {
 pub struct Divergence {
     pub machine: String,
     pub records: Vec<LostRecords>,
+    /// The node's generation, if it has rejected this history.
+    #[serde(default)]
+    pub generation: Option<u64>,
+    /// An operator has discarded `generation`.
+    #[serde(default)]
+    pub is_discarded: bool,
 }
 
 /// Records of one shard that its current history lacks.
@@ -66,12 +78,7 @@ impl Fork {
     /// Returns the fork of a generation that starts in `epoch`. Only another history can have a commit
     /// of a later epoch than `floor`.
     pub(crate) fn for_generation(floor: Position, epoch: Epoch) -> Self {
-        Self { position: Position { index: IDLE_FORK_INDEX, ..floor }, epoch, declared_peer: None }
-    }
-
-    /// Whether it starts a generation, and no send has been confirmed to a client since.
-    fn is_idle(&self) -> bool {
-        self.position.index == IDLE_FORK_INDEX
+        Self { position: Position { index: u64::MAX, ..floor }, epoch, declared_peer: None }
     }
 }
 
@@ -79,12 +86,22 @@ impl Divergence {
     pub fn has_lost_commit(&self) -> bool {
         self.records.iter().any(|records| records.is_committed)
     }
+
+    /// Whether the history lacks a commit that no operator has discarded.
+    pub fn is_failure(&self) -> bool {
+        self.has_lost_commit() && !self.is_discarded
+    }
 }
 
 impl fmt::Display for Divergence {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let kind = if self.has_lost_commit() { "commits" } else { "possibly committed records" };
-        write!(formatter, "machine {} has {kind} that the run's history lacks:", self.machine)?;
+        let prefix = if self.is_discarded { "discarded " } else { "" };
+        write!(
+            formatter,
+            "machine {} has {prefix}{kind} that the run's history lacks:",
+            self.machine
+        )?;
         for (index, LostRecords { shard, end, .. }) in self.records.iter().enumerate() {
             let separator = if index == 0 { "" } else { "," };
             write!(formatter, "{separator} shard {shard} up to record {}", end.index)?;
@@ -104,71 +121,21 @@ impl Table {
         self.version - version.max(get_first_version(self.get_generation()))
     }
 
-    /// Whether a node keeps this table although `other` is of a later generation: `other` has branched
-    /// off before some commits of this history, and has none of its own. If both have commits, as
-    /// after any takeover, only this one may have confirmed sends that the other lacks.
-    pub fn is_ahead_of(&self, other: &Table) -> bool {
-        other.get_generation() > self.get_generation()
-            && other.lacks_commits_of(self)
-            && (!self.lacks_commits_of(other)
-                || (other.lacks_sends_of(self)
-                    && !self.lacks_sends_of(other)
-                    && !self.has_replica_in(other)))
-    }
-
-    /// Whether a complete replica may hold a copy of the history of `other`. A takeover would prefer
-    /// that copy for its later epoch, and overwrite this history.
-    fn has_replica_in(&self, other: &Table) -> bool {
-        self.assignments
-            .iter()
-            .flat_map(|entry| entry.complete)
-            .any(|node_id| !other.is_lost(node_id))
-    }
-
-    /// Whether no send has been confirmed to a client since the generation began. None may be,
-    /// until [`Table::end_idleness`] has committed.
-    pub fn is_idle(&self) -> bool {
-        self.assignments.iter().any(|entry| entry.forks.iter().any(Fork::is_idle))
-    }
-
-    pub(crate) fn end_idleness(&mut self) {
-        let forks = self.assignments.iter_mut().flat_map(|entry| &mut entry.forks);
-        forks.filter(|fork| fork.is_idle()).for_each(|fork| fork.position.index = u64::MAX);
-    }
-
-    /// Iterates over the floors of `other` that this table's history lacks.
-    pub(crate) fn iter_lacking_floors(&self, other: &Table) -> impl Iterator<Item = LostRecords> {
-        let assignments = self.iter_assignments().zip(&other.assignments);
-        assignments
-            .filter(|((_, own), other)| own.lacks_position(other.floor))
-            .map(|((shard, _), other)| LostRecords { shard, end: other.floor, is_committed: true })
-    }
-
-    /// Whether `other` may have confirmed a send in an epoch that this table's history has not.
-    fn lacks_sends_of(&self, other: &Table) -> bool {
-        self.assignments.iter().zip(&other.assignments).any(|(own, other)| {
-            let idle_fork = other.forks.iter().find(|fork| fork.is_idle());
-            let epoch = idle_fork.map_or(other.floor.epoch, |fork| fork.position.epoch);
-            own.lacks_position(Position { epoch, index: 0 })
-        })
-    }
-
-    /// Whether `other` has recorded a pair of replicas or a graph that this table's history has not.
-    pub(crate) fn lacks_commits_of(&self, other: &Table) -> bool {
-        // No actor has used a graph while no shard commits.
-        let is_committing = other.assignments.iter().any(Assignment::is_active);
-        let mut graphs = other.shard_map.graphs.iter().filter(|_| is_committing);
-        self.iter_lacking_floors(other).next().is_some()
-            || graphs.any(|(group, graph)| self.shard_map.graphs.get(group) != Some(graph))
-    }
-
-    /// Whether the node stays out, and sets its journal aside at its next start. It knows of a commit
-    /// beyond a fork, and no shard has its copy as a complete replica.
+    /// Whether the node stays out, and sets its journal aside at its next start. It has adopted this
+    /// history although it knows of a commit beyond a fork, and no shard can use its copy.
     pub fn is_excluded(&self, node_id: NodeId) -> bool {
-        let divergence = self.recovery.diverged_nodes.get(&node_id);
-        divergence.is_some_and(Divergence::has_lost_commit)
+        let Some(divergence) = self.recovery.diverged_nodes.get(&node_id) else { return false };
+        let is_complete = |entry: &Assignment| entry.complete.contains(&node_id);
+        // A takeover would prefer that copy for its epoch, and overwrite this history.
+        let is_overwritten = |records: &LostRecords| {
+            self.get_assignment(records.shard)
+                .is_some_and(|entry| is_complete(entry) && entry.is_from_other_history(records.end))
+        };
+        divergence.has_lost_commit()
+            && (divergence.is_discarded || divergence.generation.is_none())
             && !self.is_up(node_id)
-            && !self.assignments.iter().any(|entry| entry.complete.contains(&node_id))
+            && (!self.assignments.iter().any(is_complete)
+                || (divergence.is_discarded && divergence.records.iter().any(is_overwritten)))
     }
 
     /// Whether a shard cannot commit without the node's copy.
@@ -197,14 +164,31 @@ impl Table {
 }
 
 impl Assignment {
-    pub(crate) fn add_fork(&mut self, fork: Fork) {
+    pub fn add_fork(&mut self, fork: Fork) {
         if self.forks.len() == MAX_FORK_COUNT {
             self.forks.remove(0);
         }
         self.forks.push(fork);
     }
 
-    fn lacks_position(&self, position: Position) -> bool {
+    /// Whether a fork that `earlier` has not seen may have been dropped. A disk with that assignment
+    /// then cannot be shown to have no commit that this history lacks.
+    pub(super) fn may_have_dropped_fork_since(&self, earlier: &Assignment) -> bool {
+        self.forks.len() == MAX_FORK_COUNT
+            && self.complete_epoch != earlier.complete_epoch
+            && earlier.forks.iter().all(|fork| fork.epoch != self.forks[0].epoch)
+    }
+
+    /// Whether `position` is of a generation that this history has not passed through.
+    pub(super) fn is_from_other_history(&self, position: Position) -> bool {
+        let generation = position.epoch.0 >> EPOCH_SHIFT;
+        let is_known = |epoch: Epoch| epoch.0 >> EPOCH_SHIFT == generation;
+        generation > 0
+            && self.find_excluding_fork(position).is_some()
+            && !self.forks.iter().any(|fork| is_known(fork.epoch) || is_known(fork.position.epoch))
+    }
+
+    pub(super) fn lacks_position(&self, position: Position) -> bool {
         position.epoch > self.epoch || self.find_excluding_fork(position).is_some()
     }
 

@@ -211,7 +211,6 @@ impl ShardHost {
         shard_map: &ShardMap,
         outbox: &mut Outbox,
         links: &mut Links,
-        may_confirm_sends: bool,
     ) {
         let commit_index = log.commit_index;
         let commit_index = commit_index.min(self.get_releasable_index(now));
@@ -235,7 +234,6 @@ impl ShardHost {
         self.flow.send_messages(links);
         while let Some(next) = self.responses.front()
             && next.index <= commit_index
-            && (may_confirm_sends || !next.confirms_sends)
         {
             links.send_to_client(next.connection, encode_value(&next.response));
             self.responses.pop_front();

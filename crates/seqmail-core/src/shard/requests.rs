@@ -37,8 +37,6 @@ pub(super) struct QueuedResponse {
     pub index: u64,
     pub connection: ConnectionId,
     pub response: Response,
-    /// It tells the client of accepted sends that the client did not know of.
-    pub confirms_sends: bool,
 }
 
 /// The state of a client actor.
@@ -98,13 +96,8 @@ impl ShardHost {
         limits: &Limits,
         log: &mut ShardLog,
     ) -> Option<Slot> {
-        let SessionRequest {
-            name,
-            id: SessionId { instance, attempt },
-            is_reconnect,
-            predecessor,
-            confirmed_count,
-        } = request;
+        let SessionRequest { name, id: SessionId { instance, attempt }, is_reconnect, predecessor } =
+            request;
         let slot = self.find_or_create_actor(ActorId::for_client_unchecked(name), log);
         log.request_commit();
         let actor = &mut log.image.actors[slot as usize];
@@ -146,7 +139,7 @@ impl ShardHost {
         self.sessions.insert(slot, session);
         self.resume_senders(slot, limits, log);
         let response = Response::SessionOpened { attempt, accepted_count, consumed_count };
-        self.queue_response(log, connection, response, accepted_count > confirmed_count);
+        self.respond(log, connection, response);
         self.stream_messages(slot, log);
         Some(slot)
     }
@@ -181,7 +174,6 @@ impl ShardHost {
             let message = Message::read(&mut reader)?;
             result = context.send(message.actor, message.payload);
         }
-        let confirms_sends = !context.recipients.is_empty();
         session.accepted_count += context.recipients.len() as u64;
         let (connection, count) = (session.connection, session.accepted_count);
         log.request_commit();
@@ -190,7 +182,7 @@ impl ShardHost {
             Ok(()) => Response::Accepted { count },
             Err(error) => Response::Refused { number: count + 1, error },
         };
-        self.queue_response(log, connection, response, confirms_sends);
+        self.respond(log, connection, response);
         Ok(())
     }
 
@@ -250,25 +242,8 @@ impl ShardHost {
     }
 
     pub(super) fn respond(&mut self, log: &ShardLog, connection: ConnectionId, response: Response) {
-        self.queue_response(log, connection, response, false);
-    }
-
-    /// Whether the next response has committed, and tells a client of accepted sends.
-    pub fn has_pending_confirmation(&self, log: &ShardLog) -> bool {
-        self.responses
-            .front()
-            .is_some_and(|next| next.confirms_sends && next.index <= log.commit_index)
-    }
-
-    fn queue_response(
-        &mut self,
-        log: &ShardLog,
-        connection: ConnectionId,
-        response: Response,
-        confirms_sends: bool,
-    ) {
         let index = log.get_covering_index();
-        self.responses.push_back(QueuedResponse { index, connection, response, confirms_sends });
+        self.responses.push_back(QueuedResponse { index, connection, response });
     }
 
     fn read_actor(

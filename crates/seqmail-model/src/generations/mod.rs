@@ -11,14 +11,16 @@ mod tests;
 use seqmail_core::consensus::membership::Membership;
 use seqmail_core::consensus::quorum::{Quorum, Support};
 use seqmail_core::id::{Epoch, NodeId, Position};
-use seqmail_core::placement::{Table, build_genesis_table};
+use seqmail_core::placement::{
+    Comparison, DiskPositions, Fork, MAX_FORK_COUNT, Table, build_genesis_table,
+};
 use seqmail_core::rules::{list_surveyed_addresses, start_generation};
 use stateright::{Model, Property};
 
 use self::state::{Disk, History, Machine, State, build_hello, build_member, get_machine_index};
 
 pub const NO_COMMIT_IS_LOST: &str = "every commit continues all earlier ones";
-pub const NO_HISTORY_REGRESSES: &str = "no machine takes a table that only lacks commits";
+pub const NO_HISTORY_REGRESSES: &str = "no machine takes a table that lacks one of its commits";
 pub const ONE_TABLE_PER_VERSION: &str = "no two machines have different tables of one version";
 pub const OLD_DISK_IS_REPAIRED: &str = "a generation commits on the old disk's machine";
 
@@ -30,8 +32,11 @@ pub struct GenerationModel {
     pub max_change_count: u8,
     /// Disks that are wiped or destroyed, each after the repair of the previous fault.
     pub max_loss_count: u8,
-    /// Whether an operator may declare every silent machine lost to a leader that is alone.
-    pub has_wrong_declarations: bool,
+    /// How often an operator may declare every silent machine lost to a leader that is alone.
+    pub max_wrong_declaration_count: u8,
+    pub has_old_disk: bool,
+    /// Whether a history may have more forks than a table keeps.
+    pub has_many_forks: bool,
     pub defect: Option<Defect>,
 }
 
@@ -43,6 +48,12 @@ pub enum Defect {
     /// A generation is its predecessor plus one.
     ConsecutiveGenerations,
     HigherVersionWins,
+    /// Of two generations that each have commits that the other lacks, the later one continues.
+    LaterGenerationWinsConflict,
+    /// A survey skips each address at which the member has once seen a new disk.
+    ReplacementExcusesAddress,
+    /// A table is compared only by the forks that it has kept.
+    DroppedForksAreIgnored,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,6 +68,13 @@ pub enum Action {
         sender: usize,
         recipient: usize,
     },
+    /// `member` meets the new disk of `replaced`, and cannot admit it.
+    ObserveDisk {
+        member: usize,
+        replaced: usize,
+    },
+    /// The voters of this machine's history add as many forks as a table keeps.
+    AddForks(usize),
     CopyDisk(usize),
     RestoreDisk,
     WipeDisk(usize),
@@ -94,13 +112,24 @@ impl Model for GenerationModel {
                     are_others_declared,
                 };
                 actions.push(change(false));
-                if self.has_wrong_declarations && answering.count_ones() == 1 {
+                if state.wrong_declaration_count < self.max_wrong_declaration_count
+                    && answering.count_ones() == 1
+                {
                     actions.push(change(true));
                 }
             }
             let recipients = state.iter_machines().map(|(recipient, _)| recipient);
             actions.extend(recipients.map(|recipient| Action::Gossip { sender: index, recipient }));
-            if state.disk_copy.is_none() && state.restored_index.is_none() {
+            if self.defect == Some(Defect::ReplacementExcusesAddress) {
+                let machines = state.iter_machines().map(|(replaced, _)| replaced);
+                actions.extend(
+                    machines.map(|replaced| Action::ObserveDisk { member: index, replaced }),
+                );
+            }
+            if self.has_many_forks && !state.has_many_forks {
+                actions.push(Action::AddForks(index));
+            }
+            if self.has_old_disk && state.disk_copy.is_none() && state.restored_index.is_none() {
                 actions.push(Action::CopyDisk(index));
             }
             if is_repaired && state.loss_count < self.max_loss_count {
@@ -121,6 +150,12 @@ impl Model for GenerationModel {
                 self.accepts_table(previous.get_history(recipient), history).then_some(())?;
                 state.install_history(recipient, history);
             }
+            Action::ObserveDisk { member, replaced } => {
+                let node_id = previous.machines[replaced].as_ref()?.disk.node_id;
+                previous.get_history(member)?.table.is_lost(node_id).then_some(())?;
+                state.excused_addresses.insert((member, replaced));
+            }
+            Action::AddForks(index) => add_forks(&mut state, index)?,
             Action::CopyDisk(index) => state.disk_copy = Some(state.machines[index].clone()?.disk),
             Action::RestoreDisk => {
                 let disk = state.disk_copy.take()?;
@@ -163,9 +198,25 @@ impl GenerationModel {
     fn accepts_table(&self, own: Option<&History>, other: &History) -> bool {
         own.is_none_or(|own| {
             other.table.version > own.table.version
-                && (self.defect == Some(Defect::HigherVersionWins)
-                    || !own.table.is_ahead_of(&other.table))
+                && self.compare_histories(own, other) == Comparison::Adopt
         })
+    }
+
+    /// Every commit of this model is in the table, so a disk adds no position.
+    fn compare_histories(&self, own: &History, other: &History) -> Comparison {
+        let disk = DiskPositions { node_id: NodeId(0), floors: Vec::new(), copies: Vec::new() };
+        let mut table = Table::clone(&other.table);
+        let forks = &mut table.assignments[0].forks;
+        if self.defect == Some(Defect::DroppedForksAreIgnored) && forks.len() == MAX_FORK_COUNT {
+            forks.remove(0);
+        }
+        match (own.table.compare_with(&table, &disk), self.defect) {
+            (_, Some(Defect::HigherVersionWins))
+            | (Comparison::Conflict(_), Some(Defect::LaterGenerationWinsConflict)) => {
+                Comparison::Adopt
+            }
+            (comparison, _) => comparison,
+        }
     }
 
     /// Returns `None` if the leader may not commit.
@@ -181,7 +232,11 @@ impl GenerationModel {
         let machines: Vec<_> =
             state.iter_machines().filter(|(index, _)| answering & 1 << index != 0).collect();
         let histories = || machines.iter().filter_map(|(_, machine)| machine.disk.history.as_ref());
-        if histories().any(|other| self.accepts_table(Some(own), other)) {
+        let is_stopped_by = |other: &History| {
+            other.table.version > own.table.version
+                && self.compare_histories(own, other) != Comparison::Supersede
+        };
+        if histories().any(is_stopped_by) {
             return None;
         }
         let lost_voters =
@@ -207,6 +262,7 @@ impl GenerationModel {
         state.has_lost_commit |= commits != own.commits && own.commits != state.commits;
         state.commits |= commits;
         state.change_count += 1;
+        state.wrong_declaration_count += u8::from(are_others_declared);
         for index in (0..self.machine_count).filter(|index| answering & 1 << index != 0) {
             state.install_history(index, &history);
             state.machines[index].as_mut()?.is_recovering = false;
@@ -248,11 +304,30 @@ impl GenerationModel {
             !surveyed.contains(&addresses[index])
                 || find_answer(index).is_some()
                 || is_declared(index)
+                || state.excused_addresses.contains(&(leader, index))
         });
         let may_rely = is_survey_complete || self.defect == Some(Defect::NoSurvey);
         (may_rely && Quorum::new(&membership, None, lost_voters.clone()).is_reached(get_support))
             .then_some(lost_voters)
     }
+}
+
+/// Returns `None` unless every voter of the machine's history has its table.
+fn add_forks(state: &mut State, index: usize) -> Option<()> {
+    let own = state.get_history(index)?.clone();
+    let voters: Vec<_> = own.table.controllers.iter().copied().map(get_machine_index).collect();
+    voters.iter().all(|voter| state.get_history(*voter) == Some(&own)).then_some(())?;
+    let mut table = Table::clone(&own.table);
+    for _ in 0..MAX_FORK_COUNT {
+        let assignment = &mut table.assignments[0];
+        let epoch = Epoch(assignment.epoch.0 + 1);
+        assignment.add_fork(Fork { position: assignment.floor, epoch, declared_peer: None });
+        record_pair(&mut table);
+    }
+    let history = History::new(table, own.commits);
+    voters.into_iter().for_each(|voter| state.install_history(voter, &history));
+    state.has_many_forks = true;
+    Some(())
 }
 
 fn set_voters(table: &mut Table, voters: Vec<NodeId>) {

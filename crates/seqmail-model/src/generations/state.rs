@@ -1,5 +1,7 @@
 //! The machines' disks, and the commits that each one's history includes.
 
+use std::collections::BTreeSet;
+
 use seqmail_core::format::handshake::NodeHello;
 use seqmail_core::id::{Incarnation, NodeId};
 use seqmail_core::placement::{Member, Table};
@@ -19,6 +21,10 @@ pub struct State {
     pub commits: u8,
     pub change_count: u8,
     pub loss_count: u8,
+    pub wrong_declaration_count: u8,
+    pub has_many_forks: bool,
+    /// Each (member, machine) that the member's surveys skip. Only a defect adds one.
+    pub excused_addresses: BTreeSet<(usize, usize)>,
     pub has_lost_commit: bool,
     pub has_regressed: bool,
 }

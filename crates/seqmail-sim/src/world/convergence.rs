@@ -125,7 +125,7 @@ impl World {
     }
 
     /// Runs until `find_obstacle` returns `None`. On timeout, its last result is the violation.
-    pub(super) fn wait_until_none(
+    pub(crate) fn wait_until_none(
         &mut self,
         find_obstacle: impl Fn(&Self) -> Option<String>,
     ) -> Result<(), Violation> {

@@ -5,6 +5,7 @@
 
 mod checkpoints;
 mod commands;
+mod conflicts;
 mod convergence;
 mod creation_record;
 mod fault;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use seqmail_core::client::OperationId;
 use seqmail_core::format::client::Administration;
 use seqmail_core::id::NodeId;
+use seqmail_core::placement::MAX_FORK_COUNT;
 use seqmail_core::time::Instant;
 
 use super::{Fault, World};
@@ -22,8 +23,10 @@ pub(super) struct Operator {
     awaited_since: BTreeMap<NodeId, Instant>,
     declarations: BTreeMap<NodeId, OperationId>,
     addresses_awaited_since: BTreeMap<String, Instant>,
-    /// No table ends these, so each is cancelled once it has taken effect.
-    address_declarations: BTreeMap<String, OperationId>,
+    /// The addresses that are declared without their nodes, until no address is awaited.
+    declared_addresses: BTreeSet<String>,
+    /// Declares those and the addresses of the outstanding `declarations`, as one command does.
+    address_declaration: Option<OperationId>,
 }
 
 impl World {
@@ -53,18 +56,16 @@ impl World {
             let operation = administrator
                 .start_operation(&mut self.environment, |core| core.administer(request));
             self.operator.declarations.insert(node_id, operation);
+            self.restart_address_declaration();
         }
     }
 
-    /// Declares the node's address lost, rightly or not, for as long as a controller member waits for it.
+    /// Declares the node's address lost, rightly or not, for as long as a controller member waits for any.
     pub fn declare_address_lost(&mut self, node_index: usize) {
         let address = self.nodes[node_index].address.clone();
-        if !self.operator.address_declarations.contains_key(&address) {
+        if self.operator.declared_addresses.insert(address.clone()) {
             tracing::info!(us = self.get_time().0, "declares {address} lost");
-            let request = Administration::DeclareAddressLost { address: address.clone() };
-            let operation = (self.administrator)
-                .start_operation(&mut self.environment, |core| core.administer(request));
-            self.operator.address_declarations.insert(address, operation);
+            self.restart_address_declaration();
         }
     }
 
@@ -82,6 +83,11 @@ impl World {
         self.environment.seed_addresses.retain(|other| other != address);
     }
 
+    /// Undoes `unlist_node`.
+    pub fn list_node(&mut self, node_index: usize) {
+        self.environment.seed_addresses.push(self.nodes[node_index].address.clone());
+    }
+
     /// Call before a declaration of every machine that has the newest table.
     pub fn allow_branches(&mut self) {
         self.environment.tables.may_branch = true;
@@ -92,6 +98,7 @@ impl World {
         for operation in self.operator.declarations.values() {
             self.administrator.cancel_operation(*operation);
         }
+        self.update_address_declarations();
     }
 
     /// Returns the nodes for which a shard or the controller says that it waits.
@@ -135,20 +142,38 @@ impl World {
         Ok(())
     }
 
+    fn list_declared_nodes(&self) -> Vec<NodeId> {
+        let declarations = self.operator.declarations.iter();
+        let outstanding = declarations.filter(|(_, it)| self.administrator.is_outstanding(**it));
+        outstanding.map(|(node_id, _)| *node_id).collect()
+    }
+
+    fn restart_address_declaration(&mut self) {
+        let nodes = self.list_declared_nodes().into_iter().map(DiskImage::get_node_index);
+        let mut addresses = self.operator.declared_addresses.clone();
+        addresses.extend(nodes.map(|node| self.nodes[node].address.clone()));
+        let request = Administration::DeclareAddressesLost { addresses };
+        let operation = (self.administrator)
+            .start_operation(&mut self.environment, |core| core.administer(request));
+        if let Some(previous) = self.operator.address_declaration.replace(operation) {
+            self.administrator.cancel_operation(previous);
+        }
+    }
+
     fn update_address_declarations(&mut self) {
-        if self.destroyed_machines.is_empty() && self.operator.address_declarations.is_empty() {
+        if self.destroyed_machines.is_empty() && self.operator.address_declaration.is_none() {
             return;
         }
         let (now, awaited) = (self.get_time(), self.list_awaited_addresses());
         let is_awaited =
             |address: &String| awaited.iter().any(|node| self.nodes[*node].address == *address);
         self.operator.addresses_awaited_since.retain(|address, _| is_awaited(address));
-        self.operator.address_declarations.retain(|address, operation| {
-            if !is_awaited(address) {
-                self.administrator.cancel_operation(*operation);
-            }
-            is_awaited(address)
-        });
+        let is_pending = !self.list_declared_nodes().is_empty()
+            || (!awaited.is_empty() && !self.operator.declared_addresses.is_empty());
+        if let Some(operation) = self.operator.address_declaration.take_if(|_| !is_pending) {
+            self.administrator.cancel_operation(operation);
+            self.operator.declared_addresses.clear();
+        }
         for node in awaited {
             let address = self.nodes[node].address.clone();
             if self.operator.is_enabled
@@ -177,9 +202,14 @@ impl World {
         let table = self.environment.tables.get_newest();
         let changed_count = self.nodes.iter().filter(|node| node.disk.was_changed).count();
         let declarations = &self.operator.declarations;
+        // A disk from before a shard's oldest retained fork cannot be compared.
+        let mut assignments = table.iter().flat_map(|table| &table.assignments);
+        let has_dropped_forks = assignments.any(|entry| entry.forks.len() == MAX_FORK_COUNT);
         for (node_id, divergence) in table.iter().flat_map(|table| &table.recovery.diverged_nodes) {
             let is_valid = match divergence.has_lost_commit() {
-                true => changed_count + usize::from(!declarations.is_empty()) >= 2,
+                true => {
+                    changed_count + usize::from(!declarations.is_empty()) >= 2 || has_dropped_forks
+                }
                 // A disk that was replaced counts as lost, and an old copy of it may return.
                 false => {
                     declarations.contains_key(node_id)

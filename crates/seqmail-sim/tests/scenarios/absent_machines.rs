@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use seqmail_core::placement::{ShardHealth, get_generation};
+use seqmail_core::placement::ShardHealth;
 use seqmail_sim::{Fault, Reaction, World, WorldConfig, assert_scenario};
 
 use super::support::*;
@@ -344,17 +344,19 @@ fn assert_after_wrong_declaration(
     }
 }
 
-/// The backup's commits are lost to the run, but not silently.
+/// The backup's commits are lost to the run, but only on the operator's command.
 #[test]
 fn replica_that_returns_with_lost_commits_keeps_them_and_is_reported() {
     for is_copy_early in [false, true] {
         assert_after_wrong_declaration(is_copy_early, |world, subject, outage| {
             let backup_id = world.get_node_id(subject.backup);
             world.lift(&outage)?;
-            world.run_for(seconds(10))?;
+            world.check_conflict()?;
             let divergence = &world.get_table().recovery.diverged_nodes[&backup_id];
-            assert!(divergence.has_lost_commit());
+            assert!(divergence.is_failure());
             assert!(divergence.records.iter().any(|records| records.shard == subject.shard));
+            world.discard_generation(world.get_generation(subject.backup))?;
+            world.run_for(seconds(10))?;
             assert!(!world.get_status(subject.backup).unwrap().is_joined);
             // Its next start leaves that journal as it is, and takes a new one.
             world.restart_machine(subject.backup)?;
@@ -364,29 +366,61 @@ fn replica_that_returns_with_lost_commits_keeps_them_and_is_reported() {
     }
 }
 
-/// A known issue: the old disk is a complete replica of the backup's table, which therefore gives way.
+/// The old disk is a complete replica of the backup's table, and its copies have the later epochs.
 #[test]
-#[should_panic(expected = "the idle generation continues")]
-fn replica_that_returns_with_accepted_sends_replaces_an_idle_generation() {
-    assert_after_wrong_declaration(true, |world, subject, outage| {
-        let (backup_id, generation) =
-            (world.get_node_id(subject.backup), world.get_table().get_generation());
-        world.cancel_declarations();
-        world.lift(&outage)?;
-        let has_generation = |world: &World| {
-            (0..3).all(|node| {
-                get_generation(world.get_status(node).unwrap().table_version) > generation
-            })
-        };
-        assert!(
-            world.run_for_at_most(seconds(10), has_generation)?,
-            "the idle generation continues"
-        );
-        world.set_operator(true);
-        world.check_convergence()?;
-        assert_eq!(world.get_node_id(subject.backup), backup_id);
-        Ok(())
-    });
+fn replica_that_returns_with_accepted_sends_continues_once_the_branch_is_discarded() {
+    for is_copy_early in [false, true] {
+        assert_after_wrong_declaration(is_copy_early, |world, subject, outage| {
+            let backup_id = world.get_node_id(subject.backup);
+            world.cancel_declarations();
+            world.lift(&outage)?;
+            world.check_conflict()?;
+            world.discard_generation(world.get_generation(subject.primary))?;
+            world.set_operator(true);
+            world.wait_until_redundant()?;
+            world.check_convergence()?;
+            assert_eq!(world.get_node_id(subject.backup), backup_id);
+            Ok(())
+        });
+    }
+}
+
+/// The controller keeps its quorum, so the shard forks within the backup's generation. That takes two
+/// old disks, the primary's and the witness's.
+#[test]
+fn replica_with_commits_beyond_a_fork_of_its_own_generation_stops_the_run() {
+    assert_scenario(
+        |seed| build_lagging_standbys(seed, 8),
+        |world| {
+            world.create_cluster()?;
+            let subject = add_subject_beside_client(world);
+            world.run_for(seconds(1))?;
+            let copies = [subject.primary, subject.standby].map(|it| (it, world.copy_disk(it)));
+            let replicas = subject.list_replicas();
+            let others: Vec<_> =
+                list_machines(world).filter(|node| !replicas.contains(node)).collect();
+            world.inject_all(others.iter().copied().map(Fault::PowerLoss))?;
+            commit_state(world, subject)?;
+            world.run_for(seconds(1))?;
+            world.inject_all([Fault::KillClient(0), Fault::KillClient(1)])?;
+            world.inject_all(replicas.map(Fault::PowerLoss))?;
+            others.iter().try_for_each(|node| world.lift(&Fault::PowerLoss(*node)))?;
+            for (node, copy) in copies {
+                world.restore_disk(node, copy);
+                world.lift(&Fault::PowerLoss(node))?;
+            }
+            world.run_until("the other machines continue", |world| {
+                world.find_missing_redundancy_without(&[subject.backup].into()).is_none()
+            })?;
+            assert_eq!(world.get_table().get_generation(), 0);
+            world.lift(&Fault::PowerLoss(subject.backup))?;
+            world.check_conflict()?;
+            assert_eq!(world.get_generation(subject.backup), 0);
+            world.discard_generation(0)?;
+            world.set_operator(true);
+            world.wait_until_redundant()
+        },
+    );
 }
 
 /// The replicas hear the other machines and reach none, so an old disk could undo their records.

@@ -221,10 +221,9 @@ fn relative_timer_is_not_early_when_a_clock_jumps_beside_the_new_disk_of_two_mac
     );
 }
 
-/// A known issue: such a jump looks exactly like a long outage.
+/// A limit: such a jump looks exactly like a long outage.
 #[test]
-#[should_panic(expected = "the timer has fired early")]
-fn relative_timer_keeps_its_delay_when_all_clocks_jump_ahead_during_a_power_loss() {
+fn relative_timer_fires_once_by_the_clocks_when_all_jump_ahead_during_a_power_loss() {
     assert_scenario(build_five_machines, |world| {
         world.create_cluster()?;
         let [actor, recipient] = [0, 1].map(|shard| world.add_actor(ShardId(shard)));
@@ -235,15 +234,14 @@ fn relative_timer_keeps_its_delay_when_all_clocks_jump_ahead_during_a_power_loss
         (0..5).try_for_each(|machine| world.lift(&Fault::PowerLoss(machine)))?;
         world.run_for(seconds(10))?;
         let sent_count = world.get_pair_totals(actor, recipient).admitted_count;
-        assert_eq!(sent_count, 0, "the timer has fired early");
+        assert_eq!(sent_count, 1);
         Ok(())
     });
 }
 
-/// A known issue: no shard has measured the clock of the new node, which is the only correct one.
+/// A limit: no shard has measured the clock of the new node, which is the only correct one.
 #[test]
-#[should_panic(expected = "the timer has fired early")]
-fn relative_timer_keeps_its_delay_when_two_clocks_jump_ahead_beside_a_new_disk() {
+fn relative_timer_fires_once_by_the_clocks_when_two_jump_ahead_beside_a_new_disk() {
     assert_scenario(
         |seed| seqmail_sim::WorldConfig::new(seed, 3),
         |world| {
@@ -258,7 +256,7 @@ fn relative_timer_keeps_its_delay_when_two_clocks_jump_ahead_beside_a_new_disk()
             (0..3).try_for_each(|machine| world.lift(&Fault::PowerLoss(machine)))?;
             world.run_for(seconds(10))?;
             let sent_count = world.get_pair_totals(actor, recipient).admitted_count;
-            assert_eq!(sent_count, 0, "the timer has fired early");
+            assert_eq!(sent_count, 1);
             Ok(())
         },
     );

@@ -2,21 +2,15 @@
 
 use std::cell::Cell;
 
-use seqmail_core::id::{ActorId, ShardId};
-use seqmail_core::placement::{Divergence, ShardHealth, get_generation};
+use seqmail_core::id::ShardId;
+use seqmail_core::placement::{MAX_FORK_COUNT, ShardHealth, get_generation};
+use seqmail_sim::declaration_schedule::{
+    LastObservation, commit_to_every_shard, replace_disk_repeatedly, run_cut_off_member,
+    run_old_disk_branch,
+};
 use seqmail_sim::{Fault, SendOutcome, World, WorldConfig, assert_scenario};
 
 use super::support::*;
-
-/// Has a client see a commit in every shard, so that the checkers notice any rollback.
-fn commit_to_every_shard(world: &mut World) -> Outcome {
-    let shards = (0..world.get_table().shard_map.shard_count).map(ShardId);
-    let mut route: Vec<ActorId> = shards.map(|shard| world.add_actor(shard)).collect();
-    route.push(world.get_client_actor(0));
-    let message = world.send(0, &route);
-    world.run_until("the first actor commits", |world| is_confirmed(world, message))?;
-    world.wait_until_delivered()
-}
 
 fn replace_disk(world: &mut World, node: usize) -> Outcome {
     world.inject(Fault::PowerLoss(node))?;
@@ -57,6 +51,10 @@ fn old_disk_does_not_rely_on_a_loss_that_it_has_recorded() {
             let copy = world.copy_disk(0);
             world.wipe_disk(1);
             world.lift(&Fault::PowerLoss(1))?;
+            world.run_until("the new disk starts another wait for node 2", |world| {
+                world.list_awaited_addresses().contains(&2)
+            })?;
+            world.declare_address_lost(2);
             world.run_until("the new disk has replaced the lost voter", |world| {
                 let voters = world.get_status(1).unwrap().controller_voters;
                 voters.len() == 2 && voters.contains(&world.get_node_id(1))
@@ -376,10 +374,9 @@ fn declared_member_waits_for_a_machine_that_has_rejoined_without_it() {
     }
 }
 
-/// A known issue: node 0 cannot tell this from the last case of the test above.
+/// A limit: node 0 cannot tell this from the last case of the test above.
 #[test]
-#[should_panic(expected = "the new disk waits for the lost machine")]
-fn disk_replacement_does_not_wait_for_a_listed_machine_that_is_lost() {
+fn disk_replacement_waits_until_a_listed_lost_machine_is_declared_again() {
     assert_scenario(
         |seed| WorldConfig::new(seed, 3),
         |world| {
@@ -387,11 +384,68 @@ fn disk_replacement_does_not_wait_for_a_listed_machine_that_is_lost() {
             world.inject(Fault::PowerLoss(1))?;
             world.wipe_disk(1);
             world.lift(&Fault::PowerLoss(1))?;
-            let has_joined = world.run_for_at_most(seconds(10), |world| is_up(world, 1))?;
-            assert!(has_joined, "the new disk waits for the lost machine");
-            Ok(())
+            assert!(!world.run_for_at_most(seconds(10), |world| is_up(world, 1))?);
+            assert_eq!(world.list_awaited_addresses(), [2].into());
+            world.declare_address_lost(2);
+            world.run_until("the new disk joins", |world| is_up(world, 1))
         },
     );
+}
+
+#[test]
+fn replacement_or_declaration_does_not_excuse_an_address_from_a_later_survey() {
+    use LastObservation::*;
+    for observation in [Absence, EmptyDisk, Declaration] {
+        assert_scenario(
+            |seed| WorldConfig::new(seed, 3),
+            |world| {
+                world.create_cluster()?;
+                run_cut_off_member(world, observation, seconds(8))
+            },
+        );
+    }
+}
+
+/// Each disk replacement adds two forks to every shard, so the last count drops the first ones.
+#[test]
+fn disk_with_lost_commits_stops_the_run_after_any_number_of_forks() {
+    for (is_copy_early, replacement_count) in
+        [(false, 0), (true, 0), (false, 9), (false, MAX_FORK_COUNT / 2)]
+    {
+        assert_scenario(
+            |seed| WorldConfig::new(seed, 2),
+            |world| {
+                world.create_cluster()?;
+                run_old_disk_branch(world, is_copy_early, replacement_count)
+            },
+        );
+    }
+}
+
+/// A limit: the table cannot show that node 2 has no commit beyond a dropped fork.
+#[test]
+fn machine_that_has_missed_all_retained_forks_conflicts_and_the_table_stays_bounded() {
+    for (replacement_count, is_conflict) in
+        [(MAX_FORK_COUNT / 2 - 1, false), (MAX_FORK_COUNT / 2 + 4, true)]
+    {
+        assert_scenario(
+            |seed| WorldConfig::new(seed, 3),
+            |world| {
+                remove_third_machine(world, true)?;
+                world.unlist_node(2);
+                replace_disk_repeatedly(world, [0, 1], replacement_count)?;
+                let fork_counts = world.get_table().assignments.iter().map(|it| it.forks.len());
+                assert_eq!(fork_counts.max(), Some(MAX_FORK_COUNT.min(2 * replacement_count)));
+                world.lift(&Fault::Kill(2))?;
+                if is_conflict {
+                    world.check_conflict()?;
+                    world.discard_generation(0)?;
+                    world.set_operator(true);
+                }
+                world.check_convergence()
+            },
+        );
+    }
 }
 
 /// Declares the peer of `survivor` lost, and gives it the new machine `survivor + 2`.
@@ -436,7 +490,7 @@ fn reconnect_halves(world: &mut World) -> Outcome {
 
 /// Each history has two machines, and so needs no node of the other.
 #[test]
-fn histories_with_separate_commits_meet_and_report_the_loss() {
+fn histories_with_separate_commits_meet_and_stop() {
     assert_scenario(
         |seed| WorldConfig::new(seed, 2),
         |world| {
@@ -446,14 +500,7 @@ fn histories_with_separate_commits_meet_and_report_the_loss() {
             // The last dials of the declared peers expire.
             world.run_for(seconds(10))?;
             world.lift_all()?;
-            world.run_until("both nodes of one history report lost commits", |world| {
-                let divergences = world.get_table().recovery.diverged_nodes.values();
-                divergences.filter(|divergence| divergence.has_lost_commit()).count() == 2
-            })?;
-            for status in (0..4).map(|node| world.get_status(node).unwrap()) {
-                assert_eq!(status.has_lost_commit, world.get_table().is_excluded(status.node_id));
-            }
-            Ok(())
+            world.check_conflict()
         },
     );
 }
@@ -499,91 +546,80 @@ fn fork_cluster_with_send(world: &mut World, is_send_early: bool) -> Outcome<usi
     Ok(writer)
 }
 
-fn get_node_generation(world: &World, node: usize) -> u64 {
-    get_generation(world.get_status(node).unwrap().table_version)
-}
-
 #[test]
-fn idle_generation_does_not_displace_one_with_accepted_sends() {
+fn accepted_sends_survive_whichever_generation_is_later() {
     for is_send_early in [false, true] {
-        let later_idle_count = Cell::new(0);
+        let later_counts = [0, 0].map(Cell::new);
         assert_scenario(
             |seed| WorldConfig::new(seed, 2),
             |world| {
                 let writer = fork_cluster_with_send(world, is_send_early)?;
-                let is_idle_later =
-                    get_node_generation(world, 1 - writer) > get_node_generation(world, writer);
-                later_idle_count.set(later_idle_count.get() + u32::from(is_idle_later));
-                world.lift_all()?;
+                let [kept, discarded] = [writer, 1 - writer].map(|node| world.get_generation(node));
+                later_counts[usize::from(kept > discarded)].update(|count| count + 1);
+                reconnect_halves(world)?;
+                world.check_conflict()?;
+                let actor = world.add_actor(ShardId(0));
+                let messages = [0, 1].map(|client| world.send(client, &[actor]));
+                world.run_for(seconds(5))?;
+                assert_eq!(messages.map(|it| world.get_outcome(it)), [SendOutcome::Unknown; 2]);
+
+                world.discard_generation(discarded)?;
                 let is_excluded =
                     |world: &World, node| world.get_table().is_excluded(world.get_node_id(node));
                 world.run_until("all nodes have one generation, which excludes two", |world| {
                     let generation = world.get_table().get_generation();
-                    (0..4).all(|node| get_node_generation(world, node) == generation)
+                    (0..4).all(|node| world.get_generation(node) == generation)
                         && (0..4).filter(|node| is_excluded(world, *node)).count() == 2
                 })?;
-                assert!(!is_excluded(world, writer), "the idle generation has won");
+                assert!(!is_excluded(world, writer) && !is_excluded(world, writer + 2));
                 world.set_operator(true);
                 world.check_convergence()
             },
         );
-        assert!(later_idle_count.get() > 0, "the idle generation never had the higher number");
+        assert!(later_counts.iter().all(|count| count.get() > 0), "{later_counts:?}");
     }
 }
 
-/// One node of the half with sends is down, so the other cannot start a generation.
+/// One node of the half with sends is down, so the other has no quorum.
 #[test]
-fn idle_generation_reports_the_commits_of_a_node_that_rejects_it() {
-    let rejection_count = Cell::new(0);
+fn node_without_a_quorum_stops_the_other_generation() {
     assert_scenario(
         |seed| WorldConfig::new(seed, 2),
         |world| {
             let writer = fork_cluster_with_send(world, false)?;
-            let generation = get_node_generation(world, writer);
-            if generation > get_node_generation(world, 1 - writer) {
-                return Ok(());
-            }
-            rejection_count.set(rejection_count.get() + 1);
             world.inject_all([writer, writer + 2].map(Fault::PowerLoss))?;
             reconnect_halves(world)?;
             world.lift(&Fault::PowerLoss(writer))?;
-            world.run_until("the idle generation records the commits", |world| {
-                let divergences = &world.get_table().recovery.diverged_nodes;
-                divergences.get(&world.get_node_id(writer)).is_some_and(Divergence::has_lost_commit)
-            })?;
-            world.run_for(seconds(5))?;
-            assert_eq!(get_node_generation(world, writer), generation);
+            world.check_conflict()?;
             world.lift(&Fault::PowerLoss(writer + 2))?;
-            world.run_until("the idle half is excluded", |world| {
-                world.get_table().is_excluded(world.get_node_id(1 - writer))
-            })?;
+            world.discard_generation(world.get_generation(1 - writer))?;
             world.set_operator(true);
+            world.wait_until_redundant()?;
             world.check_convergence()
         },
     );
-    assert!(rejection_count.get() > 0, "the idle generation never had the higher number");
 }
 
 /// The first half loses power as it confirms its send, before its nodes have journaled their floors.
 #[test]
-fn displaced_generation_reports_a_send_that_it_confirmed_just_before_a_power_loss() {
-    let displacement_count = Cell::new(0);
+fn generation_keeps_a_send_that_it_confirmed_just_before_a_power_loss() {
+    let later_count = Cell::new(0);
     assert_scenario(
         |seed| WorldConfig::new(seed, 2),
         |world| {
             let writer = continue_half_with_send(world, true)?;
-            let (node_id, generation) =
-                (world.get_node_id(writer), get_node_generation(world, writer));
+            let generation = world.get_generation(writer);
             world.inject_all([writer, writer + 2].map(Fault::PowerLoss))?;
             continue_without_peer(world, 1 - writer)?;
-            if generation > get_node_generation(world, 1 - writer) {
+            // The checkers know only the replicas of the later generation.
+            if generation > world.get_generation(1 - writer) {
                 return Ok(());
             }
-            displacement_count.set(displacement_count.get() + 1);
+            later_count.update(|count| count + 1);
             let actor = world.add_actor(ShardId(0));
             let message = world.send(1, &[actor]);
             assert_eq!(world.wait_for_outcome(message)?, SendOutcome::Accepted);
-            // Client 0 would fail, because its accepted send is gone.
+            // Client 0 would fail in the history without its accepted send.
             let (sources, destinations) = (
                 vec![world.get_client_host(0)],
                 (0..4).map(|node| world.get_node_host(node)).collect(),
@@ -591,8 +627,8 @@ fn displaced_generation_reports_a_send_that_it_confirmed_just_before_a_power_los
             world.inject(Fault::Block { sources, destinations })?;
             reconnect_halves(world)?;
             world.lift(&Fault::PowerLoss(writer))?;
-            world.run_until("the loss is reported", |world| world.get_table().is_excluded(node_id))
+            world.check_conflict()
         },
     );
-    assert!(displacement_count.get() > 0, "the second generation never had the higher number");
+    assert!(later_count.get() > 0, "the second generation never had the higher number");
 }

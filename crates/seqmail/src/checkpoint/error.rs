@@ -23,6 +23,8 @@ pub enum CheckpointError {
     MalformedSnapshot(DecodeError),
     #[error("the run's state is wrong, and can only be exported: {0}")]
     LostCommits(Divergence),
+    #[error("the run conflicts with generation {0}; see `status`")]
+    Conflict(u64),
     #[error("node {address} failed its check: {message}")]
     FailedCheck { address: String, message: String },
     #[error("directory {0} has no checkpoint")]

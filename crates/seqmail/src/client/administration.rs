@@ -1,6 +1,7 @@
 //! Creating a cluster, resuming actors and draining nodes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 use std::net::ToSocketAddrs;
 use std::sync::Arc;
 use std::time::Duration;
@@ -51,6 +52,33 @@ impl ClusterStatus {
             }
         }
         addresses
+    }
+
+    /// Returns the addresses that an earlier call has declared lost during the controller's current
+    /// wait. A further declaration replaces that one, and so must repeat them.
+    pub fn list_declared_addresses(&self) -> BTreeSet<String> {
+        let statuses = self.nodes.iter().flat_map(|node| &node.status);
+        let mut addresses: BTreeSet<_> =
+            statuses.flat_map(|status| status.declared_addresses.iter().cloned()).collect();
+        for node in self.nodes.iter().filter(|node| node.status.is_some()) {
+            addresses.remove(&node.address);
+        }
+        addresses
+    }
+
+    /// Returns each pair of generations that [conflict](Client::discard_generation), the lower first.
+    pub fn list_conflicts(&self) -> BTreeSet<[u64; 2]> {
+        let statuses = self.nodes.iter().flat_map(|node| &node.status);
+        let pairs = statuses.flat_map(|status| {
+            let own = status.get_generation();
+            status
+                .conflicting_generations
+                .iter()
+                .map(move |&other| [own.min(other), own.max(other)])
+        });
+        let discarded = self.table.as_ref().map(|table| &table.recovery.discarded_generations);
+        let is_discarded = |generation| discarded.is_some_and(|it| it.contains(&generation));
+        pairs.filter(|pair| !pair.iter().copied().any(is_discarded)).collect()
     }
 
     /// Whether the node holds no replica and no controller vote, so that it can be stopped.
@@ -130,8 +158,8 @@ impl Client {
     /// also waits for each of [`ClusterStatus::list_awaited_addresses`]. If one is silent, the call returns
     /// once a controller member that has kept running holds the declaration, which a restart forgets.
     ///
-    /// If that is wrong and another disk is old, commits can be lost. The node then keeps them when
-    /// it returns, and [`Client::audit`] reports them.
+    /// If that is wrong and another disk is old, the run can continue without some commits. When the
+    /// node returns with them, the run stops until [`Client::discard_generation`].
     pub fn declare_lost(&self, node_ids: &[NodeId]) -> Result<(), ClientError> {
         self.declare_lost_with_addresses(node_ids, &[])
     }
@@ -150,14 +178,43 @@ impl Client {
         }
         // A restarted controller member does not rely on a loss that its own disk records.
         let member_addresses = node_ids.iter().map(|node_id| &table.members[node_id].address);
-        let addresses: Vec<_> = member_addresses.chain(addresses).cloned().collect();
+        let earlier = mem::take(&mut self.shared.lock().declared_addresses);
+        let addresses: Vec<_> = member_addresses.chain(addresses).cloned().chain(earlier).collect();
         self.declare_losses(node_ids, &addresses, deadline)
     }
 
     /// Says that no intact disk is at these of [`ClusterStatus::list_awaited_addresses`]. Returns once
     /// no controller member waits for them. Call it before [`Client::declare_lost`], which may need it.
     pub fn declare_addresses_lost(&self, addresses: &[String]) -> Result<(), ClientError> {
-        self.declare_losses(&[], addresses, self.shared.start_deadline("declare_addresses_lost"))
+        let mut all_addresses = mem::take(&mut self.shared.lock().declared_addresses);
+        all_addresses.extend_from_slice(addresses);
+        let deadline = self.shared.start_deadline("declare_addresses_lost");
+        self.declare_losses(&[], &all_addresses, deadline)?;
+        self.shared.lock().declared_addresses = all_addresses;
+        Ok(())
+    }
+
+    /// Ends a conflict of [`ClusterStatus::list_conflicts`]: gives up the commits that only `generation`
+    /// has, and lets the other history continue. That one needs a controller quorum of its own nodes.
+    pub fn discard_generation(&self, generation: u64) -> Result<(), ClientError> {
+        let deadline = self.shared.start_deadline("discard_generation");
+        let table = self.fetch_newest_table(deadline)?;
+        if table.recovery.discarded_generations.contains(&generation) {
+            return Ok(());
+        } else if !self.get_status()?.list_conflicts().iter().any(|it| it.contains(&generation)) {
+            return Err(ClientError::NoConflict(generation));
+        }
+        self.check_fence()?;
+        let request = Administration::DiscardGeneration { generation };
+        let _operation = self.shared.start_operation(|core| core.administer(request));
+        self.poll_nodes(deadline, |table, _| {
+            let discarded = table.map(|table| &table.recovery.discarded_generations);
+            (!discarded.is_some_and(|it| it.contains(&generation))).then(|| {
+                "the other generation has no controller quorum: start its machines, or declare them \
+                 lost, and repeat the command"
+                    .to_owned()
+            })
+        })
     }
 
     /// Lets a drained node take replicas again.
@@ -215,9 +272,9 @@ impl Client {
         let seed_addresses = self.get_status()?.list_known_addresses(node_ids);
         // An election may need any one of them, so none waits for another.
         let start = |request| self.shared.start_operation(|core| core.administer(request));
-        let _address_operations: Vec<_> = (addresses.iter().cloned())
-            .map(|address| start(Administration::DeclareAddressLost { address }))
-            .collect();
+        let _address_operation = start(Administration::DeclareAddressesLost {
+            addresses: addresses.iter().cloned().collect(),
+        });
         let _node_operations: Vec<_> = node_ids
             .iter()
             .map(|&node_id| {

@@ -15,6 +15,9 @@ impl Client {
         let mut report =
             self.fold_snapshot("audit", SnapshotContent::Counters, start, add_record)?.finish();
         self.list_divergences().into_iter().for_each(|entry| report.add_divergence(entry));
+        if report.is_balanced() {
+            self.check_conflicts()?;
+        }
         Ok(report)
     }
 
@@ -24,6 +27,13 @@ impl Client {
         let (name, start) = ("measure_backlog", |_: &_| Ok(BacklogCounter::new(&application)));
         let counter = self.fold_snapshot(name, SnapshotContent::Counters, start, count_record)?;
         Ok(counter.finish())
+    }
+
+    /// Only the later of two conflicting generations lists the other's nodes as diverged.
+    pub(super) fn check_conflicts(&self) -> Result<(), CheckpointError> {
+        let table = self.shared.lock().core.get_table().cloned();
+        let generation = table.and_then(|it| it.recovery.conflicting_generations.first().copied());
+        generation.map_or(Ok(()), |generation| Err(CheckpointError::Conflict(generation)))
     }
 
     /// Call after a cut, which brings the client's table up to that of every primary.

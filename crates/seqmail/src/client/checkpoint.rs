@@ -200,9 +200,10 @@ impl Client {
                     self.check_fence()?;
                     // A restore would forget the loss.
                     let mut divergences = self.list_divergences().into_iter();
-                    if let Some(divergence) = divergences.find(Divergence::has_lost_commit) {
+                    if let Some(divergence) = divergences.find(Divergence::is_failure) {
                         return Err(CheckpointError::LostCommits(divergence));
                     }
+                    self.check_conflicts()?;
                     let checkpoint = pending.take().expect(STARTED_FIRST).publish()?;
                     if kind != SnapshotKind::Final {
                         return Ok(checkpoint);

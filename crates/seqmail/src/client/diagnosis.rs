@@ -61,6 +61,9 @@ pub(super) fn join_limited(mut items: impl Iterator<Item = String>) -> String {
 }
 
 fn describe_phase(table: &Table) -> &'static str {
+    if !table.recovery.conflicting_generations.is_empty() {
+        return "two histories of the run conflict, so sends are refused (see `status`); ";
+    }
     match table.run.phase {
         RunPhase::Running if table.limits.value.is_unlimited() => "",
         RunPhase::Running => "the launch holds timers or steps; ",

@@ -48,6 +48,8 @@ pub(super) struct State {
     pub replies: Replies,
     /// Whether the session has ever been opened.
     pub is_open: bool,
+    /// From `declare_addresses_lost`, for the `declare_lost` that follows it.
+    pub declared_addresses: Vec<String>,
     session_error: Option<SessionError>,
     /// Why the thread has stopped, or must stop.
     stop_reason: Option<ClientError>,
@@ -104,6 +106,7 @@ pub(super) fn start_driver(
         inbox: Inbox::default(),
         replies: Replies::new(RequestId::generate()?),
         is_open: false,
+        declared_addresses: Vec::new(),
         session_error: None,
         stop_reason: None,
         results: FxHashMap::default(),

@@ -50,6 +50,8 @@ pub enum ClientError {
     NotReceived { number: u64 },
     #[error("node {0} is not a member of the cluster")]
     UnknownNode(NodeId),
+    #[error("no node that answers has a conflict with generation {0}; see `status`")]
+    NoConflict(u64),
     #[error(
         "cannot drain node {node_id}: {remaining_count} machines would remain, and {purpose} \
          {required_count}; add a machine first"

@@ -493,7 +493,7 @@ impl Call<'_> {
         // The core applies the timeout of each node.
         let deadline = Deadline::new("get_status", Duration::MAX);
         let status = match self.status.wait(deadline) {
-            Ok(Reply::Status(status)) => Ok(status),
+            Ok(Reply::Status(status)) => Ok(*status),
             Ok(_) => Err(NodeFailure::Disconnected("unexpected response".to_owned())),
             Err(ClientError::Node { address, failure }) if address == self.address => Err(failure),
             Err(error) => return Err(error),

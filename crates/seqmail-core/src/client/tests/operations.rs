@@ -52,6 +52,8 @@ impl Script {
                 awaited_addresses: Vec::new(),
                 has_lost_writes: false,
                 has_lost_commit: false,
+                declared_addresses: Vec::new(),
+                conflicting_generations: Default::default(),
                 node_id: self.nodes[index].hello.node_id,
                 incarnation: self.nodes[index].hello.incarnation,
                 application: String::new(),

@@ -43,6 +43,7 @@ impl From<RecoveryStateVersion3> for RecoveryState {
             fork_version: recovery.fork_version,
             diverged_nodes: diverged_nodes.map(|(id, entry)| (id, entry.into())).collect(),
             excluded_voters: recovery.excluded_voters,
+            ..Self::default()
         }
     }
 }
@@ -56,7 +57,7 @@ impl From<ForkVersion3> for Fork {
 impl From<DivergenceVersion3> for Divergence {
     fn from(divergence: DivergenceVersion3) -> Self {
         let records = divergence.records.into_iter().map(Into::into).collect();
-        Self { machine: divergence.machine, records }
+        Self { machine: divergence.machine, records, generation: None, is_discarded: false }
     }
 }
 

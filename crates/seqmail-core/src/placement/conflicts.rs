@@ -1,0 +1,169 @@
+//! What a node knows of histories that it does not adopt.
+//!
+//! A node rejects a table that lacks a commit that it knows of. If that table has no commit of its
+//! own, the node's controller starts a generation above it. Otherwise the two generations *conflict*:
+//! both stop until an operator discards one, and the other then starts a generation that says so.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::{Divergence, LostRecords, Table, get_generation};
+use crate::format::client::{Administration, ConflictReport};
+use crate::format::peer::{PeerMessage, TableMessage};
+use crate::link::Links;
+use crate::time::Instant;
+
+const CONFLICT_REPORT_INTERVAL: Duration = Duration::from_millis(200);
+
+/// All of it is void once the node's table is of a later generation.
+#[derive(Default)]
+pub(crate) struct Conflicts {
+    /// The highest rejected version of each generation.
+    rejected_versions: BTreeMap<u64, u64>,
+    /// For each rejected generation that conflicts with the node's, the commits that it lacks.
+    lacking_commits: BTreeMap<u64, Vec<LostRecords>>,
+    /// The conflicts that other nodes have found. The table cannot record them without a quorum.
+    reported_generations: BTreeSet<u64>,
+    /// The operator's requests, until a generation records them.
+    pub discarded_generations: BTreeSet<u64>,
+    next_report_at: Instant,
+}
+
+impl Conflicts {
+    /// Returns the other generations that conflict with that of `table`.
+    pub fn list_generations(&self, table: &Table) -> BTreeSet<u64> {
+        let generations = (self.lacking_commits.keys().chain(&self.reported_generations))
+            .chain(&table.recovery.conflicting_generations);
+        generations.copied().filter(|generation| *generation != table.get_generation()).collect()
+    }
+
+    /// Whether the node must refuse sends and run no turn.
+    pub fn has_conflict(&self, table: &Table) -> bool {
+        !(self.lacking_commits.is_empty()
+            && self.reported_generations.is_empty()
+            && table.recovery.conflicting_generations.is_empty())
+    }
+
+    /// A later version of a rejected generation may have commits, so it is compared again.
+    pub fn is_rejected(&self, version: u64) -> bool {
+        self.rejected_versions.get(&get_generation(version)).is_some_and(|max| version <= *max)
+    }
+
+    /// Returns the generations above which the controller must start one.
+    pub fn list_superseded_generations(&self, table: &Table) -> BTreeSet<u64> {
+        let conflicting = self.list_generations(table);
+        let rejected = self.rejected_versions.keys().filter(|generation| {
+            **generation > table.get_generation() && !conflicting.contains(generation)
+        });
+        rejected.chain(&self.discarded_generations).copied().collect()
+    }
+
+    /// `lacking_commits` is `None` if the table of `version` has no commit of its own.
+    pub fn reject_version(&mut self, version: u64, lacking_commits: Option<Vec<LostRecords>>) {
+        let generation = get_generation(version);
+        if !self.rejected_versions.contains_key(&generation) {
+            tracing::warn!(generation, "rejected a table that lacks commits of this node");
+        }
+        self.rejected_versions.insert(generation, version);
+        if let Some(records) = lacking_commits
+            && self.lacking_commits.insert(generation, records).is_none()
+        {
+            tracing::error!(generation, "stopped, because two histories conflict; see `status`");
+            self.next_report_at = Instant::default();
+        }
+    }
+
+    /// Returns whether `report` is about the generation of `table`, and is new to this node.
+    pub fn handle_report(&mut self, report: &ConflictReport, table: &Table) -> bool {
+        report.find_other_generation(table.get_generation()).is_some_and(|other| {
+            !table.recovery.discarded_generations.contains(&other)
+                && self.reported_generations.insert(other)
+        })
+    }
+
+    /// Ignores a `generation` that is in no conflict with that of `table`.
+    pub fn discard_generation(&mut self, generation: u64, table: &Table) {
+        if self.list_generations(table).contains(&generation) {
+            self.discarded_generations.insert(generation);
+        }
+    }
+
+    /// Tells the controller members of a superseded generation, which they may never meet, and both
+    /// histories of a conflict.
+    pub fn send_reports(&mut self, now: Instant, table: &Table, links: &mut Links) {
+        let superseded = self.list_superseded_generations(table);
+        let mut versions = self.rejected_versions.iter().rev();
+        if let Some((_, &version)) = versions.find(|(generation, _)| {
+            superseded.contains(generation) && !self.discarded_generations.contains(generation)
+        }) {
+            for &controller in &table.controllers {
+                let message = PeerMessage::Table(TableMessage::Rejected { version });
+                links.send(controller, message, vec![]);
+            }
+        }
+        if self.lacking_commits.is_empty() || now < self.next_report_at {
+            return;
+        }
+        self.next_report_at = now + CONFLICT_REPORT_INTERVAL;
+        let linked = links.iter_links().filter(|(_, link)| link.get_hello().is_some());
+        let mut peers: BTreeSet<_> = linked.map(|(peer, _)| peer).collect();
+        peers.extend(&table.controllers);
+        let hello = links.get_node_hello().clone();
+        for (&rejected_generation, records) in &self.lacking_commits {
+            let report = ConflictReport {
+                node_id: hello.node_id,
+                generation: table.get_generation(),
+                rejected_generation,
+                machine: hello.machine.clone(),
+                records: records.clone(),
+            };
+            for &peer in &peers {
+                let request = Administration::RecordConflict(report.clone());
+                links.send(peer, PeerMessage::Administer(request), vec![]);
+            }
+        }
+    }
+}
+
+impl ConflictReport {
+    /// Returns the generation that conflicts with `generation`, if the report names both.
+    pub(crate) fn find_other_generation(&self, generation: u64) -> Option<u64> {
+        match (self.generation == generation, self.rejected_generation == generation) {
+            (true, false) => Some(self.rejected_generation),
+            (false, true) => Some(self.generation),
+            _ => None,
+        }
+    }
+}
+
+impl Table {
+    pub(crate) fn record_conflict(&mut self, report: &ConflictReport) {
+        let Some(other) = report.find_other_generation(self.get_generation()) else { return };
+        let is_discarded = self.recovery.discarded_generations.contains(&other);
+        if !is_discarded {
+            self.recovery.conflicting_generations.insert(other);
+        }
+        if other != report.generation {
+            return;
+        }
+        // The node may have kept running, and must not act on this table before it is admitted.
+        if let Some(member) = self.members.get_mut(&report.node_id) {
+            member.is_up = false;
+        }
+        let previous = self.recovery.diverged_nodes.get(&report.node_id);
+        if previous.is_none_or(|previous| previous.generation != Some(other)) {
+            let (machine, records) = (report.machine.clone(), report.records.clone());
+            let divergence = Divergence { machine, records, generation: Some(other), is_discarded };
+            self.recovery.diverged_nodes.insert(report.node_id, divergence);
+        }
+    }
+
+    /// Lets the nodes of `generation` adopt this history.
+    pub fn discard_generation(&mut self, generation: u64) {
+        self.recovery.conflicting_generations.remove(&generation);
+        self.recovery.discarded_generations.insert(generation);
+        for divergence in self.recovery.diverged_nodes.values_mut() {
+            divergence.is_discarded |= divergence.generation == Some(generation);
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! The checks for two histories that each have commits that the other lacks.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use seqmail_core::format::client::Administration;
+use seqmail_core::id::NodeId;
+
+use super::{Fault, World};
+use crate::checker::{Violation, ensure};
+
+/// Far longer than any election or takeover.
+const OBSERVATION_TIME: Duration = Duration::from_secs(5);
+
+impl World {
+    /// Returns the generation of a running node's table.
+    pub fn get_generation(&self, node_index: usize) -> u64 {
+        self.get_status(node_index).expect("the node runs").get_generation()
+    }
+
+    /// Runs until every running node reports a conflict. No restart may then end it, or make a node
+    /// change its generation or set its journal aside.
+    pub fn check_conflict(&mut self) -> Result<(), Violation> {
+        self.wait_until_none(Self::find_node_without_conflict)?;
+        self.run_for(OBSERVATION_TIME)?;
+        let disks = self.list_running_disks();
+        for &(node, ..) in &disks {
+            self.inject(Fault::Kill(node))?;
+            self.lift(&Fault::Kill(node))?;
+        }
+        self.run_for(OBSERVATION_TIME)?;
+        self.wait_until_none(Self::find_node_without_conflict)?;
+        let later_disks = self.list_running_disks();
+        ensure!(later_disks == disks, Recovery, "a conflict changed {disks:?} to {later_disks:?}");
+        Ok(())
+    }
+
+    /// Runs until another generation has recorded that `generation` is discarded.
+    pub fn discard_generation(&mut self, generation: u64) -> Result<(), Violation> {
+        tracing::info!(us = self.get_time().0, "discards generation {generation}");
+        self.apply_administration(Administration::DiscardGeneration { generation })
+    }
+
+    fn find_node_without_conflict(&self) -> Option<String> {
+        let node = self.iter_surviving_nodes().find(|node| {
+            self.get_status(*node).is_some_and(|status| status.conflicting_generations.is_empty())
+        })?;
+        Some(format!("node {node} reports no conflict"))
+    }
+
+    /// Returns the index, id and generation of each running node.
+    fn list_running_disks(&self) -> BTreeSet<(usize, NodeId, u64)> {
+        let statuses =
+            self.iter_surviving_nodes().filter_map(|node| Some((node, self.get_status(node)?)));
+        statuses.map(|(node, status)| (node, status.node_id, status.get_generation())).collect()
+    }
+}
