@@ -14,22 +14,20 @@ use crate::parse_input;
 
 /// Edits a valid file, and takes the input as the records after a valid header.
 pub fn fuzz_input_digests(input: &[u8]) {
-    const FILE_NAME: &str = "1.digests";
+    const FILE_NAME: &str = "1.input";
     static VALID_FILE: LazyLock<Vec<u8>> = LazyLock::new(|| {
         let directory = tempdir().unwrap();
         let mut log = InputLog::open(
             directory.path(),
             &Default::default(),
             &HashMap::new(),
-            false,
             Default::default(),
         )
         .unwrap();
         for (recipient, payload) in list_messages() {
-            let call =
-                log.start_call(CallKind::Read, &payload, &Default::default()).unwrap().unwrap_err();
+            let call = log.start_call(CallKind::Read, None, &payload).unwrap().unwrap_err();
             log.record_result(call, Ok(&payload));
-            log.record_message(recipient, &payload).unwrap();
+            log.add_message(recipient, &payload).unwrap();
         }
         log.sync_file().unwrap();
         fs::read(directory.path().join(FILE_NAME)).unwrap()
@@ -37,28 +35,32 @@ pub fn fuzz_input_digests(input: &[u8]) {
     let header = get_header(&VALID_FILE);
     let accepted_counts = ACTORS.map(|actor| (actor, PAYLOADS.len() as u64)).into();
     let edited_file = apply_edits(&parse_input(input), VALID_FILE.clone());
-    let version_1_file = [b"seqmail input digests, version 1\n", input].concat();
-    for content in [edited_file, [header, input].concat(), version_1_file] {
+    let old_files = [1, 2, 3].map(|version| {
+        let header = format!("seqmail input digests, version {version}\n");
+        ("1.digests", [header.as_bytes(), input].concat())
+    });
+    let files = [(FILE_NAME, edited_file), (FILE_NAME, [header, input].concat())];
+    for (name, content) in files.into_iter().chain(old_files) {
         let directory = tempdir().unwrap();
-        fs::write(directory.path().join(FILE_NAME), &content).unwrap();
+        fs::write(directory.path().join(name), &content).unwrap();
         let result = InputLog::open(
             directory.path(),
             &Default::default(),
             &accepted_counts,
-            false,
             Default::default(),
         );
         assert!(result.is_ok() || !content.starts_with(&VALID_FILE), "intact records were refused");
         let Ok(mut log) = result else { continue };
-        let recorded =
-            log.start_call(CallKind::Read, PAYLOADS[0], &Default::default()).unwrap().ok();
-        assert!(recorded.is_none_or(|result| result.as_deref() == Ok(PAYLOADS[0])));
-        let [unchanged_recipient, changed_recipient] = ACTORS;
-        for payload in PAYLOADS {
-            log.verify_message(unchanged_recipient, payload).expect("the input is the same");
-        }
-        let result = PAYLOADS.iter().try_for_each(|_| log.verify_message(changed_recipient, b"x"));
-        assert!(result.is_err(), "other input was accepted");
+        let mut repeat_message = |(recipient, payload): (ActorId, Vec<u8>), is_changed| {
+            let recorded = log.start_call(CallKind::Read, None, &payload).ok()?.ok();
+            assert!(recorded.is_none_or(|result| result.as_ref() == Ok(&payload)));
+            log.add_message(recipient, if is_changed { b"x" } else { &payload[..] }).ok()
+        };
+        let mut messages = list_messages();
+        let last_message = messages.pop().unwrap();
+        let result = messages.into_iter().try_for_each(|message| repeat_message(message, false));
+        assert!(result.is_some() || !content.starts_with(&VALID_FILE), "equal input was refused");
+        assert!(repeat_message(last_message, true).is_none(), "other input was accepted");
     }
 }
 

@@ -1,8 +1,28 @@
 """What the next driver needs to repeat a recorded call of the input hook."""
 
 import contextlib
+import json
+import operator
 import pickle
-from typing import Any
+from typing import Any, SupportsIndex
+
+from seqmail._native import Address
+
+
+def format_key(key: object) -> str:
+    """Run directories store the result, so it must never change."""
+    if isinstance(key, str):
+        return json.dumps(key)
+    if isinstance(key, tuple):
+        return f"({', '.join(map(format_key, key))})"
+    if isinstance(key, Address):
+        return f"{key.group}/{key.key}"
+    if isinstance(key, SupportsIndex):
+        return str(int(operator.index(key)))
+    raise TypeError(
+        f"key must be a string, an integer, an address or a tuple of those, so that it is equal "
+        f"in each driver, but it contains {key!r}"
+    )
 
 
 def dump_exception(error: BaseException) -> bytes | None:

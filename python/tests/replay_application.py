@@ -73,7 +73,7 @@ class Interpreter:
     def __init__(self, run: Run, driver_number: int) -> None:
         self.run, self.driver_number = run, driver_number
         self.values = [run.parse_parameters(Parameters).gain]
-        self.sent_counts = [0] * CELL_COUNT
+        self.sent_counts, self.pool_count = [0] * CELL_COUNT, 0
 
     def send(self, key: int, kind: str = "value") -> None:
         self.run.send(Address(Cell, key), (kind, compute_digest(self.values)))
@@ -105,15 +105,21 @@ class Interpreter:
         self.wait_for_cell(key)
 
     def run_threads(self, key: int) -> None:
-        """One thread for each cell, which waits and makes requests at its own pace."""
+        """One thread for each cell, which waits, reads, records and requests at its own pace."""
+        self.pool_count += 1
 
         def run_cell(own_key: int) -> int:
             generator, value = random.Random(self.driver_number * CELL_COUNT + own_key), own_key
-            for step in range(4):
+            for step in range(3):
                 time.sleep(generator.random() / 20)
                 if (own_key, step) == (key, 2):
                     inject_due_fault("thread")
-                self.run_job(own_key)
+                call_key = self.pool_count, own_key, step
+                self.send(own_key, "job")
+                self.wait_for_cell(own_key, (*call_key, "wait"))
+                cell = self.run.read(Address(Cell, own_key), key=(*call_key, "read"))
+                value += compute_digest(cell.values)
+                value += self.run.record(lambda: self.read_sensor(own_key), key=call_key)
                 value = self.run.request(Address(Cell, own_key), value)
             return value
 
@@ -124,9 +130,9 @@ class Interpreter:
         self.send(key, "job")
         # A progress report, which only some drivers make.
         if self.driver_number % 2 == 0:
-            self.run.client.read(Address(Cell, key))
+            self.run.live_client.read(Address(Cell, key))
         self.wait_for_cell(key)
-        cell = self.run.client.read(Address(Cell, key))
+        cell = self.run.read(Address(Cell, key))
         self.values.append(compute_digest(cell.values if cell else []))
 
     def record(self, key: int) -> None:
@@ -152,12 +158,12 @@ class Interpreter:
             raise SensorError("sensor", value)
         return value
 
-    def wait_for_cell(self, key: int) -> None:
+    def wait_for_cell(self, key: int, call_key: tuple[int | str, ...] | None = None) -> None:
         def is_idle() -> bool:
             cell = self.run.client.read(Address(Cell, key))
             return bool(cell and cell.handled_count >= self.sent_counts[key] and not cell.is_busy)
 
-        self.run.wait_until(is_idle)
+        self.run.wait_until(is_idle, key=call_key)
 
 
 def read_faults() -> list[Any]:

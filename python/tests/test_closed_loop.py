@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 import seqmail
-from seqmail import Address, Context, ReplyTo, Run
+from seqmail import Address, Client, Context, ReplyTo, Run
 
 app = seqmail.App("closed-loop")
 STEP_COUNT = 40
@@ -37,8 +37,8 @@ class Agent:
         context.reply(reply_to, (choose_action(observation), bytes(300)))
 
 
-def read_observations(run: Run) -> list[int]:
-    agent = run.client.read(Address(Agent, 0))
+def read_observations(reader: Run | Client) -> list[int]:
+    agent = reader.read(Address(Agent, 0))
     return agent.observations if agent else []
 
 
@@ -53,8 +53,8 @@ def get_action(run: Run, method: str, step: int, position: int) -> int:
         return int(run.receive().value[0])
     if method == "nested":
         return run.record(lambda: get_action(run, "receive", step, position))
-    run.wait_until(lambda: len(read_observations(run)) > step)
-    return choose_action(read_observations(run)[-1])
+    run.wait_until(lambda: len(read_observations(run.client)) > step)
+    return choose_action(read_observations(run.client if method == "client.read" else run)[-1])
 
 
 @app.on_start
@@ -82,7 +82,7 @@ def is_finished(run: Run) -> bool:
 
 @app.on_finish
 def write_observations(run: Run) -> None:
-    (run.results_directory / "observations").write_text(json.dumps(read_observations(run)))
+    (run.results_directory / "observations").write_text(json.dumps(read_observations(run.client)))
 
 
 def remove_marker(name: str) -> bool:
@@ -122,7 +122,11 @@ def test_changed_input_is_refused_whatever_the_configuration(tmp_path: Path) -> 
 
 @pytest.mark.parametrize(
     ("method", "expected"),
-    [("client.request", "use run.request"), ("nested", "cannot be called inside run.record")],
+    [
+        ("client.read", "Use run.read"),
+        ("client.request", "use run.request"),
+        ("nested", "cannot be called inside run.record"),
+    ],
 )
 def test_unrepeatable_call_fails_without_a_fault(
     tmp_path: Path, method: str, expected: str

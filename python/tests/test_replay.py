@@ -29,6 +29,7 @@ def test_generated_hook_survives_faults_and_continuation(tmp_path: Path, seed: i
     first, added = generate_operations(generator, 20), generate_operations(generator, 8)
     # Operations after the added ones keep the earlier input from being a prefix of the whole.
     closing = generate_operations(generator, 2 * (seed % 2))
+    first.insert(generator.randrange(len(first)), ("run_threads", generator.randrange(CELL_COUNT)))
     workspace = Workspace(tmp_path, first + added + closing)
     workspace.launch_run("expected", 0)
 
@@ -37,7 +38,8 @@ def test_generated_hook_survives_faults_and_continuation(tmp_path: Path, seed: i
     kinds = ["kill-driver", ending, "kill-driver"]
     # The delay varies how much of the pipelined input is accepted.
     faults = [(generator.randrange(len(first)), generator.random() / 50, kind) for kind in kinds]
-    workspace.write_json("faults", faults)
+    thread_fault = ("thread", generator.random() / 5, kinds[0])
+    workspace.write_json("faults", [thread_fault, *faults[1:]] if seed < 3 else faults)
     workspace.launch_run("run", EXIT_STATUSES[ending])
     workspace.launch_run("run", 0)
     assert json.loads((tmp_path / "faults.json").read_text()) == [None] * len(kinds)
@@ -87,12 +89,27 @@ def test_input_inserted_before_accepted_input_is_refused(tmp_path: Path, step: l
     assert workspace.count_accepted("longer") == workspace.count_accepted("run")
 
 
-@pytest.mark.parametrize("version", [1, 2, 3])
-def test_interrupted_run_of_an_earlier_release_resumes(tmp_path: Path, version: int) -> None:
-    workspace = Workspace(tmp_path)
+def extract_fixture(directory: Path, version: int) -> Workspace:
+    workspace = Workspace(directory)
     archive = Path(__file__).parent / f"fixtures/run-{version}.tar.gz"
     options = ["--extract", "--gzip", "--touch", "--no-same-owner", f"--file={archive}"]
-    subprocess.run(["tar", *options], cwd=tmp_path, check=True)
+    subprocess.run(["tar", *options], cwd=directory, check=True)
+    return workspace
+
+
+def test_old_read_that_a_progress_report_fits_too_is_refused(tmp_path: Path) -> None:
+    workspace = extract_fixture(tmp_path, 3)
+    output = workspace.launch_run("run", 1, "--upgrade-from", workspace.read_code_id("run"))
+    assert "several different values" in output and "release b49ea67" in output
+
+
+@pytest.mark.parametrize("version", [1, 2, 3])
+def test_interrupted_run_of_an_earlier_release_resumes(tmp_path: Path, version: int) -> None:
+    workspace = extract_fixture(tmp_path, version)
+    if version == 3:
+        # That release has recorded the progress reports too.
+        workspace.edit_model("self.driver_number % 2 == 0", "True")
+        workspace.edit_model("run.live_client.read(", "run.read(")
     workspace.launch_run("expected", 0)
     arguments = ["--upgrade-from", workspace.read_code_id("run")] if version > 1 else []
     workspace.write_config("application.gain = 2")

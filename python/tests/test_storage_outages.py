@@ -246,7 +246,7 @@ def test_input_waits_in_the_same_driver_while_the_disk_is_full(
     (tmp_path / "hold-1").touch()
     workspace.start_launcher()
     workspace.wait_for_file("waiting-1")
-    path = tmp_path / "storage/run/input-digests/1.digests"
+    path = tmp_path / "storage/run/input-digests/1.input"
     path.rename(tmp_path / "digests")
     path.symlink_to("/dev/full")
     (tmp_path / "hold-1").unlink()

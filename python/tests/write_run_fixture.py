@@ -1,6 +1,6 @@
 """Writes `fixtures/run-VERSION.tar.gz` for `test_replay.py`: a run that is interrupted halfway.
 
-Its arguments are the version of the input digests, and an interpreter with the release that has it.
+Its arguments are the version of the input log, and an interpreter with the release that has it.
 """
 
 import subprocess
@@ -18,12 +18,18 @@ def write_archive(version: int, interpreter: str) -> None:
         names += ["request", "receive", "record", "send", "retry_record", "send", "read"]
     if version > 2:
         names += ["catch_exception"]
+    if version > 3:
+        names += ["run_threads"]
     operations = [(name, index % CELL_COUNT) for index, name in enumerate([*names, "run_job"] * 4)]
     with tempfile.TemporaryDirectory(dir="/tmp") as name:
         workspace = Workspace(Path(name), operations)
         workspace.command[0] = interpreter
         if version == 1:
             workspace.edit_model("run.request(", "run.client.request(")
+        if version < 4:
+            workspace.edit_model("run.live_client.read(", "run.client.read(")
+            workspace.edit_model("run.read(", "run.client.read(")
+            workspace.edit_model(", key=call_key)", ")")
         if version == 2:
             # It cannot tell a progress report from the read that follows it.
             workspace.edit_model("self.driver_number % 2 == 0", "False")

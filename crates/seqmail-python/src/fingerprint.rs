@@ -4,6 +4,7 @@
 //! Run directories store digests of these hashes, so a change needs a new version of that format.
 
 use crc_fast::{CrcAlgorithm, checksum};
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::{
     PyBool, PyBytes, PyDict, PyFloat, PyFrozenSet, PyInt, PyList, PySet, PyString, PyTuple,
@@ -20,11 +21,19 @@ pub fn compute_fingerprint(value: &Bound<'_, PyAny>) -> PyResult<u64> {
     let (hash, has_cycle) = hash_containers(&containers);
     // The hashes within a cycle depend on where it is entered, and so on the order of a set.
     if has_cycle && containers.iter().any(Container::has_arbitrary_order) {
-        sort_sets(&mut containers);
-        return Ok(hash_containers(&containers).0);
+        return hash_with_sorted_sets(&mut containers).ok_or_else(|| {
+            PyValueError::new_err(
+                "the input message has a set of objects that refer to each other and differ only in \
+                 those references, so the next driver could not compare it. Send a list, or give \
+                 each object an attribute that identifies it",
+            )
+        });
     }
     Ok(hash)
 }
+
+/// The orders of a set's equal items that must give the same hash.
+const TIE_ORDER_COUNT: u64 = 16;
 
 /// Items of a set that are equal to this depth keep their order, which limits the time to sort them.
 const MAX_SORT_DEPTH: usize = 32;
@@ -125,8 +134,9 @@ fn hash_containers(containers: &[Container]) -> (u64, bool) {
 }
 
 /// Sorts each set by hashes of its items to a limited depth, which no order of visits affects.
-/// Unique items come first, so that a cycle is entered at one of them.
-fn sort_sets(containers: &mut [Container]) {
+/// Unique items come first, so that a cycle is entered at one of them. Returns `None` if the order
+/// of equal items changes the result.
+fn hash_with_sorted_sets(containers: &mut [Container]) -> Option<u64> {
     let get_hash = |item: &Item, hashes: &[u64]| match *item {
         Item::Scalar { hash } => hash,
         Item::Container { index } => hashes[index],
@@ -139,16 +149,32 @@ fn sort_sets(containers: &mut [Container]) {
         };
         hashes = containers.iter().map(compute_hash).collect();
     }
-    for container in containers.iter_mut().filter(|container| !container.is_ordered) {
-        let mut hash_counts = FxHashMap::<u64, usize>::default();
-        for item in &container.items {
-            *hash_counts.entry(get_hash(item, &hashes)).or_default() += 1;
+    let mut first_hash = None;
+    for seed in 0..TIE_ORDER_COUNT {
+        let mut has_ties = false;
+        for container in containers.iter_mut().filter(|container| !container.is_ordered) {
+            let mut hash_counts = FxHashMap::<u64, usize>::default();
+            for item in &container.items {
+                *hash_counts.entry(get_hash(item, &hashes)).or_default() += 1;
+            }
+            has_ties |= hash_counts.len() < container.items.len();
+            container.items.sort_by_cached_key(|item| {
+                let hash = get_hash(item, &hashes);
+                let tie_breaker = match *item {
+                    Item::Container { index } => combine_hashes(seed, index as u64),
+                    Item::Scalar { .. } => 0,
+                };
+                (hash_counts[&hash], hash, tie_breaker)
+            });
         }
-        container.items.sort_by_cached_key(|item| {
-            let hash = get_hash(item, &hashes);
-            (hash_counts[&hash], hash)
-        });
+        let (hash, _) = hash_containers(containers);
+        if *first_hash.get_or_insert(hash) != hash {
+            return None;
+        } else if !has_ties {
+            break;
+        }
     }
+    first_hash
 }
 
 fn hash_scalar(value: &Bound<'_, PyAny>) -> Option<u64> {

@@ -8,20 +8,21 @@ use anyhow::anyhow;
 use pyo3::exceptions::PyOSError;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use pyo3::types::PyBytes;
-use seqmail::ClusterFile;
-use seqmail_cli::{Config, Program};
+use pyo3::types::{PyBytes, PyType};
+use seqmail::{ActorId, ClusterFile};
+use seqmail_cli::{Config, Program, RecordedCall};
 
-use crate::address::Address;
+use crate::address::{Address, extract_group, extract_keys};
 use crate::application::{Application, Registry};
 use crate::client::Client;
-use crate::errors::convert_error;
+use crate::errors::{convert_client_error, convert_error};
 use crate::fingerprint::compute_fingerprint;
 use crate::forked_child::call_in_parent;
 use crate::format::Format;
 use crate::interpreter::{check_call_result, import_cached, run_blocking};
 use crate::message::Header;
 use crate::pending::{Received, check_signals};
+use crate::state::ActorState;
 
 /// Replaces `~` and `$VARIABLE` in a path of the configuration.
 #[pyfunction]
@@ -41,6 +42,40 @@ pub struct Run {
 impl Run {
     fn new(run: seqmail_cli::Run, registry: Arc<Registry>) -> Self {
         Self { run, registry, interrupted_output: Mutex::default() }
+    }
+
+    fn start_call(&self, key: Option<CallKey>) -> RecordedCall<'_> {
+        self.run.start_call(key.map(|CallKey(text)| text))
+    }
+
+    fn read_actors(
+        &self,
+        py: Python<'_>,
+        group: u16,
+        actor_keys: &[u64],
+        key: Option<CallKey>,
+    ) -> PyResult<Vec<Option<Py<PyAny>>>> {
+        let actor_type = self.registry.get_type(group)?;
+        let actors: Vec<_> = actor_keys.iter().map(|key| ActorId { group, key: *key }).collect();
+        let read = || self.start_call(key).read_saved_states(&actor_type.info, &actors);
+        let states = run_blocking(py, read)?
+            .map_err(|error| error.downcast().map_or_else(convert_error, convert_client_error))?;
+        let load = |bytes: &[u8]| Ok(ActorState::load(py, actor_type, bytes)?.object);
+        states.into_iter().map(|bytes| bytes.as_deref().map(load).transpose()).collect()
+    }
+}
+
+/// The text of a call's `key`, which the input log stores.
+struct CallKey(String);
+
+impl<'py> FromPyObject<'_, 'py> for CallKey {
+    type Error = PyErr;
+
+    fn extract(key: Borrowed<'_, 'py, PyAny>) -> PyResult<Self> {
+        import_cached!(key.py(), "seqmail._recording", "format_key")?
+            .call1((key,))?
+            .extract()
+            .map(Self)
     }
 }
 
@@ -98,11 +133,18 @@ impl Run {
     /// A client for `place_graph`, reads, queries and outputs. It refuses sends, which would be
     /// repeated when a hook runs again.
     ///
-    /// In the start hook, each read is recorded as by `record`, and requests are refused outside
-    /// `record` and `wait_until`: use `Run.request`.
+    /// In the start hook, it refuses reads and requests outside `record` and `wait_until`: use
+    /// `read`, `request` or `live_client`.
     #[getter]
     fn client(&self) -> Client {
         Client::new(self.run.get_client().clone(), self.registry.clone())
+    }
+
+    /// Like `client`, for the start hook's progress reports. Its calls are never recorded, so no
+    /// input or result may depend on them, and its requests must change nothing.
+    #[getter]
+    fn live_client(&self) -> Client {
+        Client::new(self.run.get_live_client().clone(), self.registry.clone())
     }
 
     /// This driver's directory, which starts with the files of the previous driver and becomes
@@ -200,7 +242,8 @@ impl Run {
     }
 
     /// For the start hook: waits for the next output to `Run.INPUT_NAME`. A hook that runs again
-    /// gets the same outputs in the same order, so its input may depend on them.
+    /// gets the same outputs in the same order, so its input may depend on them. Only the hook's
+    /// own thread can call it.
     fn receive(&self, py: Python<'_>) -> PyResult<Received> {
         let lock_output = || self.interrupted_output.lock().unwrap_or_else(PoisonError::into_inner);
         let output = lock_output().take();
@@ -210,17 +253,46 @@ impl Run {
         Ok(Received(output))
     }
 
+    /// For the start hook: like `Client.read`, but a hook that runs again gets the same state.
+    ///
+    /// `key` identifies the call instead of its position, and every thread but the hook's own must
+    /// pass one. It is a string, an integer, an address or a tuple of those, unique in the run.
+    #[pyo3(signature = (address, *, key = None))]
+    fn read(
+        &self,
+        py: Python<'_>,
+        address: Address,
+        key: Option<CallKey>,
+    ) -> PyResult<Option<Py<PyAny>>> {
+        Ok(self.read_actors(py, address.0.group, &[address.0.key], key)?.pop().flatten())
+    }
+
+    /// Like `read`, for the actors with all `keys` in parallel.
+    #[pyo3(signature = (actor_type, keys, *, key = None))]
+    fn read_many(
+        &self,
+        actor_type: &Bound<'_, PyType>,
+        keys: &Bound<'_, PyAny>,
+        key: Option<CallKey>,
+    ) -> PyResult<Vec<Option<Py<PyAny>>>> {
+        self.read_actors(keys.py(), extract_group(actor_type)?, &extract_keys(keys)?, key)
+    }
+
     /// For the start hook: returns a copy of `function()`, which may vary, as a sensor does. If an
     /// earlier run of the hook has sent input after this point, it returns that run's result, or
-    /// raises a copy of its exception.
-    fn record<'py>(&self, py: Python<'py>, function: Py<PyAny>) -> PyResult<Bound<'py, PyAny>> {
+    /// raises a copy of its exception. See `read` for `key`.
+    #[pyo3(signature = (function, *, key = None))]
+    fn record<'py>(
+        &self,
+        py: Python<'py>,
+        function: Py<PyAny>,
+        key: Option<CallKey>,
+    ) -> PyResult<Bound<'py, PyAny>> {
         let compute = |py: Python<'_>| -> PyResult<_> {
             Ok(Format::Pickle.encode(&function.bind(py).call0()?)?.read(<[u8]>::to_vec))
         };
         let result = py.detach(|| {
-            let describe = |is_worker| describe_call(Some(&function), is_worker);
-            self.run.record_result(
-                describe,
+            self.start_call(key).record_result(
                 || Python::attach(compute),
                 dump_exception,
                 load_exception,
@@ -230,17 +302,21 @@ impl Run {
     }
 
     /// For the start hook: waits until the input so far is accepted, and then until `condition()`
-    /// is true. Returns at once if an earlier run of the hook has sent input after this point.
-    fn wait_until(&self, py: Python<'_>, condition: Py<PyAny>) -> PyResult<()> {
+    /// is true. Returns at once if an earlier run of the hook has sent input after this point. See
+    /// `read` for `key`.
+    #[pyo3(signature = (condition, *, key = None))]
+    fn wait_until(
+        &self,
+        py: Python<'_>,
+        condition: Py<PyAny>,
+        key: Option<CallKey>,
+    ) -> PyResult<()> {
         let check = |py: Python<'_>| {
             py.check_signals()?;
             check_call_result("condition", condition.bind(py).call0()?)?.is_truthy()
         };
-        let describe = |is_worker| describe_call(Some(&condition), is_worker);
-        run_blocking(py, || {
-            self.run.wait_with_description(describe, || Ok(Python::attach(check)?))
-        })?
-        .map_err(convert_error)
+        run_blocking(py, || self.start_call(key).wait_until(|| Ok(Python::attach(check)?)))?
+            .map_err(convert_error)
     }
 }
 
@@ -262,16 +338,6 @@ fn load_exception(bytes: &[u8]) -> PyErr {
     Python::attach(|py| {
         Format::Pickle.decode(py, bytes).map_or_else(|error| error, PyErr::from_value)
     })
-}
-
-fn describe_call(function: Option<&Py<PyAny>>, is_worker: bool) -> seqmail_cli::CallDescription {
-    let describe = |py: Python<'_>| {
-        import_cached!(py, "seqmail._call_description", "describe_call")?
-            .call1((function, is_worker))?
-            .extract()
-    };
-    let (site, function, thread, task, features) = Python::attach(describe).unwrap_or_default();
-    seqmail_cli::CallDescription { site, function, thread, task, features, stack_digest: None }
 }
 
 fn dump_input<'py>(message: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyBytes>> {
@@ -325,7 +391,6 @@ fn wrap_hook<T>(
     convert: fn(Bound<'_, PyAny>) -> PyResult<T>,
 ) -> impl Fn(&seqmail_cli::Run) -> anyhow::Result<T> {
     move |run| {
-        run.set_call_site_source(|is_worker| describe_call(None, is_worker));
         Python::attach(|py| {
             let run = Run::new(run.clone(), registry.clone());
             let convert = |result| convert(check_call_result("a hook", result)?);

@@ -60,7 +60,7 @@ pub use address::Address;
 pub use app::{App, RegistrationError};
 pub use checkpoint::{Checkpoint, CheckpointError};
 pub use client::{
-    CallRecorder, Client, ClientError, ClusterStatus, GraphError, NodeReport, PendingRequest,
+    CallGuard, Client, ClientError, ClusterStatus, GraphError, NodeReport, PendingRequest,
     PendingSend, Received, RequestError, SendFailure, SendMode, run_interruptibly,
 };
 pub use cluster_file::{ClusterFile, ClusterFileError};

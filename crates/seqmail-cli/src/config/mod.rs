@@ -114,12 +114,16 @@ pub(crate) struct LaunchSettings {
     pub checkpoint_interval: Interval,
     #[serde(rename = "export")]
     pub should_export: bool,
-    /// Input is always verified. False only lets a run resume that an earlier release ran that way.
-    #[serde(rename = "verify_input")]
-    pub should_verify_input: bool,
+    /// No setting any more, but run directories hold the configurations of earlier releases.
+    verify_input: Option<bool>,
 }
 
 impl LaunchSettings {
+    /// Whether release `1e97fc6` has stored no input digests under this configuration.
+    pub fn has_stored_no_digests(&self) -> bool {
+        self.verify_input == Some(false)
+    }
+
     pub fn get_ports(&self) -> Option<RangeInclusive<u16>> {
         self.ports.clone().map(|PortRange(range)| range)
     }
@@ -142,7 +146,7 @@ impl Default for LaunchSettings {
             storage_timeout: Interval(Duration::from_secs(1800)),
             checkpoint_interval: Interval(Duration::MAX),
             should_export: true,
-            should_verify_input: true,
+            verify_input: None,
         }
     }
 }

@@ -30,7 +30,7 @@ use super::events::EventCopier;
 use super::latest_checkpoint::get_checkpoint_name;
 use super::lease::Terms;
 use super::monitor::{Monitor, spawn_final_task, start_checkpoints};
-use super::origin::{describe_hook, supply_input};
+use super::origin::supply_input;
 use super::outage::{
     exit_after_outage, is_storage_error, retry_storage_errors, start_outage_reporter,
 };
@@ -40,7 +40,7 @@ use super::records::{CLUSTER_FILE_NAME, Created, LaunchDirectory, Outcome, Statu
 use super::run::{Run, poll_until};
 use super::saved_run::SavedRun;
 use super::shared_file::{create_directory, link_file};
-use super::stalls::InputWait;
+use super::stalls::HookActivity;
 use crate::process::detach_stdin;
 use crate::{Config, Program};
 
@@ -97,7 +97,7 @@ impl DriveArguments {
             terms,
             term: self.term,
             machines: self.machines.clone(),
-            input_wait: Arc::default(),
+            hook_activity: Arc::default(),
             ending: Mutex::default(),
         })))
     }
@@ -111,7 +111,7 @@ pub struct Driver {
     pub machines: Vec<String>,
     results: ResultsDirectory,
     pub events: EventCopier,
-    pub input_wait: Arc<InputWait>,
+    pub hook_activity: Arc<HookActivity>,
     terms: Terms,
     term: u32,
     /// Held while the final checkpoint is written, so that no other thread exits meanwhile.
@@ -207,9 +207,8 @@ impl Driver {
             Run::connect(&self.cluster, &self.app, config.clone(), self.results.path.clone())?;
         record_parameters(directory, config, program.seed, run.has_earlier_input())?;
         write_labels(directory, config, program.seed, &self.results.path)?;
-        run.open_input_log(directory, describe_hook(&directory.run_directory, program, config)?)?;
+        run.open_input_log(directory, self.hook_activity.clone())?;
         self.start_storing_outputs()?;
-        run.set_input_wait(self.input_wait.clone());
         supply_input(&directory.run_directory, program, &run)?;
         run.close_input()?;
         tracing::info!("all input has been accepted");

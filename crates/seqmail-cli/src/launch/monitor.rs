@@ -59,9 +59,9 @@ impl Monitor {
             self.declare_unlisted_machines(&status);
             stalls.report_stalls(&status, &self.driver.app);
             self.check_availability(&status)?;
-            let Driver { launch, app, input_wait, .. } = &*self.driver;
+            let Driver { launch, app, hook_activity, .. } = &*self.driver;
             let client_timeout = launch.config.get_launch_settings().client_timeout.0;
-            let deadlock = input_wait.describe_deadlock(&status, app, client_timeout);
+            let deadlock = hook_activity.describe_deadlock(&status, app, client_timeout);
             if let Some(reason) = self.find_lasting_fault(&status).or(deadlock) {
                 self.driver
                     .launch

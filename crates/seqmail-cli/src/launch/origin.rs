@@ -1,6 +1,5 @@
 //! Starts a run from the newest checkpoint of another, with that run's input and outputs so far.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::path::{self, Path, PathBuf};
 
@@ -9,9 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::code::{CodePeriod, read_code_history};
 use super::history::{check_unused, find_latest_launch};
-use super::input_log::{Hook, HookVersion, compute_digest};
 use super::latest_checkpoint::{find_latest_checkpoint, get_checkpoint_name};
-use super::parameters::{find_changed_parameter, find_input_config, read_seed};
+use super::parameters::{find_input_config, read_seed};
 use super::records::LaunchDirectory;
 use super::run::Run;
 use super::saved_code::get_code_directory;
@@ -103,22 +101,6 @@ pub fn supply_input(run_directory: &Path, program: &Program, run: &Run) -> Resul
         }
     }
     Ok(())
-}
-
-/// Returns what decides the calls of the input hook.
-pub fn describe_hook(run_directory: &Path, program: &Program, config: &Config) -> Result<Hook> {
-    let first_config = read_earlier_configs(run_directory)?.first().map(|text| Config::parse(text));
-    let first_config = first_config.transpose()?;
-    let first_config = first_config.as_ref().unwrap_or(config);
-    let config = if program.continuation_hook.is_some() { first_config } else { config };
-    let parameters: BTreeMap<_, _> =
-        config.get_parameter_table().iter().map(|(key, value)| (key, value.to_string())).collect();
-    let version = HookVersion {
-        code: compute_digest(program.app.get_code().compute_version()?.id.as_bytes()),
-        parameters: compute_digest(&postcard::to_stdvec(&parameters)?),
-    };
-    let has_changed_parameters = find_changed_parameter(first_config, config).is_some();
-    Ok(Hook { version, has_changed_parameters })
 }
 
 fn read_earlier_configs(run_directory: &Path) -> Result<Vec<String>> {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::driver::results_directory::find_results;
 use super::history::find_latest_launch;
-use super::input_log::InputLog;
+use super::input_log::{RunHistory, has_messages_of_earlier_release};
 use super::origin::read_origin;
 use super::records::{LaunchDirectory, RUN_RECORD_DIRECTORY_NAME};
 use super::shared_file::{create_directory, publish_text, read_record, read_text, replace_text};
@@ -86,9 +86,22 @@ pub fn find_input_config(run_directory: &Path) -> Result<Option<PathBuf>> {
     let Some(path) = paths.into_iter().find(|path| latest_number > 0 && path.exists()) else {
         return Ok(None);
     };
-    let has_input = !Config::load(&path)?.get_launch_settings().should_verify_input
-        || InputLog::has_messages(&LaunchDirectory::new(run_directory, 1).get_input_directory())?;
+    let input_directory = LaunchDirectory::new(run_directory, 1).get_input_directory();
+    let has_input = Config::load(&path)?.get_launch_settings().has_stored_no_digests()
+        || has_messages_of_earlier_release(&input_directory)?;
     Ok(has_input.then_some(path))
+}
+
+pub fn read_run_history(launch: &LaunchDirectory) -> Result<RunHistory> {
+    let mut texts = read_origin(&launch.run_directory)?.map_or(Vec::new(), |origin| origin.configs);
+    let continuation_count = texts.len() as u32;
+    for number in 1..launch.number {
+        let path = LaunchDirectory::new(&launch.run_directory, number).get_config_path();
+        texts.extend(read_text(&path)?);
+    }
+    let may_lack_digests = (texts.iter().flat_map(|text| Config::parse(text)))
+        .any(|config| config.get_launch_settings().has_stored_no_digests());
+    Ok(RunHistory { continuation_count, may_lack_digests })
 }
 
 /// Whether a driver has prepared the run for its hooks.

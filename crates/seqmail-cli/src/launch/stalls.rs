@@ -84,64 +84,69 @@ impl StallMonitor {
     }
 }
 
-/// Measures for how long the input hook has been waiting for one of its messages to be accepted.
+/// Tells a hook that is about to make room in its clients from one that never will.
 #[derive(Default)]
-pub struct InputWait {
-    start_time: Mutex<Option<Instant>>,
-    /// When a status last showed a long turn.
-    long_turn_time: Mutex<Option<Instant>>,
+pub struct HookActivity {
+    state: Mutex<ActivityState>,
 }
 
-impl InputWait {
-    pub fn measure_call<T>(&self, call: impl FnOnce() -> T) -> T {
-        *self.lock_start_time() = Some(Instant::now());
-        let result = call();
-        *self.lock_start_time() = None;
+#[derive(Default)]
+struct ActivityState {
+    /// `None` before the first hook.
+    last_time: Option<Instant>,
+    storage_call_count: usize,
+}
+
+impl HookActivity {
+    /// Call it when the hook starts, repeats accepted input, or gets a message.
+    pub fn record_progress(&self) {
+        self.lock_state().last_time = Some(Instant::now());
+    }
+
+    /// For a call that lasts as long as an outage of the run directory.
+    pub fn run_storage_call<T>(&self, call: impl FnOnce() -> T) -> T {
+        self.lock_state().storage_call_count += 1;
+        let (start_time, result) = (Instant::now(), call());
+        let mut state = self.lock_state();
+        state.storage_call_count -= 1;
+        state.last_time = state.last_time.map(|time| time + start_time.elapsed());
         result
     }
 
-    /// Returns an error message if, for `timeout`, the input has waited for actors, and actors for
-    /// a client name of the hooks. No later hook runs meanwhile to receive its outputs.
+    /// Returns an error message once an actor has waited `timeout` for room at a hook's client.
     pub fn describe_deadlock(
         &self,
         status: &ClusterStatus,
         app: &App,
         timeout: Duration,
     ) -> Option<String> {
+        self.get_idle_time().filter(|idle_time| *idle_time >= timeout)?;
         let nodes = status.nodes.iter().flat_map(|node| &node.status);
-        let delays = nodes.flat_map(|node| &node.metrics.delays);
-        let has_long_turn = delays.clone().any(|it| matches!(it.cause, DelayCause::Turn { .. }));
-        if self.may_wait_for_turn(has_long_turn, Instant::now(), timeout) {
-            return None;
-        }
-        self.lock_start_time().filter(|time| time.elapsed() >= timeout)?;
+        let delays =
+            nodes.flat_map(|node| &node.metrics.delays).filter(|delay| delay.duration >= timeout);
         let name = [Run::CLIENT_NAME, Run::INPUT_NAME].into_iter().find(|name| {
             let cause = DelayCause::Client { client: ActorId::for_client(name) };
-            delays.clone().any(|delay| delay.cause == cause && delay.duration >= timeout)
+            delays.clone().any(|delay| delay.cause == cause)
         })?;
         let actor = delays.clone().find_map(|delay| match delay.cause {
             DelayCause::Room { actor } => Some(app.format_address(actor)),
             _ => None,
         })?;
         Some(format!(
-            "the input has waited for room for launch.client_timeout ({timeout:?}). Actor {actor} \
-             waits for room too, and the client {name:?} is full and acknowledges nothing. Receive \
-             its outputs while the input is sent, raise limits.client_backlog_bytes, or emit to \
-             {:?} (Run::RESULTS_NAME)",
+            "actor {actor} has waited for room for launch.client_timeout ({timeout:?}), while the \
+             client {name:?} is full and acknowledges nothing. Receive its outputs in the hook, \
+             raise limits.client_backlog_bytes, or emit to {:?} (Run::RESULTS_NAME)",
             Run::RESULTS_NAME
         ))
     }
 
-    /// Whether the input may wait for a long turn, and not for the client. The room that the turn frees
-    /// takes some time to reach the input.
-    fn may_wait_for_turn(&self, has_long_turn: bool, now: Instant, timeout: Duration) -> bool {
-        let mut time = self.long_turn_time.lock().unwrap_or_else(PoisonError::into_inner);
-        *time = has_long_turn.then_some(now).or(*time);
-        time.is_some_and(|time| now - time <= timeout / 3)
+    fn get_idle_time(&self) -> Option<Duration> {
+        let state = self.lock_state();
+        state.last_time.filter(|_| state.storage_call_count == 0).map(|time| time.elapsed())
     }
 
-    fn lock_start_time(&self) -> MutexGuard<'_, Option<Instant>> {
-        self.start_time.lock().unwrap_or_else(PoisonError::into_inner)
+    fn lock_state(&self) -> MutexGuard<'_, ActivityState> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -168,13 +173,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn long_turn_excuses_the_wait_for_a_third_of_the_timeout_after_its_end() {
-        let (wait, start) = (InputWait::default(), Instant::now());
-        let excuses =
-            [(false, 0), (true, 1), (false, 2), (false, 22)].map(|(has_turn, seconds)| {
-                let now = start + Duration::from_secs(seconds);
-                wait.may_wait_for_turn(has_turn, now, Duration::from_secs(60))
-            });
-        assert_eq!(excuses, [false, true, true, false]);
+    fn hook_is_not_idle_before_its_start_or_during_a_storage_call() {
+        let activity = HookActivity::default();
+        assert_eq!(activity.get_idle_time(), None);
+        activity.record_progress();
+        assert_eq!(activity.run_storage_call(|| activity.get_idle_time()), None);
+        assert!(activity.get_idle_time().is_some());
     }
 }

@@ -7,9 +7,9 @@ mod diffusion;
 mod failures;
 mod file_systems;
 mod harness;
+mod recorded_reads;
 mod refusals;
 mod slurm;
-mod timed_reads;
 #[path = "../trials/mod.rs"]
 mod trials;
 mod tutorial;
@@ -19,7 +19,9 @@ use std::process::ExitCode;
 fn main() -> ExitCode {
     match std::env::var(harness::APPLICATION_VARIABLE).as_deref() {
         Ok("diffusion") => return diffusion::main(),
-        Ok(timed_reads::APPLICATION_NAME) => return seqmail_cli::run(timed_reads::build_program()),
+        Ok(recorded_reads::APPLICATION_NAME) => {
+            return seqmail_cli::run(recorded_reads::build_program());
+        }
         Ok(_) => return seqmail_cli::run(application::build_program()),
         Err(_) => {}
     }
@@ -47,7 +49,7 @@ fn main() -> ExitCode {
         refusals::changed_input_is_refused,
         refusals::bad_arguments_are_named,
         slurm::hosts_come_from_the_step,
-        timed_reads::shifted_reads_resume_only_if_their_own_stack_is_timed,
+        recorded_reads::recorded_reads_keep_their_values_beside_timed_reports,
         tutorial::commands_of_the_tutorial_give_its_results,
     ]
 }

@@ -41,7 +41,7 @@ pub enum ClientError {
     /// See [`Client::set_process_fence`](crate::Client::set_process_fence).
     #[error("{0}")]
     Replaced(String),
-    /// From a [`CallRecorder`](crate::CallRecorder).
+    /// From a [`CallGuard`](crate::CallGuard).
     #[error("{0}")]
     Recording(String),
     #[error("data of actor {actor}: {error}")]

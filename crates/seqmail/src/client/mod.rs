@@ -8,11 +8,11 @@ mod driver;
 mod error;
 mod fence;
 mod graph;
+mod guard;
 mod inbox;
 mod interrupt;
 mod metis;
 mod partition;
-mod recorder;
 mod refusals;
 mod request;
 mod restore;
@@ -34,9 +34,9 @@ use self::driver::{Deadline, Shared};
 pub use self::error::{ClientError, RequestError, SendFailure};
 pub use self::graph::GraphError;
 pub(crate) use self::graph::{MAX_EDGE_COUNT, MAX_KEY};
+pub use self::guard::CallGuard;
 pub use self::inbox::Received;
 pub use self::interrupt::run_interruptibly;
-pub use self::recorder::CallRecorder;
 pub use self::request::PendingRequest;
 pub use self::send::{PendingSend, SendMode};
 pub use self::status::{ClusterStatus, NodeReport};
@@ -51,11 +51,12 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Dropping it waits up to a second for unresolved sends and acknowledgements.
 pub struct Client {
     shared: Arc<Shared>,
+    /// `None` if another client owns the connection.
     driver: Option<JoinHandle<()>>,
     name: Option<String>,
     /// See [`Client::disable_sends`].
     disabled_send_reason: Option<&'static str>,
-    recorder: Option<Arc<dyn CallRecorder>>,
+    guard: Option<Arc<dyn CallGuard>>,
 }
 
 impl Client {
@@ -123,31 +124,37 @@ impl Client {
     ///
     /// The read is linearizable. An accepted message shows once its turn has committed, which is
     /// later than its acceptance.
-    #[track_caller]
     pub fn read<A: Actor>(&self, address: Address<A>) -> Result<Option<A>, ClientError> {
         Ok(self.read_many(&[address])?.pop().flatten())
     }
 
     /// Reads all shards in parallel. Each read is linearizable; together they are not a snapshot.
-    #[track_caller]
     pub fn read_many<A: Actor>(
         &self,
         addresses: &[Address<A>],
     ) -> Result<Vec<Option<A>>, ClientError> {
         self.check_placed(&GroupInfo::of::<A>())?;
         let actors = addresses.iter().map(|address| ActorId::from(*address));
-        let values = self.read_saved_states(actors.clone())?;
-        let load = |(actor, value): (ActorId, Option<Bytes>)| {
-            let state = value.map(|bytes| load_state(&bytes).map(|(state, _)| state)).transpose();
-            state.map_err(|error| ClientError::Decode { actor, error })
+        Self::load_states(addresses, self.read_saved_states(actors)?)
+    }
+
+    /// Decodes the result of [`Client::read_saved_states`] for `addresses`.
+    #[doc(hidden)]
+    pub fn load_states<A: Actor>(
+        addresses: &[Address<A>],
+        values: Vec<Option<impl AsRef<[u8]>>>,
+    ) -> Result<Vec<Option<A>>, ClientError> {
+        let load = |(address, value): (&Address<A>, Option<&[u8]>)| {
+            let state = value.map(|bytes| load_state(bytes).map(|(state, _)| state)).transpose();
+            state.map_err(|error| ClientError::Decode { actor: (*address).into(), error })
         };
-        actors.zip(values).map(load).collect()
+        let values = values.iter().map(|value| value.as_ref().map(AsRef::as_ref));
+        addresses.iter().zip(values).map(load).collect()
     }
 
     /// Like [`Client::read_many`], for actors of any type. [`App::render_state`] decodes a result.
     ///
     /// A read of a group that waits for its graph times out. [`Client::check_placed`] tells at once.
-    #[track_caller]
     pub fn read_saved_states(
         &self,
         actors: impl IntoIterator<Item = ActorId>,
@@ -157,13 +164,11 @@ impl Client {
 
     /// Returns how many messages `actor` has had accepted and has handled: in total, and for each
     /// pair with a client.
-    #[track_caller]
     pub fn get_pair_counts(&self, actor: impl Into<ActorId>) -> Result<PairCounts, ClientError> {
         Ok(self.get_many_pair_counts(&[actor.into()])?.pop().unwrap_or_default())
     }
 
     /// Like [`Client::get_pair_counts`], for many actors in parallel.
-    #[track_caller]
     pub fn get_many_pair_counts(&self, actors: &[ActorId]) -> Result<Vec<PairCounts>, ClientError> {
         let values = self.read_values(actors.to_vec(), ReadKind::PairCounts)?;
         let decode = |(&actor, value): (&ActorId, Option<Bytes>)| {
@@ -208,15 +213,16 @@ impl Client {
             driver: Some(driver),
             name: name.map(str::to_owned),
             disabled_send_reason: None,
-            recorder: None,
+            guard: None,
         })
     }
 
-    fn fetch_values(
+    fn read_values(
         &self,
         actors: Vec<ActorId>,
         kind: ReadKind,
     ) -> Result<Vec<Option<Bytes>>, ClientError> {
+        self.guard.as_ref().map_or(Ok(()), |guard| guard.check_read())?;
         let deadline = self.shared.start_deadline("read");
         match self.shared.start_operation(|core| core.read(actors, kind)).wait(deadline)? {
             Reply::Values(values) => Ok(values),
@@ -227,8 +233,8 @@ impl Client {
 
 impl Drop for Client {
     fn drop(&mut self) {
-        self.close();
         if let Some(driver) = self.driver.take() {
+            self.close();
             // The panic hook has already reported a panic of the thread.
             let _ = driver.join();
         }

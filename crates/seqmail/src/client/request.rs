@@ -71,8 +71,7 @@ impl Client {
         let request_id = self.shared.lock().replies.register_request();
         // An anonymous client has no address, and `start_send` reports that.
         let message = build_message(ReplyTo::new(self.get_id().unwrap_or_default(), request_id));
-        let send = match self.recorder.as_ref().map_or(Ok(()), |recorder| recorder.check_request())
-        {
+        let send = match self.guard.as_ref().map_or(Ok(()), |guard| guard.check_request()) {
             Ok(()) => self.queue_message(recipient, message.borrow(), mode),
             Err(error) => PendingSend::fail(error),
         };

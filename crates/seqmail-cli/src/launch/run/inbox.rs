@@ -12,6 +12,7 @@ use anyhow::{Context, Result};
 use seqmail::{Client, Received};
 
 use crate::launch::output_log::{OutputStore, read_outputs};
+use crate::launch::stalls::HookActivity;
 
 pub struct Inbox {
     client: Arc<Client>,
@@ -19,6 +20,7 @@ pub struct Inbox {
     stored_count: u64,
     stored: Box<dyn Iterator<Item = io::Result<Received>> + Send>,
     store: OutputStore,
+    activity: Arc<HookActivity>,
     pub outputs: VecDeque<Received>,
     /// By the number of their request.
     pub replies: HashMap<u64, Received>,
@@ -27,13 +29,13 @@ pub struct Inbox {
 impl Inbox {
     pub fn new(client: Arc<Client>, stored_count: u64, store: OutputStore) -> Self {
         let stored = Box::new(read_outputs(store.get_directory()));
-        let (outputs, replies) = Default::default();
-        Self { client, stored_count, stored, store, outputs, replies }
+        let (activity, outputs, replies) = Default::default();
+        Self { client, stored_count, stored, store, activity, outputs, replies }
     }
 
     /// Call it before the first message.
-    pub fn set_store(&mut self, store: OutputStore) {
-        *self = Self::new(self.client.clone(), self.stored_count, store);
+    pub fn set_store(&mut self, store: OutputStore, activity: Arc<HookActivity>) {
+        *self = Self { activity, ..Self::new(self.client.clone(), self.stored_count, store) };
     }
 
     /// Moves the next message to `outputs` or `replies`, and returns whether one has arrived within `timeout`.
@@ -44,9 +46,11 @@ impl Inbox {
             message
         } else {
             let Some(message) = self.client.receive_timeout(timeout)? else { return Ok(false) };
-            self.store.add_output(&self.client, message.clone())?;
+            self.activity
+                .run_storage_call(|| self.store.add_output(&self.client, message.clone()))?;
             message
         };
+        self.activity.record_progress();
         match message.split_numbered_reply() {
             Some((number, reply)) => drop(self.replies.entry(number).or_insert(reply)),
             None => self.outputs.push_back(message),

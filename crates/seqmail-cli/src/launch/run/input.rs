@@ -7,11 +7,10 @@ use std::sync::{Arc, mpsc};
 use anyhow::{Result, anyhow, bail, ensure};
 use seqmail::{ActorId, Client, ClientError, PendingSend, SendFailure};
 
-use super::Run;
 use super::deferred::DeferredMessages;
 use super::recorder::Recorder;
 use crate::launch::input_log::{InputLog, MessageContent};
-use crate::launch::stalls::InputWait;
+use crate::launch::stalls::HookActivity;
 
 pub struct Input {
     client: Arc<Client>,
@@ -23,7 +22,7 @@ pub struct Input {
     /// Called once the run has input of this hook, before a new message is sent.
     pub on_first_input: Option<Box<dyn FnOnce() -> Result<()> + Send>>,
     pending_sends: VecDeque<(ActorId, PendingSend)>,
-    wait: Arc<InputWait>,
+    pub activity: Arc<HookActivity>,
     /// They wait for the sync of their digests, so that every accepted message has one.
     held_messages: Vec<(ActorId, Vec<u8>)>,
     held_bytes: usize,
@@ -31,12 +30,6 @@ pub struct Input {
     pub hold_notifier: Option<mpsc::Sender<()>>,
     /// Fails every later send, because one after a refusal would take the refused one's number.
     error: Option<String>,
-}
-
-impl Run {
-    pub(in crate::launch) fn set_input_wait(&self, wait: Arc<InputWait>) {
-        self.lock_input().wait = wait;
-    }
 }
 
 impl Input {
@@ -52,7 +45,7 @@ impl Input {
             deferred: DeferredMessages::default(),
             on_first_input: None,
             pending_sends: VecDeque::new(),
-            wait: Arc::default(),
+            activity: Arc::default(),
             held_messages: Vec::new(),
             held_bytes: 0,
             hold_notifier: None,
@@ -82,7 +75,7 @@ impl Input {
         if messages.is_empty() || self.error.is_some() {
             return;
         }
-        if let Err(error) = self.recorder.sync_log() {
+        if let Err(error) = self.activity.run_storage_call(|| self.recorder.sync_log()) {
             self.error = Some(format!("{error:#}"));
         } else if let Some(index) =
             messages.iter().position(|(recipient, payload)| !self.start_send(*recipient, payload))
@@ -113,13 +106,14 @@ impl Input {
                 "the input hook sent actor {recipient} {count} fewer messages than it did before; \
                  it must send the same sequence each time that it runs"
             ),
-            None => Ok(()),
+            None => self.recorder.lock_log().as_ref().map_or(Ok(()), InputLog::check_entries_used),
         }
     }
 
     fn verify_payload(&mut self, recipient: ActorId, content: MessageContent) -> Result<()> {
+        self.activity.record_progress();
         if let Some(log) = self.recorder.lock_log().as_mut() {
-            log.verify_message(recipient, content)?;
+            log.add_message(recipient, content)?;
         }
         if !self.skip_counts.is_empty() {
             return Ok(());
@@ -139,7 +133,7 @@ impl Input {
             self.send_held_messages();
             return Ok(());
         };
-        log.record_message(recipient, content)?;
+        log.add_message(recipient, content)?;
         let log_bytes = log.get_unsynced_bytes();
         drop(guard);
         if self.skip_counts.is_empty() {
@@ -167,7 +161,7 @@ impl Input {
 
     /// Returns false if an interrupt has prevented the send.
     fn start_send(&mut self, recipient: ActorId, payload: &[u8]) -> bool {
-        let send = self.wait.measure_call(|| self.client.start_send_to(recipient, payload));
+        let send = self.client.start_send_to(recipient, payload);
         if send.is_resolved()
             && let Err(SendFailure::NotSent(ClientError::Interrupted)) = send.peek_outcome(None)
         {
@@ -183,7 +177,7 @@ impl Input {
             && should_wait(send)
         {
             let describe = |failure| format!("cannot send input to actor {recipient}: {failure}");
-            self.error = self.wait.measure_call(|| send.wait()).err().map(describe);
+            self.error = send.wait().err().map(describe);
             self.pending_sends.pop_front();
         }
         self.error.as_ref().map_or(Ok(()), |error| Err(anyhow!("{error}")))

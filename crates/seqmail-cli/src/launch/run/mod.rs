@@ -1,35 +1,36 @@
 //! What the application's hooks get: a client, the configuration, and exactly-once input.
 
+mod calls;
 mod deferred;
 mod failure;
 mod inbox;
 mod input;
 mod recorder;
-mod stack;
-mod waits;
 
 use std::borrow::Borrow;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use seqmail::{Actor, ActorId, Address, App, Client, ClusterFile, Payload, Received, ReplyTo};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use self::failure::{decode_failure, encode_failure};
+pub use self::calls::RecordedCall;
+use self::failure::decode_failure;
 use self::inbox::Inbox;
 use self::input::Input;
-use self::recorder::{HAS_SENT, Recorder, check_not_skippable, describe_rust_call};
-use super::input_log::{CallDescription, CallKind, Hook, InputLog, MessageContent, compute_digest};
+use self::recorder::{Recorder, check_not_skippable};
+use super::input_log::{CallKind, InputLog, MessageContent, compute_digest};
 use super::outage::retry_storage_errors;
 use super::output_log::OutputStore;
-use super::parameters::record_input_config;
+use super::parameters::{read_run_history, record_input_config};
 use super::records::LaunchDirectory;
 use super::shared_file::Writer;
+use super::stalls::HookActivity;
 use crate::Config;
 
 /// A connection to a launched run. Clones share it.
@@ -73,12 +74,14 @@ impl Run {
         input_client.set_timeout(INPUT_TIMEOUT);
         input_client.set_backpressure_timeout(INPUT_TIMEOUT);
         let (input_client, recorder) = (Arc::new(input_client), Arc::<Recorder>::default());
-        client.set_recorder(recorder.clone());
+        let live_client = Arc::new(client.share_connection());
+        client.set_guard(recorder.clone());
         // A test of the hooks has no run directory.
         let store =
             OutputStore::new(results_directory.join(".received"), Writer::default(), &config)?;
         let shared = Arc::new(Shared {
             client: Arc::new(client),
+            live_client,
             results_directory,
             input: Mutex::new(Input::new(input_client.clone(), recorder.clone(), counts.accepted)),
             inbox: Mutex::new(Inbox::new(input_client, counts.handled_total, store)),
@@ -91,10 +94,16 @@ impl Run {
     /// Returns a client for `place_graph`, reads, queries and outputs. It refuses sends, which would
     /// be repeated when a hook runs again.
     ///
-    /// In the input hook, each read is recorded as by [`Run::record`], and requests are refused
-    /// outside `record` and `wait_until`: use [`Run::request`].
+    /// In the input hook, it refuses reads and requests outside `record` and `wait_until`: use
+    /// [`Run::read`], [`Run::request`] or [`Run::get_live_client`].
     pub fn get_client(&self) -> &Arc<Client> {
         &self.shared.client
+    }
+
+    /// Like [`Run::get_client`], for the input hook's progress reports. Its calls are never
+    /// recorded, so no input or result may depend on them, and its requests must change nothing.
+    pub fn get_live_client(&self) -> &Arc<Client> {
+        &self.shared.live_client
     }
 
     /// Like `Client::start_reduction`, as input.
@@ -141,7 +150,6 @@ impl Run {
         fingerprint: Option<u64>,
     ) -> Result<()> {
         check_not_skippable()?;
-        HAS_SENT.set(true);
         message.encode_with(|payload| {
             self.lock_input().send_payload(recipient, MessageContent { payload, fingerprint })
         })?
@@ -188,9 +196,9 @@ impl Run {
         check_not_skippable()?;
         self.wait_for_replay("run.request", false)?;
         let number = match self.shared.recorder.update_log(|log| log.start_request(recipient)) {
-            Some(Some(number)) => number,
-            Some(None) => {
-                let reply = self.repeat_version_1_request(recipient, build_message)?.into();
+            Some(Ok(number)) => number,
+            Some(Err(key)) => {
+                let reply = self.repeat_version_1_request(&key, recipient, build_message)?.into();
                 return Ok(PendingReply { reply, ..PendingReply::default() });
             }
             None => self.shared.request_count.fetch_add(1, Ordering::Relaxed),
@@ -217,64 +225,13 @@ impl Run {
     }
 
     /// For the input hook: waits for the next output to [`Run::INPUT_NAME`]. A hook that runs again
-    /// gets the same outputs in the same order, so its input may depend on them.
+    /// gets the same outputs in the same order, so its input may depend on them. Only the hook's
+    /// own thread can call it.
     pub fn receive(&self) -> Result<Received> {
         check_not_skippable()?;
+        self.shared.recorder.update_log(|log| log.check_receive()).transpose()?;
         self.wait_for_replay("run.receive", false)?;
-        self.shared.recorder.delay_wait();
-        self.shared.recorder.update_log(InputLog::count_wait);
         self.wait_for_message("run.receive", |inbox| inbox.outputs.pop_front())
-    }
-
-    /// For the input hook: returns the result of `compute`, which may vary, as a sensor's does. If
-    /// an earlier run of the hook has sent input after this point, it returns that run's result.
-    ///
-    /// An error is returned again too. It keeps its messages, and the type of its root cause if that
-    /// is an `io::Error` or a `ClientError::Timeout`.
-    #[track_caller]
-    pub fn record<T: Serialize + DeserializeOwned>(
-        &self,
-        compute: impl FnOnce() -> Result<T>,
-    ) -> Result<T> {
-        let encode = || Ok(compute()?.encode_with(<[u8]>::to_vec)?);
-        Ok(T::decode(&self.record_bytes(encode)?)?)
-    }
-
-    /// Like [`Run::record`], for a value that is already encoded.
-    #[track_caller]
-    pub fn record_bytes(&self, compute: impl FnOnce() -> Result<Vec<u8>>) -> Result<Vec<u8>> {
-        let describe_call = describe_rust_call(&compute);
-        self.record_result(
-            describe_call,
-            compute,
-            |error| Some(encode_failure(error)),
-            decode_failure,
-        )?
-    }
-
-    /// Like [`Run::record_bytes`], for any error type. An error that `encode_error` declines is not
-    /// recorded. The outer error is that of the record. The argument of `describe_call` is whether
-    /// the current thread is a worker, and not the hook's own.
-    pub fn record_result<E>(
-        &self,
-        describe_call: impl FnOnce(bool) -> CallDescription,
-        compute: impl FnOnce() -> Result<Vec<u8>, E>,
-        encode_error: impl FnOnce(&E) -> Option<Vec<u8>>,
-        decode_error: impl FnOnce(&[u8]) -> E,
-    ) -> Result<Result<Vec<u8>, E>> {
-        let call = (CallKind::Record, &[][..]);
-        self.shared.recorder.record_call(call, describe_call, compute, encode_error, decode_error)
-    }
-
-    /// For an interpreter: `describe_site` describes each read, as in [`Run::record_result`].
-    pub fn set_call_site_source(&self, describe_site: fn(bool) -> CallDescription) {
-        self.shared.recorder.site_source.get_or_init(|| describe_site);
-    }
-
-    /// For the input hook: waits until the input so far is accepted, and then until `condition`
-    /// holds. Returns at once if an earlier run of the hook has sent input after this point.
-    pub fn wait_until(&self, condition: impl FnMut() -> Result<bool>) -> Result<()> {
-        self.wait_with_description(describe_rust_call(&condition), condition)
     }
 
     /// Waits until all input is accepted. No more can be sent.
@@ -284,12 +241,14 @@ impl Run {
     }
 
     /// Has the hook's calls recorded, and the skipped messages verified. Call it before the hook.
-    pub(super) fn open_input_log(&self, launch: &LaunchDirectory, hook: Hook) -> Result<()> {
+    pub(super) fn open_input_log(
+        &self,
+        launch: &LaunchDirectory,
+        activity: Arc<HookActivity>,
+    ) -> Result<()> {
         let (mut input, config) = (self.lock_input(), self.get_config());
-        let may_lack_digests = !config.get_launch_settings().should_verify_input;
-        let directory = launch.get_input_directory();
-        let log =
-            InputLog::open(&directory, &launch.writer, &input.skip_counts, may_lack_digests, hook)?;
+        let (directory, history) = (launch.get_input_directory(), read_run_history(launch)?);
+        let log = InputLog::open(&directory, &launch.writer, &input.skip_counts, history)?;
         input.deferred.directory = launch.writer.staging_directory.clone().unwrap_or_default();
         let (own_launch, own_config) = (launch.clone(), config.clone());
         input.on_first_input = Some(Box::new(move || {
@@ -297,7 +256,9 @@ impl Run {
         }));
         *self.shared.recorder.lock_log() = Some(log);
         let store = OutputStore::new(directory.join("received"), launch.writer.clone(), config)?;
-        self.lock_inbox().set_store(store);
+        self.lock_inbox().set_store(store, activity.clone());
+        activity.record_progress();
+        input.activity = activity;
         let (notifier, notifications) = mpsc::channel();
         input.hold_notifier = Some(notifier);
         // The hook may not call again for a long time.
@@ -328,6 +289,7 @@ impl Run {
     /// Sends the request as that release did, which repeated it in each driver, and records the reply.
     fn repeat_version_1_request<P: Payload + ?Sized, R: ?Sized, M: Borrow<P>>(
         &self,
+        key: &str,
         recipient: ActorId,
         build_message: impl FnOnce(ReplyTo<R>) -> M,
     ) -> Result<Received> {
@@ -337,27 +299,20 @@ impl Run {
             anyhow::Ok(postcard::to_stdvec(&(reply.number, reply.sender, &reply.payload))?)
         };
         let arguments = format!("request to {recipient}");
-        let call = (CallKind::Version1Request, arguments.as_bytes());
-        let describe_call = describe_rust_call(&request);
-        let bytes = self.shared.recorder.record_call(
-            call,
-            describe_call,
-            request,
-            |_| None,
-            decode_failure,
-        )??;
+        let call = (CallKind::Read, Some(key), arguments.as_bytes());
+        let bytes = self.shared.recorder.record_call(call, request, |_| None, decode_failure)??;
         let (number, sender, payload): (_, _, Vec<u8>) = postcard::from_bytes(&bytes)?;
         Ok(Received { number, sender, payload: payload.into() })
     }
 
     /// Waits while the call `name` follows new input, which is deferred until other threads have
     /// repeated the accepted input.
-    fn wait_for_replay(&self, name: &str, needs_own_messages: bool) -> Result<()> {
+    fn wait_for_replay(&self, name: &str, is_live: bool) -> Result<()> {
         let mut stall = ReplayStall::default();
-        let check = |log: &mut InputLog| log.check_wait(name, needs_own_messages);
+        let check = |log: &mut InputLog| log.check_wait(name, is_live);
         while self.shared.recorder.update_log(check).transpose()? == Some(false) {
             thread::sleep(RECEIVE_INTERVAL);
-            self.count_idle_poll(name, &mut stall)?;
+            self.check_stall(name, &mut stall)?;
         }
         Ok(())
     }
@@ -375,20 +330,22 @@ impl Run {
             if let Some(message) = take(&mut inbox) {
                 return Ok(message);
             } else if !inbox.poll_message(RECEIVE_INTERVAL)? {
-                self.count_idle_poll(name, &mut stall)?;
+                self.check_stall(name, &mut stall)?;
             }
         }
     }
 
     /// An earlier driver has passed every point of the replay, so a hook that waits there has changed.
-    fn count_idle_poll(&self, name: &str, stall: &mut ReplayStall) -> Result<()> {
+    fn check_stall(&self, name: &str, stall: &mut ReplayStall) -> Result<()> {
         let timeout = self.config.get_launch_settings().client_timeout.0;
         let check = |log: &mut InputLog| {
             let progress = log.get_replay_progress();
-            if progress != stall.progress {
-                *stall = ReplayStall { progress, idle_time: Duration::ZERO };
-            }
-            stall.idle_time += RECEIVE_INTERVAL;
+            let poll_time = stall.poll_time.replace(Instant::now());
+            let interval = poll_time.map_or(Duration::ZERO, |time| time.elapsed());
+            stall.idle_time = match std::mem::replace(&mut stall.progress, progress) == progress {
+                true => stall.idle_time + interval.min(MAX_POLL_INTERVAL),
+                false => Duration::ZERO,
+            };
             log.check_progress(name, stall.idle_time, timeout)
         };
         self.shared.recorder.update_log(check).unwrap_or(Ok(()))
@@ -408,7 +365,7 @@ pub(super) fn poll_until(mut condition: impl FnMut() -> Result<bool>) -> Result<
     let mut delay = Duration::from_millis(1);
     while !condition()? {
         thread::sleep(delay);
-        delay = delay.mul_f32(1.25).min(Duration::from_secs(1));
+        delay = delay.mul_f32(1.25).min(MAX_POLL_INTERVAL);
     }
     Ok(())
 }
@@ -417,16 +374,20 @@ pub(super) fn poll_until(mut condition: impl FnMut() -> Result<bool>) -> Result<
 const INPUT_TIMEOUT: Duration = Duration::from_secs(365 * 86_400);
 /// The messages of this long share one sync of their digests.
 const MAX_HOLD_TIME: Duration = Duration::from_millis(10);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const RECEIVE_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 struct ReplayStall {
     progress: Option<u64>,
+    poll_time: Option<Instant>,
+    /// It omits most of a pause of the process.
     idle_time: Duration,
 }
 
 struct Shared {
     client: Arc<Client>,
+    live_client: Arc<Client>,
     results_directory: PathBuf,
     input: Mutex<Input>,
     inbox: Mutex<Inbox>,

@@ -1,7 +1,8 @@
-//! A hook whose reads follow other waits in a new driver.
+//! A hook whose waits and progress reports differ in a new driver.
 
 use std::fs;
 use std::path::Path;
+use std::thread;
 
 use anyhow::Result;
 use nix::sys::signal::Signal;
@@ -13,8 +14,9 @@ use serde::{Deserialize, Serialize};
 use crate::application::{HALFWAY_FILE, HOLD_FILE};
 use crate::harness::{APPLICATION_VARIABLE, Launcher, Workspace};
 
-pub const APPLICATION_NAME: &str = "timed-reads";
-/// Replaces the hook's clock. `.` is a wait, `|` a message, `p` a progress read and `s` a score read.
+pub const APPLICATION_NAME: &str = "recorded-reads";
+/// Replaces the hook's clock. `.` is a wait, `|` a message, `p` a progress read, `s` a score read,
+/// `t` one in another thread, `u` the same without a key, and `b` a read through the hook's client.
 const SCHEDULE_FILE: &str = "schedule";
 const SCORE_FILE: &str = "scores";
 
@@ -44,23 +46,29 @@ pub fn build_program() -> Program {
         .finish_when(|_| Ok(true))
 }
 
-/// All reads have this call site.
-#[inline(never)]
-fn read_count(run: &Run) -> Result<u64> {
-    Ok(run.get_client().read(Address::<Counter>::new(0))?.map_or(0, |counter| counter.0))
+fn get_count(counter: Option<Counter>) -> u64 {
+    counter.map_or(0, |counter| counter.0)
 }
 
 fn run_schedule(run: &Run) -> Result<()> {
     let (address, mut scores) = (Address::<Counter>::new(0), Vec::new());
     for step in fs::read_to_string(SCHEDULE_FILE)?.chars() {
         match step {
-            'p' => println!("progress: {}", read_count(run)?),
-            's' => scores.push(read_count(run)?),
+            'p' => println!("progress: {}", get_count(run.get_live_client().read(address)?)),
+            's' => scores.push(get_count(run.read(address)?)),
+            'b' => scores.push(get_count(run.get_client().read(address)?)),
+            't' | 'u' => {
+                let read = || match step {
+                    't' => run.with_key(scores.len()).read(address),
+                    _ => run.read(address),
+                };
+                scores.push(get_count(thread::scope(|scope| scope.spawn(read).join().unwrap())?));
+            }
             '|' => run.send(address, &None)?,
             _ => run.wait_until(|| {
                 let count = run.get_client().request(address, Some)?;
                 wait_until("a read shows the request", || {
-                    (read_count(run).ok()? == count).then_some(())
+                    (get_count(run.get_client().read(address).ok()?) == count).then_some(())
                 });
                 Ok(true)
             })?,
@@ -80,10 +88,10 @@ fn launch_schedule(workspace: &Workspace, schedule: &str) -> Launcher {
     ))
 }
 
-pub fn shifted_reads_resume_only_if_their_own_stack_is_timed() {
+pub fn recorded_reads_keep_their_values_beside_timed_reports() {
     let workspace = Workspace::new();
     workspace.create_file(HOLD_FILE);
-    let launcher = launch_schedule(&workspace, "..p..p|..s..s|.p.p.s|");
+    let launcher = launch_schedule(&workspace, "..p..p|..s..s|.p.t.s|");
     workspace.wait_for_driver();
     launcher.signal_host(Signal::SIGTERM);
     launcher.expect_exit(75, "resumes the run from");
@@ -92,8 +100,13 @@ pub fn shifted_reads_resume_only_if_their_own_stack_is_timed() {
     let expected = read_scores();
     workspace.remove_file(SCORE_FILE);
 
-    launch_schedule(&workspace, ".p.p..|.s.s..|...s|").expect_exit(1, "cannot be assigned");
-    // The last progress read has the wait count of a score read, so a second driver is needed.
-    launch_schedule(&workspace, ".p.p..|..s..s|...ps|").expect_exit(0, "The audit passed");
+    for (schedule, expected) in [
+        (".p.p..|..s|...ts|", "fewer calls of run.read"),
+        ("b", "run.get_live_client()"),
+        ("u", "run.with_key"),
+    ] {
+        launch_schedule(&workspace, schedule).expect_exit(1, expected);
+    }
+    launch_schedule(&workspace, ".p.p..|.s.s..|...tps|").expect_exit(0, "The audit passed");
     assert_eq!(read_scores(), expected);
 }

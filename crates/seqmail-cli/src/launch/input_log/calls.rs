@@ -1,0 +1,148 @@
+//! Finds the entry of a call: by its key, or by its position in the hook's thread.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use anyhow::{Result, ensure};
+use seqmail::ActorId;
+
+use super::file::{CallId, CallSignature, Entry, Position};
+
+/// The entries that count and that the hook has not used yet, and its position.
+#[derive(Default)]
+pub struct RecordedCalls {
+    by_key: HashMap<String, RecordedCall>,
+    /// By message count and index, each with its `Position::set_digest`.
+    by_position: BTreeMap<(u64, u64), (u64, RecordedCall)>,
+    /// By message count.
+    waits: HashMap<u64, RecordedWaits>,
+    used_keys: HashSet<String>,
+    /// The messages of the hook's thread, and its calls without a key since the last one.
+    position: Position,
+    call_count: u64,
+    wait_count: u64,
+}
+
+#[derive(Clone, Copy)]
+pub struct RecordedCall {
+    pub signature: CallSignature,
+    pub is_failure: bool,
+    pub continuation_count: u32,
+    pub file_number: u32,
+    pub offset: u64,
+}
+
+#[derive(Clone, Copy)]
+pub struct RecordedWaits {
+    pub set_digest: Option<u64>,
+    pub ended_count: u64,
+    pub continuation_count: u32,
+}
+
+/// The hook's thread has sent other messages before a call than in an earlier driver.
+pub struct OrderMismatch;
+
+impl RecordedCalls {
+    pub fn add_call(&mut self, id: CallId, call: RecordedCall) {
+        match id {
+            CallId::Key(key) => drop(self.by_key.insert(key, call)),
+            CallId::Position(Position { message_count, set_digest }, index) => {
+                self.by_position.insert((message_count, index), (set_digest, call));
+            }
+        }
+    }
+
+    pub fn add_waits(&mut self, message_count: u64, waits: RecordedWaits) {
+        self.waits.insert(message_count, waits);
+    }
+
+    pub fn reserve_key(&mut self, key: &str) -> Result<()> {
+        ensure!(
+            self.used_keys.insert(key.to_owned()),
+            "the input hook has used the key {key} twice. Make each key unique in the run, for \
+             example with the number of the step"
+        );
+        Ok(())
+    }
+
+    /// Returns the id of the next read or record with `key`.
+    pub fn build_id(&self, key: Option<&str>) -> CallId {
+        key.map_or(CallId::Position(self.position, self.call_count), |key| CallId::Key(key.into()))
+    }
+
+    pub fn take_call(&mut self, id: &CallId) -> Result<Option<RecordedCall>, OrderMismatch> {
+        match id {
+            CallId::Key(key) => Ok(self.by_key.remove(key)),
+            CallId::Position(position, index) => {
+                match self.by_position.remove(&(position.message_count, *index)) {
+                    Some((digest, _)) if digest != position.set_digest => Err(OrderMismatch),
+                    entry => Ok(entry.map(|(_, call)| call)),
+                }
+            }
+        }
+    }
+
+    /// Call it once a call has a result. One that fails without a result takes no index.
+    pub fn count_call(&mut self, id: &CallId) {
+        self.call_count += u64::from(matches!(id, CallId::Position(..)));
+    }
+
+    /// For a wait without a key: returns the entry of its position, and whether that includes it.
+    pub fn start_wait(&mut self) -> Result<Option<(RecordedWaits, bool)>, OrderMismatch> {
+        self.wait_count += 1;
+        match self.waits.get(&self.position.message_count) {
+            Some(waits) if waits.set_digest.is_some_and(|it| it != self.position.set_digest) => {
+                Err(OrderMismatch)
+            }
+            waits => Ok(waits.map(|waits| (*waits, self.wait_count <= waits.ended_count))),
+        }
+    }
+
+    pub fn build_wait_entry(&self) -> Entry<'static> {
+        let Position { message_count, set_digest } = self.position;
+        Entry::Waits { message_count, set_digest: Some(set_digest), ended_count: self.wait_count }
+    }
+
+    /// For a message of the hook's thread.
+    pub fn add_message(&mut self, recipient: ActorId, count: u64) -> Result<()> {
+        let next_position = self.by_position.first_key_value().map(|((count, _), _)| *count);
+        ensure!(
+            next_position.is_none_or(|count| count > self.position.message_count),
+            "before message {count} to actor {recipient}, the input hook makes fewer calls of \
+             run.read and run.record than an earlier driver. {CALL_ADVICE}"
+        );
+        self.position.add_message(recipient, count);
+        (self.call_count, self.wait_count) = (0, 0);
+        Ok(())
+    }
+
+    /// An unused failure is allowed, so that a new key can retry a call whose error ended the hook.
+    pub fn check_all_used(&self) -> Result<()> {
+        ensure!(
+            self.by_position.is_empty(),
+            "the input hook has ended after fewer calls of run.read and run.record than an earlier \
+             driver has made. {CALL_ADVICE}"
+        );
+        let unused_keys = self.by_key.iter().filter(|(_, call)| !call.is_failure);
+        if let Some(key) = unused_keys.map(|(key, _)| key).min() {
+            anyhow::bail!(
+                "the input hook has not used the key {key}, which an earlier driver has recorded. \
+                 Use the same keys in each driver, or pass another --run-dir. Make calls that \
+                 depend on the clock through run.live_client"
+            );
+        }
+        Ok(())
+    }
+
+    pub fn describe_id(id: &CallId) -> String {
+        match id {
+            CallId::Key(key) => format!("with the key {key}"),
+            CallId::Position(position, index) => {
+                format!("(call {} after {} messages)", index + 1, position.message_count)
+            }
+        }
+    }
+}
+
+pub const CALL_ADVICE: &str = "Restore the hook's calls, or pass another --run-dir. Make calls that \
+    depend on the clock through run.live_client, and give a new call a key. After --from, make \
+    further calls from on_continue";

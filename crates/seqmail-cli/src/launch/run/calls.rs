@@ -1,0 +1,184 @@
+//! The calls whose results the next driver gets again: reads, records and waits.
+
+use std::fmt::Display;
+
+use anyhow::{Context, Result};
+use seqmail::{Actor, ActorId, Address, Client, ClientError, GroupInfo, Payload};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::failure::{decode_failure, encode_failure};
+use super::recorder::run_skippable;
+use super::{ReplayStall, Run, poll_until};
+use crate::launch::input_log::CallKind;
+
+/// One read, record or wait of the input hook. See [`Run::with_key`].
+#[must_use]
+pub struct RecordedCall<'a> {
+    run: &'a Run,
+    key: Option<String>,
+}
+
+impl Run {
+    /// For the input hook: like `Client::read`, but a hook that runs again gets the same state.
+    pub fn read<A: Actor>(&self, address: Address<A>) -> Result<Option<A>> {
+        self.start_call(None).read(address)
+    }
+
+    /// Like [`Run::read`], for many actors in parallel.
+    pub fn read_many<A: Actor>(&self, addresses: &[Address<A>]) -> Result<Vec<Option<A>>> {
+        self.start_call(None).read_many(addresses)
+    }
+
+    /// For the input hook: returns the result of `compute`, which may vary, as a sensor's does. If
+    /// an earlier run of the hook has sent input after this point, it returns that run's result.
+    ///
+    /// An error is returned again too. It keeps its messages, and the type of its root cause if that
+    /// is an `io::Error` or a `ClientError::Timeout`.
+    pub fn record<T: Serialize + DeserializeOwned>(
+        &self,
+        compute: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        self.start_call(None).record(compute)
+    }
+
+    /// Like [`Run::record`], for a value that is already encoded.
+    pub fn record_bytes(&self, compute: impl FnOnce() -> Result<Vec<u8>>) -> Result<Vec<u8>> {
+        self.start_call(None).record_bytes(compute)
+    }
+
+    /// For the input hook: waits until the input so far is accepted, and then until `condition`
+    /// holds. Returns at once if an earlier run of the hook has sent input after this point.
+    pub fn wait_until(&self, condition: impl FnMut() -> Result<bool>) -> Result<()> {
+        self.start_call(None).wait_until(condition)
+    }
+
+    /// Identifies one read, record or wait by `key` instead of its position, as every thread but the
+    /// hook's own must. The key must be unique in the run, and equal in each run of the hook.
+    ///
+    /// ```no_run
+    /// # fn measure(run: &seqmail_cli::Run, sensor: u32, step: u64) -> anyhow::Result<u32> {
+    /// run.with_key(format!("sensor {sensor}, step {step}")).record(|| Ok(std::process::id()))
+    /// # }
+    /// ```
+    pub fn with_key(&self, key: impl Display) -> RecordedCall<'_> {
+        self.start_call(Some(key.to_string()))
+    }
+
+    /// For an interpreter: like [`Run::with_key`], if there is a key.
+    #[doc(hidden)]
+    pub fn start_call(&self, key: Option<String>) -> RecordedCall<'_> {
+        RecordedCall { run: self, key }
+    }
+}
+
+impl RecordedCall<'_> {
+    /// See [`Run::read`].
+    pub fn read<A: Actor>(self, address: Address<A>) -> Result<Option<A>> {
+        Ok(self.read_many(&[address])?.pop().flatten())
+    }
+
+    /// See [`Run::read_many`].
+    pub fn read_many<A: Actor>(self, addresses: &[Address<A>]) -> Result<Vec<Option<A>>> {
+        let actors: Vec<_> = addresses.iter().map(|address| ActorId::from(*address)).collect();
+        let states = self.read_saved_states(&GroupInfo::of::<A>(), &actors)?;
+        Ok(Client::load_states(addresses, states)?)
+    }
+
+    /// For an interpreter: like `Client::read_saved_states`, for `actors` of `group`.
+    #[doc(hidden)]
+    pub fn read_saved_states(
+        self,
+        group: &GroupInfo,
+        actors: &[ActorId],
+    ) -> Result<Vec<Option<Vec<u8>>>> {
+        let client = self.run.get_live_client();
+        let read = || {
+            client.check_placed(group)?;
+            let states = client.read_saved_states(actors.iter().copied())?;
+            let states: Vec<_> = states.iter().map(|state| state.as_deref().map(Bytes)).collect();
+            Ok(postcard::to_stdvec(&states)?)
+        };
+        // Any other error is no result of the actors.
+        let encode_timeout = |error: &anyhow::Error| {
+            matches!(error.downcast_ref(), Some(ClientError::Timeout { .. }))
+                .then(|| encode_failure(error))
+        };
+        let arguments = postcard::to_stdvec(&(STATE_READ_TAG, actors))?;
+        let call = (CallKind::Read, self.key.as_deref(), &arguments[..]);
+        let recorder = &self.run.shared.recorder;
+        let encoded = recorder.record_call(call, read, encode_timeout, decode_failure)??;
+        let states: Vec<Option<&[u8]>> =
+            postcard::from_bytes(&encoded).context("a recorded read is invalid")?;
+        Ok(states.into_iter().map(|state| state.map(<[u8]>::to_vec)).collect())
+    }
+
+    /// See [`Run::record`].
+    pub fn record<T: Serialize + DeserializeOwned>(
+        self,
+        compute: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        let encode = || Ok(compute()?.encode_with(<[u8]>::to_vec)?);
+        Ok(T::decode(&self.record_bytes(encode)?)?)
+    }
+
+    /// See [`Run::record_bytes`].
+    pub fn record_bytes(self, compute: impl FnOnce() -> Result<Vec<u8>>) -> Result<Vec<u8>> {
+        self.record_result(compute, |error| Some(encode_failure(error)), decode_failure)?
+    }
+
+    /// For an interpreter: like `record_bytes`, for any error type. An error that `encode_error`
+    /// declines is not recorded. The outer error is that of the record.
+    #[doc(hidden)]
+    pub fn record_result<E>(
+        self,
+        compute: impl FnOnce() -> Result<Vec<u8>, E>,
+        encode_error: impl FnOnce(&E) -> Option<Vec<u8>>,
+        decode_error: impl FnOnce(&[u8]) -> E,
+    ) -> Result<Result<Vec<u8>, E>> {
+        let call = (CallKind::Record, self.key.as_deref(), &[][..]);
+        self.run.shared.recorder.record_call(call, compute, encode_error, decode_error)
+    }
+
+    /// See [`Run::wait_until`].
+    pub fn wait_until(self, mut condition: impl FnMut() -> Result<bool>) -> Result<()> {
+        let (run, name) = (self.run, CallKind::Wait.get_name());
+        let recorder = &run.shared.recorder;
+        let wait = match recorder.update_log(|log| log.start_wait(self.key.as_deref())) {
+            Some(wait) => {
+                let Some(wait) = wait? else { return Ok(()) };
+                Some(wait)
+            }
+            // A test of the hooks has no log.
+            None if run.has_earlier_input() && recorder.lock_log().is_none() => return Ok(()),
+            None => None,
+        };
+        run.wait_for_replay(name, true)?;
+        run.lock_input().flush_sends()?;
+        let mut stall = ReplayStall::default();
+        poll_until(|| {
+            // After another thread's error, the input that the condition needs will never be sent.
+            recorder.update_log(|log| log.check_error()).transpose()?;
+            if run_skippable(&mut condition)? {
+                return Ok(true);
+            } else if recorder.update_log(|log| log.has_unrecorded_waits()) == Some(true) {
+                run.check_stall(name, &mut stall)?;
+            }
+            Ok(false)
+        })?;
+        wait.and_then(|wait| recorder.update_log(|log| log.record_wait(wait)));
+        Ok(())
+    }
+}
+
+/// The first byte of a read's stored arguments.
+const STATE_READ_TAG: u8 = 0;
+
+/// Encoded with one copy, unlike a slice.
+struct Bytes<'a>(&'a [u8]);
+
+impl Serialize for Bytes<'_> {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.0)
+    }
+}
