@@ -39,7 +39,7 @@ provisional entries, and the removal of stale values.
   Input may only grow with `--from`, so the log stores each file's number of continuations, and the check applies only across them.
   A first draft compared with the last driver only; the automatic next driver would then have accepted what the first refused.
 - **A recorded failure may stay unused.** Otherwise an error that ends a thread, while others send, could never be retried.
-- **A wait's failure is not recorded,** for the same reason.
+- **A wait's exception is recorded like a record's.** Before, a hook that had caught its condition's timeout saw that wait succeed after a resumption.
 
 An unused key shows only when the hook ends, since a slow thread may still use it. So that one error can follow new input.
 

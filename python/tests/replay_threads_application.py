@@ -175,6 +175,20 @@ def wait_between_pools(run: Run) -> None:
         run.wait_until(lambda: count_values(run.client, 0) == episode + 1)  # noqa: B023
 
 
+def catch_errors_of_waits(run: Run) -> None:
+    def time_out() -> bool:
+        raise TimeoutError(secrets.token_hex())
+
+    def describe_wait(key: str | None) -> str:
+        try:
+            run.wait_until(time_out, key=key)
+        except TimeoutError as error:
+            return str(error)
+        return "ended"
+
+    run.send(Address(Cell, 0), [describe_wait(None), POOL.submit(describe_wait, "key").result()])
+
+
 def wait_behind_a_faster_worker(run: Run) -> None:
     """In the second driver, the worker reaches new input before the hook's thread starts."""
     is_ahead = threading.Event()

@@ -33,6 +33,7 @@ def interrupt_hook(directory: Path, hook: Callable[..., None], *arguments: objec
         hooks.wait_early_in_a_pool,
         hooks.wait_beside_an_open_wait,
         hooks.wait_between_pools,
+        hooks.catch_errors_of_waits,
         hooks.wait_behind_a_faster_worker,
         hooks.read_beside_a_pool,
     ],

@@ -302,8 +302,8 @@ impl Run {
     }
 
     /// For the start hook: waits until the input so far is accepted, and then until `condition()`
-    /// is true. Returns at once if an earlier run of the hook has sent input after this point. See
-    /// `read` for `key`.
+    /// is true. Returns at once if an earlier run of the hook has sent input after its end. An
+    /// exception is raised again, as by `record`. See `read` for `key`.
     #[pyo3(signature = (condition, *, key = None))]
     fn wait_until(
         &self,
@@ -315,8 +315,14 @@ impl Run {
             py.check_signals()?;
             check_call_result("condition", condition.bind(py).call0()?)?.is_truthy()
         };
-        run_blocking(py, || self.start_call(key).wait_until(|| Ok(Python::attach(check)?)))?
-            .map_err(convert_error)
+        let wait = || {
+            self.start_call(key).wait_for_result(
+                || Python::attach(check),
+                dump_exception,
+                load_exception,
+            )
+        };
+        run_blocking(py, wait)?.map_err(convert_error)?
     }
 }
 

@@ -8,6 +8,8 @@ use seqmail::ActorId;
 use super::file::{CallId, CallSignature, Entry, Position};
 
 /// The entries that count and that the hook has not used yet, and its position.
+///
+/// A failure may stay unused, so that a new key can retry a call whose error has ended the hook.
 #[derive(Default)]
 pub struct RecordedCalls {
     by_key: HashMap<String, RecordedCall>,
@@ -81,9 +83,22 @@ impl RecordedCalls {
         }
     }
 
-    /// Call it once a call has a result. One that fails without a result takes no index.
+    /// Call it once a read or a record has a result.
     pub fn count_call(&mut self, id: &CallId) {
         self.call_count += u64::from(matches!(id, CallId::Position(..)));
+    }
+
+    /// For a call that has failed without a result, so that a retry takes its key or index.
+    pub fn release_call(&mut self, id: &CallId, is_wait: bool) {
+        match id {
+            CallId::Key(key) => drop(self.used_keys.remove(key)),
+            CallId::Position(..) => self.wait_count -= u64::from(is_wait),
+        }
+    }
+
+    /// Returns the id under which the failure of the current wait without a key is stored.
+    pub fn build_wait_failure_id(&self) -> CallId {
+        CallId::Key(format!("<wait {} after {}>", self.wait_count, self.position.message_count))
     }
 
     /// For a wait without a key: returns the entry of its position, and whether that includes it.
@@ -104,21 +119,23 @@ impl RecordedCalls {
 
     /// For a message of the hook's thread.
     pub fn add_message(&mut self, recipient: ActorId, count: u64) -> Result<()> {
-        let next_position = self.by_position.first_key_value().map(|((count, _), _)| *count);
-        ensure!(
-            next_position.is_none_or(|count| count > self.position.message_count),
-            "before message {count} to actor {recipient}, the input hook makes fewer calls of \
-             run.read and run.record than an earlier driver. {CALL_ADVICE}"
-        );
+        while let Some(entry) = self.by_position.first_entry()
+            && entry.key().0 <= self.position.message_count
+        {
+            ensure!(
+                entry.remove().1.is_failure,
+                "before message {count} to actor {recipient}, the input hook makes fewer calls of \
+                 run.read and run.record than an earlier driver. {CALL_ADVICE}"
+            );
+        }
         self.position.add_message(recipient, count);
         (self.call_count, self.wait_count) = (0, 0);
         Ok(())
     }
 
-    /// An unused failure is allowed, so that a new key can retry a call whose error ended the hook.
     pub fn check_all_used(&self) -> Result<()> {
         ensure!(
-            self.by_position.is_empty(),
+            self.by_position.values().all(|(_, call)| call.is_failure),
             "the input hook has ended after fewer calls of run.read and run.record than an earlier \
              driver has made. {CALL_ADVICE}"
         );

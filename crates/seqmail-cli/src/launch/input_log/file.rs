@@ -26,7 +26,7 @@ pub enum Entry<'a> {
         prefix: Prefix,
         is_from_hook_thread: bool,
     },
-    /// The result of a read, a record, or a wait with a key.
+    /// The result of a read, a record or a wait, except the end of a wait without a key.
     Call {
         id: CallId,
         signature: CallSignature,

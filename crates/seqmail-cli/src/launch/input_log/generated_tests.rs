@@ -217,8 +217,8 @@ impl<'a> Driver<'a> {
         let (task, has_ended) = (id.0, cluster.fixed_results.contains_key(&id));
         if !self.open_waits.contains_key(&task) {
             let wait = self.call_log(task, move |log| log.start_wait(key.as_deref()));
-            assert_eq!(wait.is_none(), has_ended, "whether the wait {id:?} is skipped");
-            let Some(wait) = wait else { return Some(0) };
+            assert_eq!(wait.is_ok(), has_ended, "whether the wait {id:?} is skipped");
+            let Err(wait) = wait else { return Some(0) };
             self.open_waits.insert(task, wait);
         }
         let may_poll = self.call_log(task, |log| log.check_wait("run.wait_until", true));
@@ -227,7 +227,7 @@ impl<'a> Driver<'a> {
         }
         let wait = self.open_waits.remove(&task)?;
         self.call_log(task, |log| {
-            log.record_wait(wait);
+            log.record_result(wait, Ok(&[]));
             Ok(Some(0))
         })
     }

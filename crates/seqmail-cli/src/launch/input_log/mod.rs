@@ -27,7 +27,7 @@ use crc_fast::{CrcAlgorithm, Digest, checksum};
 use seqmail::ActorId;
 use serde::{Deserialize, Serialize};
 
-use self::calls::{CALL_ADVICE, RecordedCalls};
+use self::calls::{CALL_ADVICE, RecordedCall, RecordedCalls};
 use self::earlier::EarlierFiles;
 use self::file::{
     CallId, CallSignature, Entry, FileStart, Prefix, VERSION, append_frame, build_path,
@@ -57,6 +57,7 @@ pub struct InputLog {
     earlier_continuation_count: u32,
     /// Fails every later call, so that a hook cannot catch it and go on.
     error: Option<String>,
+    has_repeated_failure: bool,
     start_time: Instant,
     /// Of the last message of each other thread than the hook's.
     send_times: HashMap<ThreadId, Instant>,
@@ -148,6 +149,7 @@ impl InputLog {
             converted: earlier.converted.with_directory(directory),
             earlier_continuation_count: earlier.continuation_count,
             error: None,
+            has_repeated_failure: false,
             start_time: Instant::now(),
             send_times: HashMap::new(),
             max_send_interval: earlier.max_send_interval,
@@ -201,7 +203,13 @@ impl InputLog {
 
     /// The result is written with the next message, so a hook that sends no more stores nothing.
     pub fn record_result(&mut self, call: LiveCall, result: Result<&[u8], &[u8]>) {
-        let LiveCall { id, signature } = call;
+        let LiveCall { mut id, signature } = call;
+        if signature.kind == CallKind::Wait && matches!(id, CallId::Position(..)) {
+            if result.is_ok() {
+                return self.append_entry(self.calls.build_wait_entry());
+            }
+            id = self.calls.build_wait_failure_id();
+        }
         let (Ok(value) | Err(value)) = result;
         self.calls.count_call(&id);
         self.value_bytes = self.value_bytes.saturating_add(value.len() + VALUE_OVERHEAD_BYTES);
@@ -210,20 +218,15 @@ impl InputLog {
         }
     }
 
-    /// Returns `None` if the wait has ended in an earlier driver. Otherwise `check_wait` tells when
-    /// its condition may be polled.
-    pub fn start_wait(&mut self, key: Option<&str>) -> Result<Option<LiveCall>> {
-        let call = self.identify_call(CallKind::Wait, key, &[])?;
-        let has_ended = self.keep_error(|log| log.has_wait_ended(&call))?;
-        Ok((!has_ended).then_some(call))
+    /// For a call that has failed with an error that cannot be recorded.
+    pub fn discard_call(&mut self, call: LiveCall) {
+        self.calls.release_call(&call.id, call.signature.kind == CallKind::Wait);
     }
 
-    /// Call it once the condition holds.
-    pub fn record_wait(&mut self, call: LiveCall) {
-        match call.id {
-            CallId::Key(_) => self.record_result(call, Ok(&[])),
-            CallId::Position(..) => self.append_entry(self.calls.build_wait_entry()),
-        }
+    /// Like `start_call`. If the wait runs, `check_wait` tells when its condition may be polled.
+    pub fn start_wait(&mut self, key: Option<&str>) -> Result<Result<CallResult, LiveCall>> {
+        let call = self.identify_call(CallKind::Wait, key, &[])?;
+        Ok(self.keep_error(|log| log.find_wait_result(&call))?.ok_or(call))
     }
 
     /// Returns false while the call `name` must wait for other threads to repeat accepted input.
@@ -360,10 +363,7 @@ impl InputLog {
             return Err(self.replay.build_order_error(name));
         }
         match entry {
-            Some(entry) => {
-                let path = build_path(&self.directory, entry.file_number);
-                retry_storage_errors(|| read_result(&path, entry.offset)).map(Some)
-            }
+            Some(entry) => self.load_result(call, entry).map(Some),
             None if is_converted => self.converted.take_result(call, is_hook_thread).map(Some),
             None => bail!(
                 "{name} {} has no recorded result, although accepted input follows it. {CALL_ADVICE}",
@@ -372,7 +372,7 @@ impl InputLog {
         }
     }
 
-    fn take_entry(&mut self, call: &LiveCall) -> Result<Option<calls::RecordedCall>> {
+    fn take_entry(&mut self, call: &LiveCall) -> Result<Option<RecordedCall>> {
         let name = call.signature.kind.get_name();
         let entry =
             self.calls.take_call(&call.id).map_err(|_| self.replay.build_order_error(name))?;
@@ -387,13 +387,35 @@ impl InputLog {
         Ok(entry)
     }
 
-    fn has_wait_ended(&mut self, call: &LiveCall) -> Result<bool> {
-        if let CallId::Key(_) = call.id {
-            let entry = self.take_entry(call)?;
-            return Ok(
-                entry.is_some_and(|it| !self.replay.follows_later_input(it.continuation_count))
+    fn load_result(&mut self, call: &LiveCall, entry: RecordedCall) -> Result<CallResult> {
+        if entry.is_failure && !std::mem::replace(&mut self.has_repeated_failure, true) {
+            tracing::info!(
+                "{} {} fails again, as in an earlier driver. To retry it, give it a new key",
+                call.signature.kind.get_name(),
+                RecordedCalls::describe_id(&call.id)
             );
         }
+        let path = build_path(&self.directory, entry.file_number);
+        retry_storage_errors(|| read_result(&path, entry.offset))
+    }
+
+    /// A wait that follows later input runs again, because polling its condition is always right.
+    fn find_wait_result(&mut self, call: &LiveCall) -> Result<Option<CallResult>> {
+        let (id, has_ended) = match call.id {
+            CallId::Key(_) => (call.id.clone(), false),
+            CallId::Position(..) => {
+                let has_ended = self.has_wait_without_key_ended()?;
+                (self.calls.build_wait_failure_id(), has_ended)
+            }
+        };
+        let entry = self.take_entry(&LiveCall { id, signature: call.signature })?;
+        match entry.filter(|entry| !self.replay.follows_later_input(entry.continuation_count)) {
+            Some(entry) if entry.is_failure => self.load_result(call, entry).map(Some),
+            entry => Ok((has_ended || entry.is_some()).then(|| Ok(Vec::new()))),
+        }
+    }
+
+    fn has_wait_without_key_ended(&mut self) -> Result<bool> {
         let name = CallKind::Wait.get_name();
         let entry = self.calls.start_wait().map_err(|_| self.replay.build_order_error(name))?;
         let continuation_count =

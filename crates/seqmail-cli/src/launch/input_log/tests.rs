@@ -113,9 +113,10 @@ fn values_beyond_the_limit_fail_only_the_next_message() {
 /// Runs `script` as one driver, after actors 0 and 1 have accepted `accepted_counts`.
 ///
 /// A step is a message to actor `0` or `1`, a read of actor `a` or `b`, a record `r`, a wait `w`,
-/// or a wait `o` that stays open. `:KEY` adds a key, and `+` runs the step in a worker thread.
+/// or a wait that stays open `o`, fails `f` or is interrupted `i`.
+/// `:KEY` adds a key, and `+` runs the step in a worker thread.
 /// Returns each call's outcome: a read's or record's value, which is `base` plus the step's index if
-/// it runs, and `skipped`, `polled` or `blocked` for a wait.
+/// it runs, and `skipped`, `failed`, `polled` or `blocked` for a wait.
 pub fn run_script(
     directory: &Path,
     (accepted_counts, continuation_count): ([u64; 2], u32),
@@ -149,11 +150,15 @@ fn run_step(log: &mut InputLog, step: &str, value: u8) -> Result<Option<String>>
         "r" => make_call(log, (CallKind::Record, key, b""), value)?.to_string(),
         "a" | "b" => make_call(log, (CallKind::Read, key, name.as_bytes()), value)?.to_string(),
         _ => match log.start_wait(key)? {
-            None => "skipped",
-            Some(_) if !log.check_wait("run.wait_until", true)? => "blocked",
-            Some(wait) => {
-                if name == "w" {
-                    log.record_wait(wait);
+            Ok(Ok(_)) => "skipped",
+            Ok(Err(_)) => "failed",
+            Err(_) if !log.check_wait("run.wait_until", true)? => "blocked",
+            Err(wait) => {
+                match name {
+                    "w" => log.record_result(wait, Ok(&[])),
+                    "f" => log.record_result(wait, Err(&[])),
+                    "i" => log.discard_call(wait),
+                    _ => {}
                 }
                 "polled"
             }
@@ -249,6 +254,19 @@ fn new_key_retries_a_recorded_failure() {
 }
 
 #[test]
+fn failure_of_a_wait_is_repeated_and_an_interrupted_one_can_be_retried() {
+    for (earlier_script, script, expected) in [
+        ("w f w 0", "w w w 0", "skipped failed skipped"),
+        ("+f:x 0", "+w:x 0", "failed"),
+        ("f +0", "w:x +0", "polled"),
+        ("i w o +0", "w w +0", "skipped polled"),
+        ("+i:x +w:x 0", "+w:x 0", "skipped"),
+    ] {
+        assert_eq!(resume_script(earlier_script, 0, script).unwrap(), expected);
+    }
+}
+
+#[test]
 fn only_a_wait_that_has_ended_before_accepted_input_is_skipped() {
     for (earlier_script, script, expected) in [
         ("w o +0", "w o +0", "skipped polled"),
@@ -285,7 +303,8 @@ fn messages_of_other_threads_do_not_affect_the_hook_thread() {
 fn continued_run_replays_no_call_after_its_own_input() {
     assert_refused(resume_script("+0 a 1", 1, "+0 +0 a 1"), "on_continue");
     assert_refused(resume_script("+0 +a:x 1", 1, "+0 1 +0 +a:x"), "on_continue");
-    assert_eq!(resume_script("+0 w 1", 1, "+0 +0 w 1").unwrap(), "blocked");
+    assert_refused(resume_script("+0 w 1", 1, "+0 +0 w 1"), "on_continue");
+    assert_eq!(resume_script("+0 w +1", 1, "+0 +0 w +1").unwrap(), "blocked");
     assert_eq!(resume_script("0 +w:x +1", 1, "0 0 +w:x +1").unwrap(), "skipped");
 }
 

@@ -48,7 +48,8 @@ impl Run {
     }
 
     /// For the input hook: waits until the input so far is accepted, and then until `condition`
-    /// holds. Returns at once if an earlier run of the hook has sent input after this point.
+    /// holds. Returns at once if an earlier run of the hook has sent input after its end. An error of
+    /// `condition` is returned again, as by [`Run::record`].
     pub fn wait_until(&self, condition: impl FnMut() -> Result<bool>) -> Result<()> {
         self.start_call(None).wait_until(condition)
     }
@@ -141,33 +142,59 @@ impl RecordedCall<'_> {
     }
 
     /// See [`Run::wait_until`].
-    pub fn wait_until(self, mut condition: impl FnMut() -> Result<bool>) -> Result<()> {
-        let (run, name) = (self.run, CallKind::Wait.get_name());
-        let recorder = &run.shared.recorder;
-        let wait = match recorder.update_log(|log| log.start_wait(self.key.as_deref())) {
-            Some(wait) => {
-                let Some(wait) = wait? else { return Ok(()) };
-                Some(wait)
-            }
+    pub fn wait_until(self, condition: impl FnMut() -> Result<bool>) -> Result<()> {
+        self.wait_for_result(condition, |error| Some(encode_failure(error)), decode_failure)?
+    }
+
+    /// For an interpreter: like `wait_until`, with the errors of `record_result`.
+    #[doc(hidden)]
+    pub fn wait_for_result<E>(
+        self,
+        condition: impl FnMut() -> Result<bool, E>,
+        encode_error: impl FnOnce(&E) -> Option<Vec<u8>>,
+        decode_error: impl FnOnce(&[u8]) -> E,
+    ) -> Result<Result<(), E>> {
+        let (run, recorder) = (self.run, &self.run.shared.recorder);
+        let call = match recorder
+            .update_log(|log| log.start_wait(self.key.as_deref()))
+            .transpose()?
+        {
+            Some(Ok(result)) => return Ok(result.map(drop).map_err(|bytes| decode_error(&bytes))),
+            Some(Err(call)) => call,
             // A test of the hooks has no log.
-            None if run.has_earlier_input() && recorder.lock_log().is_none() => return Ok(()),
-            None => None,
+            None if run.has_earlier_input() && recorder.lock_log().is_none() => return Ok(Ok(())),
+            None => return run.poll_condition(condition),
         };
-        run.wait_for_replay(name, true)?;
-        run.lock_input().flush_sends()?;
-        let mut stall = ReplayStall::default();
+        let result = run.poll_condition(condition);
+        match &result {
+            Ok(result) => recorder.end_call(call, result.as_ref().map(|()| &[][..]), encode_error),
+            Err(_) => drop(recorder.update_log(|log| log.discard_call(call))),
+        }
+        result
+    }
+}
+
+impl Run {
+    /// The inner error is that of `condition`.
+    fn poll_condition<E>(
+        &self,
+        mut condition: impl FnMut() -> Result<bool, E>,
+    ) -> Result<Result<(), E>> {
+        let (recorder, name) = (&self.shared.recorder, CallKind::Wait.get_name());
+        self.wait_for_replay(name, true)?;
+        self.lock_input().flush_sends()?;
+        let (mut stall, mut result) = (ReplayStall::default(), Ok(false));
         poll_until(|| {
             // After another thread's error, the input that the condition needs will never be sent.
             recorder.update_log(|log| log.check_error()).transpose()?;
-            if run_skippable(&mut condition)? {
-                return Ok(true);
-            } else if recorder.update_log(|log| log.has_unrecorded_waits()) == Some(true) {
-                run.check_stall(name, &mut stall)?;
+            result = run_skippable(&mut condition);
+            let is_open = matches!(result, Ok(false));
+            if is_open && recorder.update_log(|log| log.has_unrecorded_waits()) == Some(true) {
+                self.check_stall(name, &mut stall)?;
             }
-            Ok(false)
+            Ok(!is_open)
         })?;
-        wait.and_then(|wait| recorder.update_log(|log| log.record_wait(wait)));
-        Ok(())
+        Ok(result.map(drop))
     }
 }
 

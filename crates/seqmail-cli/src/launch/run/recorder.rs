@@ -7,7 +7,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use anyhow::{Result, ensure};
 use seqmail::{CallGuard, ClientError};
 
-use crate::launch::input_log::{CallKind, InputLog};
+use crate::launch::input_log::{CallKind, InputLog, LiveCall};
 use crate::launch::outage::retry_storage_errors;
 
 #[derive(Default)]
@@ -48,11 +48,21 @@ impl Recorder {
             None => return Ok(run_skippable(compute)),
         };
         let result = run_skippable(compute);
-        let failure = result.as_ref().err().and_then(encode_error);
-        if let Some(encoded) = result.as_deref().ok().map(Ok).or(failure.as_deref().map(Err)) {
-            self.update_log(|log| log.record_result(call, encoded));
-        }
+        self.end_call(call, result.as_deref(), encode_error);
         Ok(result)
+    }
+
+    pub fn end_call<E>(
+        &self,
+        call: LiveCall,
+        result: Result<&[u8], &E>,
+        encode_error: impl FnOnce(&E) -> Option<Vec<u8>>,
+    ) {
+        let failure = result.err().and_then(encode_error);
+        self.update_log(|log| match result.ok().map(Ok).or(failure.as_deref().map(Err)) {
+            Some(encoded) => log.record_result(call, encoded),
+            None => log.discard_call(call),
+        });
     }
 
     fn refuse_if_recording(&self, message: &str) -> Result<(), ClientError> {
