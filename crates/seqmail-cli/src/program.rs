@@ -51,7 +51,8 @@ impl Program {
 
     /// Sets the hook that supplies the further input of a run that `launch --from` has started.
     /// The earlier runs' hooks precede it, each with its own configuration, and their input is
-    /// skipped. Without it, `on_start` gets the new configuration.
+    /// skipped. Without it, `on_start` gets the new configuration. Steps are held until
+    /// [`Run::release_steps`].
     #[must_use]
     pub fn on_continue(
         mut self,

@@ -215,6 +215,12 @@ impl Run {
         run_blocking(reduction.py(), || self.run.start_reduction(&plan))?.map_err(convert_error)
     }
 
+    /// For `on_continue`: waits until its messages so far are handled, and lets the steps run. A
+    /// wait, a request and the end of the hook do the same. Anywhere else, it has no effect.
+    fn release_steps(&self, py: Python<'_>) -> PyResult<()> {
+        run_blocking(py, || self.run.release_steps())?.map_err(convert_error)
+    }
+
     /// Like `Client.request`, as input: the actor handles the request exactly once, in order with
     /// `send`, and a hook that runs again gets the same reply. It has no timeout.
     fn request<'py>(

@@ -9,6 +9,7 @@ pub(super) mod results_directory;
 mod backlog_poller;
 mod finishing;
 mod foreign_stop;
+mod step_hold;
 
 use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -24,6 +25,7 @@ use seqmail::{
 use self::fence::{acquire_files, fence_earlier_clients, install_client_fence};
 use self::finishing::FinalCut;
 use self::results_directory::ResultsDirectory;
+use self::step_hold::StepHold;
 use super::Launch;
 use super::code::{check_own_code, get_code_record_path, write_code_history};
 use super::events::EventCopier;
@@ -173,8 +175,9 @@ impl Driver {
     fn drive(self: &Arc<Self>, program: &Program) -> Result<()> {
         let Launch { directory, plan, config } = &self.launch;
         check_own_code(&program.app, &get_code_record_path(directory))?;
+        let needs_step_hold = self.needs_step_hold(program)?;
         if !directory.is_cluster_created(plan)? {
-            if let Err(error) = retry_storage_errors(|| self.create_cluster()) {
+            if let Err(error) = retry_storage_errors(|| self.create_cluster(needs_step_hold)) {
                 let message = format!("cannot create the cluster: {error:#}");
                 return directory.abort(plan, Status::Failed, message).map(drop);
             }
@@ -185,8 +188,11 @@ impl Driver {
         spawn_final_task("seqmail-events", self.clone(), |driver| driver.events.copy_forever())?;
         // An earlier driver may have stopped the cluster, and died before it published the outcome.
         // Ending that stop also voids a request of that driver to end it later.
+        let is_held = needs_step_hold && self.client.get_run_limits()? == RunLimits::FROZEN;
         if self.wait_for_foreign_stop()? {
-            self.client.set_run_limits(&RunLimits::NONE)?;
+            if !is_held {
+                self.client.set_run_limits(&RunLimits::NONE)?;
+            }
             self.client.continue_run()?;
             self.clear_own_stop()?;
         }
@@ -209,6 +215,9 @@ impl Driver {
         write_labels(directory, config, program.seed, &self.results.path)?;
         run.open_input_log(directory, self.hook_activity.clone())?;
         self.start_storing_outputs()?;
+        if needs_step_hold {
+            StepHold::start(self.clone(), program, &run, is_held)?;
+        }
         supply_input(&directory.run_directory, program, &run)?;
         run.close_input()?;
         tracing::info!("all input has been accepted");
@@ -220,8 +229,8 @@ impl Driver {
         };
         poll_until(|| is_finished(&run)).context("the finish condition failed")?;
         if let Some(write_results) = &program.results_hook {
-            if let Err(request) = self.wait_for_final_cut(program.should_stop_steps)? {
-                return self.stop(request);
+            if let Err(error) = self.wait_for_final_cut(program.should_stop_steps)? {
+                return self.stop(error.into());
             }
             // The hook's requests may need timers. Stopped steps stay as the export will show them.
             if !program.should_stop_steps {
@@ -232,7 +241,7 @@ impl Driver {
         // Another client can still send after that cut.
         loop {
             match self.wait_for_final_cut(program.should_stop_steps)? {
-                Err(request) => return self.stop(request),
+                Err(error) => return self.stop(error.into()),
                 Ok(cut) => {
                     if self.finish(cut)? {
                         return Ok(());
@@ -259,14 +268,14 @@ impl Driver {
         })
     }
 
-    fn create_cluster(&self) -> Result<()> {
+    fn create_cluster(&self, needs_step_hold: bool) -> Result<()> {
         let Launch { directory, plan, config } = &self.launch;
         let timeout = config.get_launch_settings().start_timeout.0;
         let node_count = self.cluster.get_addresses().len();
         // The cluster's key is new, so only an earlier driver of this launch can have created it.
         if let Some(name) = &plan.checkpoint {
             let checkpoint = Checkpoint::open(directory.get_checkpoint_directory().join(name))?;
-            match Client::restore_cluster(&self.cluster, &self.app, &checkpoint, timeout) {
+            match self.restore_cluster(&checkpoint, needs_step_hold, timeout) {
                 Err(CheckpointError::ClusterExists(_)) => {}
                 result => result?,
             }

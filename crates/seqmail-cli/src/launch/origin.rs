@@ -96,11 +96,14 @@ pub fn supply_input(run_directory: &Path, program: &Program, run: &Run) -> Resul
     for (index, config) in configs.iter().enumerate() {
         let previous_config = configs[..index].last();
         let hook = if index == 0 { &program.input_hook } else { &program.continuation_hook };
+        if index + 1 == configs.len() {
+            run.end_earlier_hooks()?;
+        }
         if let Some(hook) = hook {
             hook(&run.with_configs(config, previous_config)).context("the input hook failed")?;
         }
     }
-    Ok(())
+    run.release_steps()
 }
 
 fn read_earlier_configs(run_directory: &Path) -> Result<Vec<String>> {

@@ -81,6 +81,12 @@ impl Client {
         Ok(())
     }
 
+    /// Returns the limits of the controller's current table.
+    pub fn get_run_limits(&self) -> Result<RunLimits, ClientError> {
+        let deadline = self.shared.start_deadline("get_run_limits");
+        Ok(self.fetch_table_for_change(deadline, |_| true)?.limits.value.clone())
+    }
+
     /// Sets which steps and timers may run, until the next call. A cut that this client takes
     /// afterwards precedes no turn that `limits` forbids.
     pub fn set_run_limits(&self, limits: &RunLimits) -> Result<(), ClientError> {

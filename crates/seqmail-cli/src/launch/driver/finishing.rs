@@ -28,21 +28,30 @@ struct Finish<'a> {
     has_warned: bool,
 }
 
-/// The error is the reason for which the launch fails with a checkpoint.
-type FinishResult = Result<FinalCut, String>;
+/// Each has a description with the remedy.
+pub(super) enum FinishError {
+    /// No actor can run, and a vote that may not stay is queued.
+    MissingVotes(String),
+    Timeout(String),
+}
+
+type FinishResult = Result<FinalCut, FinishError>;
+
+impl From<FinishError> for StopRequest {
+    fn from((FinishError::MissingVotes(text) | FinishError::Timeout(text)): FinishError) -> Self {
+        Self { status: Status::Failed, reason: format!("the finish condition holds, but {text}") }
+    }
+}
 
 impl Driver {
-    /// Leaves the timers held. The inner error is the request that fails the launch.
-    pub(super) fn wait_for_final_cut(
-        &self,
-        should_stop_steps: bool,
-    ) -> Result<Result<FinalCut, StopRequest>> {
+    /// Leaves the timers held.
+    pub(super) fn wait_for_final_cut(&self, should_stop_steps: bool) -> Result<FinishResult> {
         let mut finish =
             Finish { driver: self, poller: BacklogPoller::new(self), has_warned: false };
         let result = if should_stop_steps { finish.stop_steps()? } else { finish.drain_steps()? };
         // An actor can be suspended without a backlog. The monitor fails the launch meanwhile.
         poll_until(|| Ok(describe_faults(&self.client.get_status()?, &self.app).is_empty()))?;
-        Ok(result.map_err(|reason| StopRequest { status: Status::Failed, reason }))
+        Ok(result)
     }
 }
 
@@ -89,11 +98,9 @@ impl Finish<'_> {
                 return Ok(Ok(FinalCut { limits, backlog }));
             } else if backlog.is_idle(&limits) && !backlog.has_timers && !backlog.is_drained() {
                 let votes = describe_backlog(&backlog, &limits, &self.driver.app);
-                return Ok(Err(format!(
-                    "the finish condition holds, but no actor can run:{votes}"
-                )));
-            } else if let Some(reason) = self.check_timeout(&backlog, &limits) {
-                return Ok(Err(reason));
+                return Ok(Err(FinishError::MissingVotes(format!("no actor can run:{votes}"))));
+            } else if let Some(text) = self.check_timeout(&backlog, &limits) {
+                return Ok(Err(FinishError::Timeout(text)));
             }
             limits.are_timers_held = backlog.required_votes.is_empty()
                 || (limits.are_timers_held && self.poller.get_stall_time().is_zero());
@@ -107,8 +114,8 @@ impl Finish<'_> {
             let backlog = self.poller.measure_backlog(&limits)?;
             if backlog.is_idle(&limits) {
                 return Ok(Ok(FinalCut { limits, backlog }));
-            } else if let Some(reason) = self.check_timeout(&backlog, &limits) {
-                return Ok(Err(reason));
+            } else if let Some(text) = self.check_timeout(&backlog, &limits) {
+                return Ok(Err(FinishError::Timeout(text)));
             } else if !self.poller.is_blocked(&backlog)? {
                 continue;
             }
@@ -128,7 +135,7 @@ impl Finish<'_> {
         Ok(RunLimits { step_limits: Some(steps), are_timers_held: true })
     }
 
-    /// Returns the reason for the failure, once `launch.finish_timeout` has passed.
+    /// Describes the failure, once `launch.finish_timeout` has passed.
     fn check_timeout(&mut self, backlog: &Backlog, limits: &RunLimits) -> Option<String> {
         let timeout = self.driver.launch.config.get_launch_settings().finish_timeout.0;
         let remainder = describe_backlog(backlog, limits, &self.driver.app);
@@ -136,14 +143,13 @@ impl Finish<'_> {
             return None;
         } else if self.poller.elapsed >= timeout {
             return Some(format!(
-                "the finish condition holds, but the run has not ended within \
-                 launch.finish_timeout ({timeout:?}). Raise that if it only needs more time:{remainder}"
+                "the run has not ended within launch.finish_timeout ({timeout:?}). Raise that if it \
+                 only needs more time:{remainder}"
             ));
         } else if self.poller.elapsed >= WARNING_DELAY && !self.has_warned {
             self.has_warned = true;
             tracing::warn!(
-                "the finish condition holds, and the run has launch.finish_timeout ({timeout:?}) \
-                 to end:{remainder}"
+                "waiting up to launch.finish_timeout ({timeout:?}) for the run to end:{remainder}"
             );
         }
         None

@@ -155,6 +155,7 @@ impl RecordedCall<'_> {
         decode_error: impl FnOnce(&[u8]) -> E,
     ) -> Result<Result<(), E>> {
         let (run, recorder) = (self.run, &self.run.shared.recorder);
+        run.prepare_wait()?;
         let call = match recorder
             .update_log(|log| log.start_wait(self.key.as_deref()))
             .transpose()?
@@ -189,6 +190,9 @@ impl Run {
             recorder.update_log(|log| log.check_error()).transpose()?;
             result = run_skippable(&mut condition);
             let is_open = matches!(result, Ok(false));
+            if is_open {
+                self.release_for_earlier_hook()?;
+            }
             if is_open && recorder.update_log(|log| log.has_unrecorded_waits()) == Some(true) {
                 self.check_stall(name, &mut stall)?;
             }

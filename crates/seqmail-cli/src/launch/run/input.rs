@@ -8,6 +8,7 @@ use anyhow::{Result, anyhow, bail, ensure};
 use seqmail::{ActorId, Client, ClientError, PendingSend, SendFailure};
 
 use super::deferred::DeferredMessages;
+use super::held_steps::SendWait;
 use super::recorder::Recorder;
 use crate::launch::input_log::{InputLog, MessageContent};
 use crate::launch::stalls::HookActivity;
@@ -23,6 +24,7 @@ pub struct Input {
     pub on_first_input: Option<Box<dyn FnOnce() -> Result<()> + Send>>,
     pending_sends: VecDeque<(ActorId, PendingSend)>,
     pub activity: Arc<HookActivity>,
+    pub send_wait: Arc<SendWait>,
     /// They wait for the sync of their digests, so that every accepted message has one.
     held_messages: Vec<(ActorId, Vec<u8>)>,
     held_bytes: usize,
@@ -46,6 +48,7 @@ impl Input {
             on_first_input: None,
             pending_sends: VecDeque::new(),
             activity: Arc::default(),
+            send_wait: Arc::default(),
             held_messages: Vec::new(),
             held_bytes: 0,
             hold_notifier: None,
@@ -161,7 +164,7 @@ impl Input {
 
     /// Returns false if an interrupt has prevented the send.
     fn start_send(&mut self, recipient: ActorId, payload: &[u8]) -> bool {
-        let send = self.client.start_send_to(recipient, payload);
+        let send = self.send_wait.measure_call(|| self.client.start_send_to(recipient, payload));
         if send.is_resolved()
             && let Err(SendFailure::NotSent(ClientError::Interrupted)) = send.peek_outcome(None)
         {
@@ -177,7 +180,7 @@ impl Input {
             && should_wait(send)
         {
             let describe = |failure| format!("cannot send input to actor {recipient}: {failure}");
-            self.error = send.wait().err().map(describe);
+            self.error = self.send_wait.measure_call(|| send.wait()).err().map(describe);
             self.pending_sends.pop_front();
         }
         self.error.as_ref().map_or(Ok(()), |error| Err(anyhow!("{error}")))

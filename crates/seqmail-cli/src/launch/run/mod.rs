@@ -3,6 +3,7 @@
 mod calls;
 mod deferred;
 mod failure;
+mod held_steps;
 mod inbox;
 mod input;
 mod recorder;
@@ -21,6 +22,8 @@ use serde::de::DeserializeOwned;
 
 pub use self::calls::RecordedCall;
 use self::failure::decode_failure;
+use self::held_steps::HeldSteps;
+pub(super) use self::held_steps::{SendWait, StepGate};
 use self::inbox::Inbox;
 use self::input::Input;
 use self::recorder::{Recorder, check_not_skippable};
@@ -87,6 +90,7 @@ impl Run {
             inbox: Mutex::new(Inbox::new(input_client, counts.handled_total, store)),
             recorder,
             request_count: AtomicU64::new(0),
+            held_steps: Mutex::default(),
         });
         Ok(Self { shared, config: Arc::new(config), previous_config: None })
     }
@@ -150,6 +154,7 @@ impl Run {
         fingerprint: Option<u64>,
     ) -> Result<()> {
         check_not_skippable()?;
+        self.prepare_send(recipient)?;
         message.encode_with(|payload| {
             self.lock_input().send_payload(recipient, MessageContent { payload, fingerprint })
         })?
@@ -322,8 +327,12 @@ impl Run {
         name: &str,
         mut take: impl FnMut(&mut Inbox) -> Option<Received>,
     ) -> Result<Received> {
-        let mut stall = ReplayStall::default();
+        self.prepare_wait()?;
+        let (mut stall, start_time) = (ReplayStall::default(), Instant::now());
         loop {
+            if start_time.elapsed() >= STORED_MESSAGE_TIMEOUT {
+                self.release_for_earlier_hook()?;
+            }
             // The message may depend on input that is held, or that has been refused.
             self.lock_input().poll_sends()?;
             let mut inbox = self.lock_inbox();
@@ -375,6 +384,8 @@ const INPUT_TIMEOUT: Duration = Duration::from_secs(365 * 86_400);
 /// The messages of this long share one sync of their digests.
 const MAX_HOLD_TIME: Duration = Duration::from_millis(10);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A message that the cluster already has for the hook arrives within this time.
+const STORED_MESSAGE_TIMEOUT: Duration = Duration::from_secs(3);
 const RECEIVE_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
@@ -393,6 +404,7 @@ struct Shared {
     inbox: Mutex<Inbox>,
     recorder: Arc<Recorder>,
     request_count: AtomicU64,
+    held_steps: Mutex<HeldSteps>,
 }
 
 impl Shared {
