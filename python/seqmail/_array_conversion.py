@@ -1,6 +1,7 @@
 """Converts a value to an array. NumPy's own conversions wrap, truncate and broadcast silently."""
 
 import collections
+import contextlib
 import datetime
 import decimal
 import numbers
@@ -152,7 +153,9 @@ def _convert_object(value: Any, dtype: np.dtype[Any]) -> Any:
 def _cast_elements(source: NDArray[Any], dtype: np.dtype[Any], field: str) -> NDArray[Any]:
     if not _is_castable(source.dtype, dtype, is_field=bool(field)):
         raise ConversionError(TypeError, field, f"of dtype {source.dtype}")
-    with np.errstate(all="ignore"):
+    fits = False
+    # Later versions of NumPy raise an exception if a time overflows.
+    with np.errstate(all="ignore"), contextlib.suppress(OverflowError):
         result = source.astype(dtype, order="C")
         if dtype.kind in "fc":
             parts = (np.real, np.imag) if np.count_nonzero(np.isinf(result)) else ()

@@ -95,3 +95,12 @@ def test_quantity_of_another_registry_fails_the_first_save(tmp_path: Path) -> No
     status, output = run_model(tmp_path, "launch", "--local", "2", "--run-dir", "run")
     assert (status, "self.times cannot be saved" in output) == (1, True), output
     assert "pint.set_application_registry" in output
+
+
+def test_declared_registry_may_define_units_in_a_handler(tmp_path: Path) -> None:
+    pytest.importorskip("pint")
+    definitions = f"{DEFINITIONS['pint']}\nseqmail.declare_cache('registry')"
+    model = MODEL.format(definitions=definitions).replace("+ 1.0 * unit", "+ 0.0 * registry.us")
+    (tmp_path / "model.py").write_text(model)
+    status, output = run_model(tmp_path, "launch", "--local", "2", "--run-dir", "run")
+    assert (status, "result [11.0, 12.0]" in output) == (0, True), output
