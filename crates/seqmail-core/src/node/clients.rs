@@ -166,7 +166,7 @@ impl Node {
     }
 
     fn send_table(&mut self, connection: ConnectionId, known_version: u64) {
-        let response = match (self.tables.get_deltas(known_version), &self.tables.table) {
+        let response = match (self.tables.get_client_deltas(known_version), &self.tables.table) {
             (None, Some(table)) => Response::Table(Box::new(table.clone())),
             (deltas, _) => Response::TableDeltas {
                 version: self.tables.get_version(),

@@ -214,9 +214,15 @@ impl TableCopy {
         }
     }
 
+    /// Like `get_deltas`, up to the size of the table: a client passes no deltas on.
+    pub fn get_client_deltas(&self, known_version: u64) -> Option<Iter<'_, TableDelta>> {
+        let shard_count = self.table.as_ref().map_or(0, |table| table.assignments.len());
+        self.get_deltas(known_version).filter(|deltas| count_entries(deltas.clone()) <= shard_count)
+    }
+
     /// Returns the deltas from `known_version` onward, unless they are no longer retained or would
-    /// be larger than the table.
-    pub fn get_deltas(&self, known_version: u64) -> Option<Iter<'_, TableDelta>> {
+    /// be over twice the size of the table.
+    fn get_deltas(&self, known_version: u64) -> Option<Iter<'_, TableDelta>> {
         let missing_count = self.get_version().saturating_sub(known_version);
         let start = (self.deltas.len() as u64).checked_sub(missing_count)?;
         let deltas = self.deltas.range(start as usize..);
