@@ -24,6 +24,7 @@ pub fn is_storage_error(error: &anyhow::Error) -> bool {
             (Some(CheckpointError::Io(error)), _)
             | (Some(CheckpointError::File { error: FileError::Io(error), .. }), _)
             | (_, Some(ClusterFileError::Read { error, .. }))
+            | (_, Some(ClusterFileError::ReadCreation { error, .. }))
             | (_, Some(ClusterFileError::Write { error, .. })) => Some(error),
             _ => cause.downcast_ref(),
         };
