@@ -7,6 +7,7 @@ mod checkpoint;
 mod cluster;
 mod edit;
 mod files;
+mod host_list;
 mod interceptor;
 mod journal;
 mod launch_files;
@@ -24,6 +25,7 @@ use seqmail_core::turn::Vote;
 pub use crate::checkpoint::fuzz_checkpoint_file;
 use crate::cluster::run_cluster;
 pub use crate::files::{fuzz_cluster_file, fuzz_events_file, fuzz_identity_file};
+pub use crate::host_list::fuzz_host_list;
 use crate::interceptor::Traffic;
 pub use crate::journal::fuzz_journal_files;
 pub use crate::launch_files::{fuzz_input_digests, fuzz_stored_outputs};
@@ -113,6 +115,7 @@ mod tests {
             fuzz_events_file,
             fuzz_framing,
             fuzz_hello,
+            fuzz_host_list,
             fuzz_identity_file,
             fuzz_input_digests,
             fuzz_journal_entries,

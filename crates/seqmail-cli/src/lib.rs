@@ -12,6 +12,7 @@ mod checkpoint;
 mod config;
 mod dashboard;
 mod format;
+mod host_list;
 mod inspect;
 mod journal;
 mod launch;
@@ -44,6 +45,7 @@ pub use program::{Program, parse_and_run};
 #[cfg(feature = "fuzzing")]
 #[doc(hidden)]
 pub mod fuzzing {
+    pub use crate::host_list::{Host, parse_host_list};
     pub use crate::launch::input_log::{CallKind, InputLog};
     pub use crate::launch::output_log::{decode_file, encode_file};
 }

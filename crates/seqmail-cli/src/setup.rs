@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use seqmail::{Client, ClusterFile};
 
-use crate::address_list::{DEFAULT_PORT, parse_address_list};
+use crate::address_list::{DEFAULT_PORT, join_host_and_port};
 use crate::arguments::{ClusterPath, parse_timeout};
+use crate::host_list::{Host, parse_host_list};
 use crate::write_output;
 
 #[derive(Debug, clap::Args)]
@@ -14,7 +15,7 @@ pub struct InitArguments {
     #[command(flatten)]
     cluster: ClusterPath,
     #[arg(long, value_name = "HOST[:PORT]", num_args = 1.., required = true)]
-    #[arg(help = format!("The nodes, separated by commas or spaces. The default port is {DEFAULT_PORT}"))]
+    #[arg(help = format!("The nodes, separated by commas or spaces, or the text of a host file. The default port is {DEFAULT_PORT}"))]
     nodes: Vec<String>,
 }
 
@@ -29,7 +30,10 @@ pub struct CreateArguments {
 
 impl InitArguments {
     pub(crate) fn run(self) -> Result<()> {
-        let cluster = ClusterFile::generate(parse_address_list(&self.nodes))?;
+        let hosts = parse_host_list(&self.nodes).context("invalid --nodes")?;
+        let format_address =
+            |host: &Host| join_host_and_port(&host.name, host.port.unwrap_or(DEFAULT_PORT));
+        let cluster = ClusterFile::generate(hosts.iter().map(format_address).collect())?;
         cluster.save_new(&self.cluster.path)?;
         write_output(format_args!(
             "Wrote {} for {} nodes. It holds the cluster's key, so keep it secret.\n\

@@ -12,7 +12,7 @@ use seqmail::ClusterFile;
 use super::history::find_latest_launch;
 use super::records::Outcome;
 use super::rendezvous::Registration;
-use crate::address_list::split_list;
+use crate::host_list::{Host, parse_host_list};
 
 #[derive(Debug, clap::Args)]
 pub struct HostArguments {
@@ -21,8 +21,8 @@ pub struct HostArguments {
     #[arg(long, value_name = "MACHINES", conflicts_with_all = ["hosts", "host"])]
     #[arg(value_parser = clap::value_parser!(u16).range(2..=1000))]
     local: Option<u16>,
-    /// The hosts that run this command, separated by commas or spaces [default: the nodes of the
-    /// Slurm step]
+    /// The hosts that run this command, separated by commas or spaces, or the text of a host file
+    /// [default: the nodes of the Slurm step]
     #[arg(long, value_name = "HOST", num_args = 1..)]
     hosts: Vec<String>,
     /// Which of --hosts this is [default: the one that names this host]
@@ -181,20 +181,15 @@ fn read_slurm_step() -> Result<Hosts> {
     Hosts::new(names, &read("SLURMD_NODENAME")?)
 }
 
-/// A name becomes part of file names, so it is checked here.
 fn normalize_names(arguments: &[String]) -> Result<Vec<String>> {
-    let mut names: Vec<_> = split_list(arguments).map(str::to_lowercase).collect();
-    names.sort();
-    // `srun hostname` and the node files of other schedulers list a host once for each core.
-    names.dedup();
-    for name in &names {
-        let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
-        ensure!(
-            name.bytes().all(is_allowed) || name.parse::<IpAddr>().is_ok(),
-            "{name:?} is not a host name or an IP address; a host has no port, and a range is \
-             written for the shell, as in node{{01..12}}"
-        );
+    let mut names = Vec::new();
+    for Host { name, port } in parse_host_list(arguments)? {
+        if let Some(port) = port {
+            bail!("{name} has port {port}, but a host has no port; set launch.ports instead");
+        }
+        names.push(name.to_lowercase());
     }
+    names.sort();
     Ok(names)
 }
 
@@ -265,9 +260,10 @@ mod tests {
         {
             assert_eq!(normalize_names(&[text.to_owned()]).unwrap(), ["::1", "a", "b_1"]);
         }
-        for name in ["a:7640", "node[1-4]", "../a"] {
-            let error = normalize_names(&[name.to_owned()]).unwrap_err().to_string();
-            assert!(error.contains(name), "{error}");
+        for (name, expected) in [("a:7640", "a has port 7640"), ("a:4", "MPICH"), ("../a", "../a")]
+        {
+            let error = format!("{:#}", normalize_names(&[name.to_owned()]).unwrap_err());
+            assert!(error.contains(expected), "{error}");
         }
     }
 
