@@ -96,8 +96,8 @@ class Cell:
         self.steps.append((context.step, votes.values.tolist()))
 
 
-def run_command(*arguments: str | Path) -> None:
-    subprocess.run([sys.executable, __file__, *arguments], check=True, timeout=TIMEOUT)
+def run_command(*arguments: str | Path, script: str = __file__) -> None:
+    subprocess.run([sys.executable, script, *arguments], check=True, timeout=TIMEOUT)
 
 
 @contextlib.contextmanager
@@ -116,12 +116,13 @@ def run_nodes(
     cluster_file: Path,
     addresses: Sequence[str],
     environment: dict[str, str] | None = None,
+    script: str = __file__,
 ) -> Iterator[list[subprocess.Popen[bytes]]]:
     """Each node exits when its standard input is closed."""
     with contextlib.ExitStack() as stack:
         processes = []
         for index, address in enumerate(addresses):
-            command = [sys.executable, __file__, "node", f"--cluster={cluster_file}"]
+            command = [sys.executable, script, "node", f"--cluster={cluster_file}"]
             command += [f"--data-dir={directory}/node-{index}", f"--address={address}"]
             command += [f"--machine=machine-{index}", "--limit=journal_segment_bytes=64KiB"]
             # The generator's environment, and perhaps its copy of this file, count as other code.

@@ -243,7 +243,7 @@ fn list_suspended_actors(status: &ClusterStatus) -> Vec<ActorId> {
     (shards.flat_map(|shard| &shard.faults))
         .filter_map(|fault| match fault {
             ActorFault::Suspended { actor, .. } => Some(*actor),
-            ActorFault::SequenceGap { .. } => None,
+            ActorFault::SequenceGap { .. } | ActorFault::UnknownStep { .. } => None,
         })
         .collect()
 }

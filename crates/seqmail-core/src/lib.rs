@@ -29,6 +29,7 @@ mod creation_check;
 mod failure_detector;
 mod image;
 mod link;
+mod migration;
 mod outbox;
 mod pair;
 mod prefetch;

@@ -89,6 +89,9 @@ pub enum ActorFault {
     Suspended { actor: ActorId, error: String },
     /// Message `expected` of the pair no longer exists: data was lost beyond the fault guarantee.
     SequenceGap { sender: ActorId, recipient: ActorId, expected: u64, received: u64 },
+    /// An earlier release has not stored the actor's step. It runs no step until it calls
+    /// `skip_to_step`, but handles messages and timers.
+    UnknownStep { actor: ActorId },
 }
 
 /// Returns one line: the first and the last line of `error`, each cut to a bounded length. A panic

@@ -49,7 +49,7 @@ pub(crate) enum Goal {
     Repeat,
     Stop,
     /// `Stop` is reached.
-    Stopped(Checkpoint),
+    Stopped(Box<Checkpoint>),
     /// Then `Repeat`. The history had `turn_count` turns when the cluster was created.
     Restore {
         checkpoint: Rc<Checkpoint>,
@@ -276,7 +276,7 @@ impl CheckpointProcess {
                 SnapshotStep::Stopped => {
                     core.cancel(task.operation_id);
                     if let Goal::Stop = self.goal {
-                        self.goal = Goal::Stopped(task.stored.expect(IN_MEMORY));
+                        self.goal = Goal::Stopped(task.stored.expect(IN_MEMORY).into());
                         return Ok(Task::Idle);
                     }
                     self.delay_action(2000, environment);

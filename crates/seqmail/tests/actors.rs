@@ -302,7 +302,7 @@ fn a_message_that_does_not_decode_suspends_its_recipient() {
     let (_cluster, client) = start_cluster();
     client.start_send_to(SCRIPT.into(), &(Step::Log(1), 0_u8)).wait().unwrap();
     let expected = format!(
-        "invalid message from {}: cannot decode actors::Step: 1 of 3 bytes are left over",
+        "invalid message from {}: cannot decode integration::actors::Step: 1 of 3 bytes are left over",
         ActorId::for_client(CLIENT)
     );
     assert_eq!(wait_for_suspension(&client, SCRIPT), expected);

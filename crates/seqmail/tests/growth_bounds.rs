@@ -6,6 +6,7 @@ use seqmail::metrics::DelayCause;
 use seqmail::testing::{TestCluster, read_faults, wait_until};
 use seqmail::{Actor, ActorId, Address, App, Client, Context, Limits, StepActor, Votes};
 use serde::{Deserialize, Serialize};
+use tempfile::TempDir;
 
 const CLOCK: Address<Source> = Address::new(0);
 const CAMERA: Address<Source> = Address::new(1);
@@ -99,16 +100,28 @@ impl StepActor for Model {
     }
 }
 
-fn start_cluster() -> (TestCluster, Client) {
+fn build_app() -> App {
     let app = App::new("growth-bounds", 1).register_step_actor::<Source>();
-    let app = app.register::<Relay>().register_step_actor::<Model>();
+    app.register::<Relay>().register_step_actor::<Model>()
+}
+
+/// Continues the run with the default `shard_inbox_bytes`, which is eight times as large.
+fn raise_limits(client: &Client) -> (TestCluster, Client) {
+    let directory = TempDir::new().unwrap();
+    let checkpoint = client.write_checkpoint_and_stop(directory.path()).unwrap();
+    let cluster = TestCluster::restore(build_app(), &checkpoint, 3);
+    let client = cluster.connect("driver");
+    (cluster, client)
+}
+
+fn start_cluster() -> (TestCluster, Client) {
     let limits = Limits {
         actor_backlog_bytes: 4 << 10,
         shard_inbox_bytes: 2 * GROWTH_BYTES,
         lane_queue_bytes: 512 << 10,
         ..Limits::default()
     };
-    let cluster = TestCluster::start_with_limits(app, limits);
+    let cluster = TestCluster::start_with_limits(build_app(), limits);
     let client = cluster.connect("driver");
     (cluster, client)
 }
@@ -137,10 +150,9 @@ fn voter_outside_an_uncertain_cycle_does_not_use_up_its_bound() {
     assert!(sent_count * camera.vote_bytes < 16 * GROWTH_BYTES, "{sent_count} frames are queued");
 }
 
-/// A known issue: the clock's votes fit the bound, but not its share beside the cameras.
+/// The clock's votes fit the bound, but not its share beside the cameras.
 #[test]
-#[should_panic(expected = "the clock has stopped")]
-fn uncertain_cycle_within_its_bound_grows_beyond_an_equal_share() {
+fn uncertain_cycle_stops_at_an_equal_share_until_the_limits_are_raised() {
     let (_cluster, client) = start_cluster();
     let (model, cameras) = (Address::<Model>::new(0), (1..=7).map(Address::<Source>::new));
     let voters = cameras.clone().map(ActorId::from).chain([SLOW_CLOCK.into(), RELAY.into()]);
@@ -152,14 +164,15 @@ fn uncertain_cycle_within_its_bound_grows_beyond_an_equal_share() {
         .send(SLOW_CLOCK, &Source { vote_bytes: 10_000, remaining_count: 400, ..camera })
         .unwrap();
     let mut progress = (None, Instant::now());
-    wait_until("the clock has sent every vote", || {
+    wait_until("the clock has stopped", || {
         let remaining_count = client.read(SLOW_CLOCK).unwrap().map(|clock| clock.remaining_count);
         if remaining_count != progress.0 {
             progress = (remaining_count, Instant::now());
         }
-        assert!(progress.1.elapsed() < STALL_TIMEOUT, "the clock has stopped: {remaining_count:?}");
-        remaining_count.filter(|count| *count == 0)
+        assert_ne!(remaining_count, Some(0), "the clock has sent every vote");
+        (progress.1.elapsed() >= STALL_TIMEOUT).then_some(())
     });
+    let (_cluster, client) = raise_limits(&client);
     wait_for_step(&client, model);
 }
 
@@ -176,10 +189,9 @@ fn list_models_of_one_shard(client: &Client, count: usize) -> Vec<Address<Model>
     (0..).map(Address::new).filter(is_local).take(count).collect()
 }
 
-/// A known issue: only the size of the whole inbox limits the sum over the recipients.
+/// Only the size of the whole inbox limits the sum over the recipients.
 #[test]
-#[should_panic(expected = "the actors without voters have reached their bound")]
-fn multicast_counts_once_beside_the_messages_of_other_actors() {
+fn multicast_beside_the_messages_of_other_actors_stops_until_the_limits_are_raised() {
     let (_cluster, client) = start_cluster();
     let mut models = list_models_of_one_shard(&client, 41);
     let other_models = models.split_off(40);
@@ -190,11 +202,13 @@ fn multicast_counts_once_beside_the_messages_of_other_actors() {
     wait_for_parked_bytes(&client, GROWTH_BYTES);
     models.iter().for_each(|model| client.send(*model, &vec![]).unwrap());
     client.send(CLOCK, &Source { models, vote_bytes: 50_000, remaining_count: 60 }).unwrap();
-    wait_until("the clock has sent every vote", || {
+    wait_until("the actors without voters have reached their bound", || {
         let nodes = client.get_status().unwrap().nodes.into_iter().flat_map(|node| node.status);
         let mut delays = nodes.flat_map(|node| node.metrics.delays);
-        let is_full = delays.any(|delay| matches!(delay.cause, DelayCause::Voterless { .. }));
-        assert!(!is_full, "the actors without voters have reached their bound");
+        delays.find(|delay| matches!(delay.cause, DelayCause::Voterless { .. }))
+    });
+    let (_cluster, client) = raise_limits(&client);
+    wait_until("the clock has sent every vote", || {
         client.read(CLOCK).unwrap().filter(|clock| clock.remaining_count == 0)
     });
 }

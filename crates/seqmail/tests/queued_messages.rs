@@ -1,11 +1,11 @@
-//! Code with other voter groups does not change the kind of a queued message.
+//! Only a restore changes a type's voter groups, and it never changes the kind of a queued message.
 
 use std::fs::File;
 use std::time::Duration;
 
 use seqmail::testing::{TestCluster, read_faults, wait_until};
 use seqmail::{
-    Actor, ActorId, Address, App, Checkpoint, Client, Context, Limits, StepActor, Votes,
+    Actor, ActorId, Address, App, Checkpoint, Client, Context, Limits, Node, StepActor, Votes,
 };
 use seqmail_core::checkpoint::{CheckpointReader, CheckpointWriter, Record};
 use seqmail_core::format::encode_value;
@@ -16,6 +16,8 @@ const SENSOR: Address<Sensor> = Address::new(0);
 const READOUT: Address<Readout> = Address::new(0);
 const CELL: Address<Cell> = Address::new(0);
 const TIMEOUT: Duration = Duration::from_secs(120);
+const REFUSAL: &str = "messages from actor 1/0 to actor 2/0 are queued";
+const ADDED_GROUP: &str = "group 2 with the voter groups [], and this program has [1]";
 /// Encoded as the bytes 0 and 0, which no vote has.
 const INVALID_VOTE: (u8, u8) = (0, 0);
 /// Encoded like a vote of format version 1 with the value 7.
@@ -106,6 +108,10 @@ fn build_old_app() -> App {
     build_base_app().register::<Sensor>().register::<OldReadout>()
 }
 
+fn build_failing_app() -> App {
+    build_base_app().register::<Sensor>().register::<FailingReadout>()
+}
+
 fn build_new_app() -> App {
     build_base_app().register::<Sensor>().register_step_actor::<Readout>()
 }
@@ -136,8 +142,9 @@ fn write_checkpoint(cluster: &TestCluster, directory: &TempDir) -> Checkpoint {
 
 /// Removes what format version 2 does not store.
 fn remove_histories(checkpoint: Checkpoint) -> Checkpoint {
-    let (reader, manifest) =
+    let (reader, mut manifest) =
         CheckpointReader::new(File::open(checkpoint.get_path()).unwrap()).unwrap();
+    manifest.description.voter_groups = Default::default();
     let path = checkpoint.get_path().with_file_name("version-2");
     let mut writer = CheckpointWriter::new(File::create(&path).unwrap(), &manifest).unwrap();
     for mut record in reader.map(Result::unwrap) {
@@ -151,8 +158,7 @@ fn remove_histories(checkpoint: Checkpoint) -> Checkpoint {
 }
 
 fn start_with_queued_message(message: (u8, u8)) -> TestCluster {
-    let app = build_base_app().register::<Sensor>().register::<FailingReadout>();
-    let cluster = TestCluster::start(app);
+    let cluster = TestCluster::start(build_failing_app());
     let client = cluster.connect("driver");
     client.send(SENSOR, &Command::Send(message)).unwrap();
     wait_until("the readout is suspended", || read_faults(&client).next());
@@ -179,7 +185,7 @@ fn check_refusal(checkpoint: &Checkpoint, message: (u8, u8)) {
     let cluster = prepare_cluster(build_new_app());
     let result = Client::restore_cluster(&cluster.file, &cluster.app, checkpoint, TIMEOUT);
     let error = result.expect_err("the restore is not refused").to_string();
-    assert!(error.contains("queued ordinary messages from actor 1/0 to actor 2/0"), "{error}");
+    assert!(error.contains(REFUSAL), "{error}");
 
     let old_cluster = restore_cluster(build_old_app(), checkpoint);
     wait_for_readout(&old_cluster.connect("driver"), |readout| !readout.messages.is_empty());
@@ -204,43 +210,73 @@ fn restore_of_version_2_refuses_a_queued_message_that_is_an_invalid_vote() {
     check_refusal(&remove_histories(checkpoint), INVALID_VOTE);
 }
 
-/// A known issue: version 2 does not record the kind of a sender's messages.
+/// Version 2 does not store the kind, so its first restore trusts the program. The second does not.
 #[test]
-#[should_panic(expected = "the restore is not refused")]
-fn restore_of_version_2_refuses_a_queued_message_that_is_a_valid_vote() {
-    let directory = TempDir::new().unwrap();
-    let checkpoint = write_checkpoint(&start_with_queued_message(VALID_VOTE), &directory);
-    check_refusal(&remove_histories(checkpoint), VALID_VOTE);
+fn second_restore_of_version_2_refuses_a_queued_message_that_is_a_valid_vote() {
+    let directories = [(); 2].map(|()| TempDir::new().unwrap());
+    let checkpoint = write_checkpoint(&start_with_queued_message(VALID_VOTE), &directories[0]);
+    let cluster = restore_cluster(build_failing_app(), &remove_histories(checkpoint));
+    check_refusal(&write_checkpoint(&cluster, &directories[1]), VALID_VOTE);
 }
 
-/// Upgrades the journals to code that takes the queued `message` for a vote, and then back.
-fn check_suspension(message: (u8, u8)) {
-    let mut cluster = start_with_queued_message(message);
-    restart_cluster(&mut cluster, build_new_app());
-    let client = cluster.connect("driver");
-    let has_step = || client.read(READOUT).unwrap().is_some_and(|it| it.step_count > 0);
-    client.send(READOUT, &(0, 0)).unwrap();
-    wait_until("the readout is suspended or has run a step", || {
-        (read_faults(&client).next().is_some() || has_step()).then_some(())
-    });
-    assert!(!has_step(), "a step has taken the message");
+/// The nodes must be stopped.
+fn check_start_is_refused(cluster: &TestCluster, app: &App, expected: &str) {
+    for index in 0..cluster.nodes.len() {
+        let result = Node::start(app, &cluster.file, cluster.build_options(index));
+        let error = result.err().expect("the node has started").to_string();
+        assert!(error.contains(expected) && error.contains("restore"), "{error}");
+    }
+}
+
+#[test]
+fn node_refuses_journals_with_other_voter_groups_and_keeps_the_queued_message() {
+    for message in [INVALID_VOTE, VALID_VOTE] {
+        let mut cluster = start_with_queued_message(message);
+        cluster.stop_all();
+        check_start_is_refused(&cluster, &build_new_app(), ADDED_GROUP);
+        cluster.app = build_old_app();
+        cluster.start_all();
+        let readout = wait_for_readout(&cluster.connect("driver"), |it| !it.messages.is_empty());
+        assert_eq!(readout.messages, [message]);
+    }
+}
+
+#[test]
+fn node_refuses_journals_without_one_of_their_voter_groups() {
+    let mut cluster = TestCluster::start(build_new_app());
+    cluster.stop_all();
+    let expected = "group 2 with the voter groups [1], and this program has []";
+    check_start_is_refused(&cluster, &build_old_app(), expected);
+}
+
+#[test]
+fn new_type_is_accepted_and_then_recorded() {
+    let mut cluster = TestCluster::start(build_base_app().register::<Sensor>());
     restart_cluster(&mut cluster, build_old_app());
-    let readout = wait_until("the message is handled", || {
-        client.read(READOUT).unwrap().filter(|readout| !readout.messages.is_empty())
-    });
-    assert_eq!(readout.messages, [message]);
+    restart_cluster(&mut cluster, build_base_app().register::<Sensor>());
+    cluster.stop_all();
+    check_start_is_refused(&cluster, &build_new_app(), ADDED_GROUP);
 }
 
 #[test]
-fn queued_message_in_journals_that_is_an_invalid_vote_is_kept() {
-    check_suspension(INVALID_VOTE);
+fn voter_groups_of_a_removed_type_survive_a_restore() {
+    let directories = [(); 2].map(|()| TempDir::new().unwrap());
+    let checkpoint = write_checkpoint(&start_with_queued_message(VALID_VOTE), &directories[0]);
+    let mut cluster = restore_cluster(build_base_app().register::<Sensor>(), &checkpoint);
+    let checkpoint = write_checkpoint(&cluster, &directories[1]);
+    cluster.stop_all();
+    check_start_is_refused(&cluster, &build_new_app(), ADDED_GROUP);
+    check_refusal(&checkpoint, VALID_VOTE);
 }
 
-/// A known issue: a node that starts on journals does not see the senders in other shards.
 #[test]
-#[should_panic(expected = "a step has taken the message")]
-fn queued_message_in_journals_that_is_a_valid_vote_is_kept() {
-    check_suspension(VALID_VOTE);
+fn cluster_is_not_created_from_nodes_with_different_voter_groups() {
+    let mut cluster = TestCluster::prepare(build_old_app(), Limits::default());
+    (0..2).for_each(|index| cluster.start_node(index));
+    cluster.app = build_new_app();
+    cluster.start_node(2);
+    let error = Client::create_cluster(&cluster.file, TIMEOUT).unwrap_err().to_string();
+    assert!(error.contains("group 2 with the voter groups"), "{error}");
 }
 
 fn write_checkpoint_with_queued_vote(directory: &TempDir) -> Checkpoint {
@@ -262,30 +298,40 @@ fn restore_with_the_same_voter_groups_keeps_a_queued_vote() {
     wait_for_readout(&client, |readout| readout.step_count == 1);
 }
 
-/// A known issue: a sender's record keeps saying that it votes, also once it sends ordinary messages.
 #[test]
-#[should_panic(expected = "the restore is not refused")]
 fn restore_refuses_to_make_a_queued_vote_a_message() {
     let directory = TempDir::new().unwrap();
     let result = write_checkpoint_with_queued_vote(&directory).validate(&build_old_app());
-    result.expect_err("the restore is not refused");
+    let error = result.expect_err("the restore is not refused").to_string();
+    assert!(error.contains(REFUSAL), "{error}");
 }
 
-/// A known issue with the same cause.
+/// The readout has run a step, and the sensor has left its voter groups again. After the remedy, the
+/// readout and the pair's votes start at step 0.
 #[test]
-#[should_panic(expected = "the restore is not refused")]
 fn restore_refuses_to_make_a_queued_message_of_a_former_voter_a_vote() {
-    let mut cluster = prepare_cluster(build_new_app());
+    let directories = [(); 3].map(|()| TempDir::new().unwrap());
+    let cluster = prepare_cluster(build_new_app());
     Client::create_cluster(&cluster.file, TIMEOUT).unwrap();
     run_first_step(&cluster);
-    let app = build_base_app().register::<Sensor>().register::<FailingReadout>();
-    restart_cluster(&mut cluster, app);
+    let cluster =
+        restore_cluster(build_failing_app(), &write_checkpoint(&cluster, &directories[0]));
     let client = cluster.connect("sender");
     client.send(SENSOR, &Command::Send(VALID_VOTE)).unwrap();
     wait_until("the readout is suspended", || read_faults(&client).next());
-    let directory = TempDir::new().unwrap();
-    let result = write_checkpoint(&cluster, &directory).validate(&build_new_app());
-    result.expect_err("the restore is not refused");
+    let checkpoint = write_checkpoint(&cluster, &directories[1]);
+    let error = checkpoint.validate(&build_new_app()).expect_err("the restore is not refused");
+    assert!(error.to_string().contains(REFUSAL), "{error}");
+
+    let cluster = restore_cluster(build_old_app(), &checkpoint);
+    wait_for_readout(&cluster.connect("driver"), |readout| !readout.messages.is_empty());
+    let cluster = restore_cluster(build_new_app(), &write_checkpoint(&cluster, &directories[2]));
+    let client = cluster.connect("driver");
+    client.send(READOUT, &(0, 0)).unwrap();
+    client.send(SENSOR, &Command::Vote(101)).unwrap();
+    let readout = wait_for_readout(&client, |readout| readout.step_count == 2);
+    assert_eq!(readout.messages, [VALID_VOTE]);
+    assert_eq!(client.inspect(READOUT).unwrap().unwrap().step.unwrap().next_step, 1);
 }
 
 /// The readout has handled a message of the sensor, in data of version 2.
@@ -318,8 +364,9 @@ fn messages_of_version_2_are_not_counted_as_votes_after_two_restores() {
 
 #[test]
 fn messages_of_version_2_are_not_counted_as_votes_if_the_sender_gains_steps_later() {
-    let directories = [(); 2].map(|()| TempDir::new().unwrap());
-    let cluster = restore_cluster(build_new_app(), &write_old_checkpoint(&directories[0]));
+    let directories = [(); 3].map(|()| TempDir::new().unwrap());
+    let cluster = restore_cluster(build_old_app(), &write_old_checkpoint(&directories[0]));
+    let cluster = restore_cluster(build_new_app(), &write_checkpoint(&cluster, &directories[2]));
     run_first_step(&cluster);
     let checkpoint = write_checkpoint(&cluster, &directories[1]);
     let cluster = restore_cluster(build_step_app(), &checkpoint);
@@ -328,14 +375,16 @@ fn messages_of_version_2_are_not_counted_as_votes_if_the_sender_gains_steps_late
     wait_for_readout(&client, |readout| readout.step_count == 2);
 }
 
-/// A known issue: a restore uses the voter groups of its own program, not those of the nodes.
 #[test]
-#[should_panic(expected = "a step has taken the message")]
-fn restore_by_the_earlier_program_does_not_make_a_queued_message_a_vote() {
+fn restore_by_a_program_with_other_voter_groups_than_the_nodes_is_refused() {
     let directory = TempDir::new().unwrap();
     let checkpoint = write_checkpoint(&start_with_queued_message(VALID_VOTE), &directory);
-    let cluster = prepare_cluster(build_new_app());
-    if Client::restore_cluster(&cluster.file, &build_old_app(), &checkpoint, TIMEOUT).is_ok() {
-        assert_eq!(run_first_step(&cluster).messages, [VALID_VOTE], "a step has taken the message");
-    }
+    let mut cluster = prepare_cluster(build_new_app());
+    let result = Client::restore_cluster(&cluster.file, &build_old_app(), &checkpoint, TIMEOUT);
+    let error = result.expect_err("the restore is not refused").to_string();
+    assert!(error.contains("with the nodes' program"), "{error}");
+    restart_cluster(&mut cluster, build_old_app());
+    Client::restore_cluster(&cluster.file, &cluster.app, &checkpoint, TIMEOUT).unwrap();
+    let readout = wait_for_readout(&cluster.connect("driver"), |it| !it.messages.is_empty());
+    assert_eq!(readout.messages, [VALID_VOTE]);
 }

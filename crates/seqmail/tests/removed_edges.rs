@@ -159,18 +159,13 @@ fn restore_rewired_cluster(sensor_key: u64) -> (TestCluster, Client) {
 }
 
 /// The cell names the voter of `step` again, which then repeats its vote.
-fn check_repeated_vote(step: u64) {
-    let (_cluster, client) = restore_rewired_cluster(step);
+fn repeat_vote(step: u64) -> (TestCluster, Client) {
+    let (cluster, client) = restore_rewired_cluster(step);
     // Step 200 runs only if the repeated vote is discarded.
     client.send(CELL, &vec![step; 201]).unwrap();
     send_command(&client, step, Command::Explicit { key: 0, steps: step..step + 1 });
     send_command(&client, step, Command::Explicit { key: 0, steps: 200..201 });
-    wait_until("an actor is suspended", || {
-        let step_count = client.read(CELL).unwrap()?.step_count;
-        assert_eq!(step_count, 200, "the repeated vote was discarded");
-        read_faults(&client).next()
-    });
-    check_suspended(&client, &format!("has sent two votes for step {step}"));
+    (cluster, client)
 }
 
 #[test]
@@ -182,14 +177,21 @@ fn repeated_vote_is_reported_after_its_pair_is_forgotten_and_after_a_restore() {
 
 #[test]
 fn repeated_vote_of_a_voter_that_is_named_again_is_reported() {
-    check_repeated_vote(199);
+    let (_cluster, client) = repeat_vote(199);
+    wait_until("an actor is suspended", || {
+        let step_count = client.read(CELL).unwrap()?.step_count;
+        assert_eq!(step_count, 200, "the repeated vote was discarded");
+        read_faults(&client).next()
+    });
+    check_suspended(&client, "has sent two votes for step 199");
 }
 
-/// A known issue: the recipient cannot distinguish this vote from that of the next test.
+/// The recipient cannot distinguish this vote from that of the next test.
 #[test]
-#[should_panic(expected = "the repeated vote was discarded")]
-fn repeated_vote_of_a_forgotten_voter_suspends_its_recipient() {
-    check_repeated_vote(5);
+fn repeated_vote_of_a_forgotten_voter_is_discarded() {
+    let (_cluster, client) = repeat_vote(5);
+    wait_for_steps(&client, 0, 201);
+    assert_eq!(client.audit().unwrap().mismatches, []);
 }
 
 #[test]

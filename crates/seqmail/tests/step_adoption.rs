@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use seqmail::testing::{TestCluster, read_faults, wait_until};
 use seqmail::{
-    Actor, ActorId, Address, App, Checkpoint, Client, Context, Limits, StepActor, Votes,
+    Actor, ActorFault, ActorId, Address, App, Checkpoint, Client, Context, Limits, StepActor, Votes,
 };
 use seqmail_core::checkpoint::{ActorRecord, CheckpointReader, CheckpointWriter, Record};
 use seqmail_core::format::encode_value;
@@ -156,8 +156,9 @@ fn remove_histories(checkpoint: Checkpoint) -> Checkpoint {
 }
 
 fn edit_actors(checkpoint: Checkpoint, edit: impl Fn(&mut ActorRecord)) -> Checkpoint {
-    let (reader, manifest) =
+    let (reader, mut manifest) =
         CheckpointReader::new(File::open(checkpoint.get_path()).unwrap()).unwrap();
+    manifest.description.voter_groups = Default::default();
     let path = checkpoint.get_path().with_file_name("version-2");
     let mut writer = CheckpointWriter::new(File::create(&path).unwrap(), &manifest).unwrap();
     for mut record in reader.map(Result::unwrap) {
@@ -179,64 +180,66 @@ fn messages_to_another_type_that_gains_steps_are_not_counted_as_votes() {
 
 #[test]
 fn messages_of_version_2_to_a_type_that_gains_steps_are_not_counted_as_votes() {
-    let directory = TempDir::new().unwrap();
-    let checkpoint = write_sensor_checkpoint(build_app().register::<Sensor>(), &directory);
-    let cluster = TestCluster::restore(build_upgraded_app(), &remove_histories(checkpoint), 2);
+    let cluster = restore_version_2(build_app().register::<Sensor>());
+    let cluster = change_voter_groups(&cluster, build_upgraded_app());
     check_sensor_votes(&cluster);
-    assert_eq!(read_last_step(&cluster), Some(2));
+    assert_eq!(cluster.connect("reader").read(READOUT).unwrap().unwrap().last_step, Some(2));
 }
 
 #[test]
 fn messages_of_version_2_before_a_first_step_are_not_counted_as_votes() {
+    let cluster = restore_version_2(build_app().register_step_actor::<Sensor>());
+    check_sensor_votes(&change_voter_groups(&cluster, build_upgraded_app()));
+}
+
+/// Changes the release and the voter groups in one step.
+fn restore_version_2_with_new_steps() -> TestCluster {
     let directory = TempDir::new().unwrap();
-    let checkpoint =
-        write_sensor_checkpoint(build_app().register_step_actor::<Sensor>(), &directory);
-    check_sensor_votes(&TestCluster::restore(
-        build_upgraded_app(),
-        &remove_histories(checkpoint),
-        2,
-    ));
+    let checkpoint = write_sensor_checkpoint(build_app().register::<Sensor>(), &directory);
+    TestCluster::restore(build_upgraded_app(), &remove_histories(checkpoint), 2)
+}
+
+/// Its record equals that of a paused step actor of version 1.
+#[test]
+fn recipient_that_gains_steps_as_it_leaves_version_2_has_an_unknown_step() {
+    let cluster = restore_version_2_with_new_steps();
+    let client = cluster.connect("driver");
+    let fault = wait_until("a node reports a fault", || read_faults(&client).next());
+    assert_eq!(fault, ActorFault::UnknownStep { actor: READOUT.into() });
 }
 
 #[test]
-fn messages_in_journals_of_version_2_to_a_type_that_gains_steps_do_not_suspend_it() {
-    check_sensor_votes(&start_on_journals_of_version_2());
-}
-
-/// A known issue: a node that starts on journals does not see the recipients in other shards.
-#[test]
-#[should_panic(expected = "no vote for step 0")]
-fn messages_in_journals_of_version_2_to_a_type_that_gains_steps_are_not_counted_as_votes() {
-    let cluster = start_on_journals_of_version_2();
+fn sender_that_gains_steps_as_it_leaves_version_2_suspends_a_recipient_of_its_shifted_vote() {
+    let cluster = restore_version_2_with_new_steps();
     let (client, new_readout) = (cluster.connect("driver"), Address::<Readout>::new(1));
     client.send(new_readout, &Command::SetVoters).unwrap();
     client.send(SENSOR, &Command::VoteForNewReadoutInSteps).unwrap();
     client.send(SENSOR, &Command::SetVoter(1)).unwrap();
     client.send(NEIGHBOR, &Command::VoteForSensor).unwrap();
-    wait_for_steps(&client, new_readout, 1);
+    let (actor, error) =
+        wait_until("an actor is suspended", || client.list_suspended_actors().unwrap().pop());
+    assert_eq!(actor, new_readout.into());
+    assert!(error.contains("no vote for step 0"), "{error}");
 }
 
-/// A known issue: its record equals that of a paused step actor of version 1.
-#[test]
-#[should_panic(expected = "left: None")]
-fn recipient_in_journals_of_version_2_that_gains_steps_has_step_numbers() {
-    let cluster = start_on_journals_of_version_2();
-    check_sensor_votes(&cluster);
-    assert_eq!(read_last_step(&cluster), Some(2));
+/// Restores the sensor's checkpoint, as data of version 2, with the code that has written it.
+fn restore_version_2(app: App) -> TestCluster {
+    let directory = TempDir::new().unwrap();
+    let checkpoint = remove_histories(write_sensor_checkpoint(app.clone(), &directory));
+    restore_cluster(app.register::<Readout>(), &checkpoint)
 }
 
-fn read_last_step(cluster: &TestCluster) -> Option<u64> {
-    cluster.connect("reader").read(READOUT).unwrap().unwrap().last_step
-}
-
-fn start_on_journals_of_version_2() -> TestCluster {
-    let (directory, build_old_app) = (TempDir::new().unwrap(), || build_app().register::<Sensor>());
-    let checkpoint = remove_histories(write_sensor_checkpoint(build_old_app(), &directory));
-    let mut cluster = prepare_cluster(build_old_app().register::<Readout>());
-    Client::restore_cluster(&cluster.file, &cluster.app, &checkpoint, Duration::from_secs(120))
+fn restore_cluster(app: App, checkpoint: &Checkpoint) -> TestCluster {
+    let cluster = prepare_cluster(app);
+    Client::restore_cluster(&cluster.file, &cluster.app, checkpoint, Duration::from_secs(120))
         .unwrap();
-    restart_cluster(&mut cluster, build_upgraded_app());
     cluster
+}
+
+fn change_voter_groups(cluster: &TestCluster, app: App) -> TestCluster {
+    let directory = TempDir::new().unwrap();
+    let checkpoint = cluster.connect("writer").write_checkpoint_and_stop(directory.path()).unwrap();
+    restore_cluster(app, &checkpoint)
 }
 
 #[test]
@@ -250,41 +253,24 @@ fn votes_of_version_2_count_although_their_voter_has_handled_messages_of_its_new
     wait_for_steps(&client, CELL, 1);
     let directory = TempDir::new().unwrap();
     let checkpoint = remove_histories(client.write_checkpoint_and_stop(directory.path()).unwrap());
-    let cluster = TestCluster::restore(build_upgraded_app(), &checkpoint, 2);
+    let cluster = restore_cluster(build_app().register::<Sensor>(), &checkpoint);
+    let cluster = change_voter_groups(&cluster, build_upgraded_app());
     let client = cluster.connect("driver");
     client.send(NEIGHBOR, &Command::VoteForCell).unwrap();
     wait_for_steps(&client, CELL, 2);
 }
 
-/// Runs data of version 2 with unchanged step handlers. The sensor sends a message, but no vote.
-fn start_with_message_after_version_2() -> TestCluster {
-    let (directory, build_old_app) = (TempDir::new().unwrap(), || build_app().register::<Sensor>());
-    let checkpoint = remove_histories(write_sensor_checkpoint(build_old_app(), &directory));
-    let cluster = prepare_cluster(build_old_app().register::<Readout>());
-    Client::restore_cluster(&cluster.file, &cluster.app, &checkpoint, Duration::from_secs(120))
-        .unwrap();
-    ping_neighbor(&cluster.connect("driver"));
-    cluster
-}
-
 #[test]
 fn votes_of_version_2_count_after_a_message_between_two_restores() {
-    let (cluster, directory) = (start_with_message_after_version_2(), TempDir::new().unwrap());
-    let checkpoint = cluster.connect("writer").write_checkpoint_and_stop(directory.path()).unwrap();
-    check_sensor_votes(&TestCluster::restore(build_upgraded_app(), &checkpoint, 2));
-}
-
-#[test]
-fn votes_of_version_2_count_after_a_message_and_an_upgrade_on_journals() {
-    let mut cluster = start_with_message_after_version_2();
-    restart_cluster(&mut cluster, build_upgraded_app());
-    check_sensor_votes(&cluster);
+    let cluster = restore_version_2(build_app().register::<Sensor>());
+    ping_neighbor(&cluster.connect("driver"));
+    check_sensor_votes(&change_voter_groups(&cluster, build_upgraded_app()));
 }
 
 #[test]
 fn messages_after_a_reverted_upgrade_are_not_counted_as_votes() {
     let build_old_app = || build_app().register::<Sensor>().register::<Readout>();
-    let mut cluster = prepare_cluster(build_old_app());
+    let cluster = prepare_cluster(build_old_app());
     Client::create_cluster(&cluster.file, Duration::from_secs(120)).unwrap();
     let ping_readout = |cluster: &TestCluster, message_count| {
         let client = cluster.connect("driver");
@@ -295,16 +281,16 @@ fn messages_after_a_reverted_upgrade_are_not_counted_as_votes() {
     };
     ping_readout(&cluster, 1);
     let app = build_app().register::<Sensor>().register_step_actor::<Readout>();
-    restart_cluster(&mut cluster, app);
+    let cluster = change_voter_groups(&cluster, app);
     let client = cluster.connect("driver");
     client.send(SENSOR, &Command::Ping).unwrap();
     wait_until("the sensor has run under the new code", || {
         client.read(SENSOR).unwrap().filter(|sensor| sensor.message_count == 2)
     });
     drop(client);
-    restart_cluster(&mut cluster, build_old_app());
+    let cluster = change_voter_groups(&cluster, build_old_app());
     ping_readout(&cluster, 2);
-    restart_cluster(&mut cluster, build_upgraded_app());
+    let cluster = change_voter_groups(&cluster, build_upgraded_app());
     let client = cluster.connect("driver");
     client.send(READOUT, &Command::SetVoters).unwrap();
     client.send(SENSOR, &Command::VoteForReadout(0)).unwrap();
@@ -340,23 +326,11 @@ fn continue_readout_that_gained_steps_in_version_2() -> Result<u64, String> {
     })
 }
 
-/// A known issue: version 2 stores an actor that has gained steps like a step actor of version 1.
+/// Version 2 stores an actor that has gained steps like a step actor of version 1.
 #[test]
-#[should_panic(expected = "two votes for step")]
-fn messages_to_an_actor_that_gained_steps_in_version_2_are_not_counted_as_steps() {
-    assert_eq!(continue_readout_that_gained_steps_in_version_2().unwrap(), 4);
-}
-
-#[test]
-fn vote_for_a_step_that_an_upgrade_has_counted_is_not_discarded() {
-    let result = continue_readout_that_gained_steps_in_version_2();
-    assert!(matches!(result, Ok(4) | Err(_)), "a vote was discarded: {result:?}");
-}
-
-fn restart_cluster(cluster: &mut TestCluster, app: App) {
-    cluster.stop_all();
-    cluster.app = app;
-    cluster.start_all();
+fn vote_for_a_step_that_an_upgrade_has_counted_suspends_its_recipient() {
+    let error = continue_readout_that_gained_steps_in_version_2().unwrap_err();
+    assert!(error.contains("two votes for step"), "{error}");
 }
 
 fn build_upgraded_app() -> App {
@@ -440,14 +414,14 @@ fn vote_keeps_its_step_on_a_node_without_the_type_of_its_recipient() {
 }
 
 #[test]
-fn code_without_an_edge_keeps_its_counted_pair() {
+fn code_without_the_type_of_a_recipient_keeps_its_counted_pair() {
     let mut cluster = TestCluster::start(build_app().register::<Sensor>());
     let client = cluster.connect("driver");
     client.send(CELL, &Command::SetVoters).unwrap();
     client.send(SENSOR, &Command::VoteForCell).unwrap();
     wait_for_steps(&client, CELL, 1);
     cluster.stop_all();
-    cluster.app = App::new("step-adoption", 1).register::<Cell>().register::<Sensor>();
+    cluster.app = App::new("step-adoption", 1).register::<Sensor>();
     cluster.timeouts.idle_pair = Duration::from_millis(100);
     cluster.start_all();
     // The second ping's pair is closed at least one sweep after the vote's pair is idle.

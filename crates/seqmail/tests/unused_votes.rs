@@ -284,11 +284,7 @@ fn paused_actor_has_a_bounded_queue_and_takes_every_vote() {
 fn full_actor_that_skips_all_steps_releases_its_voters() {
     let (cluster, client) = start_cluster_with_timeout(Timeouts::default().unused_votes);
     fill_reader(&client);
-    wait_until("a node reports the reader", || {
-        let nodes = client.get_status().unwrap().nodes.into_iter().flat_map(|node| node.status);
-        let mut delays = nodes.flat_map(|node| node.metrics.delays);
-        delays.find(|delay| delay.cause == DelayCause::Voterless { actor: READER.into() })
-    });
+    wait_for_full_reader(&client);
     client.send(READER, &(Some(1 << 60), None)).unwrap();
     wait_until("the source has run its steps", || {
         client.read(SOURCE_OF_LARGE_VOTES).unwrap().filter(|it| it.step_count == STEP_COUNT)
@@ -298,10 +294,19 @@ fn full_actor_that_skips_all_steps_releases_its_voters() {
     });
 }
 
-/// A known issue: nothing distinguishes this removal from the pause above.
+/// Nothing distinguishes this removal from the pause above.
 #[test]
-#[should_panic(expected = "the source waits for the removed reader")]
-fn actor_that_only_removes_its_voters_never_stops_them() {
+fn actor_that_only_removes_its_voters_stops_them_at_the_bound() {
     let (_cluster, client) = start_cluster_with_timeout(Timeouts::default().unused_votes);
-    assert_eq!(fill_reader(&client), STEP_COUNT, "the source waits for the removed reader");
+    fill_reader(&client);
+    wait_for_full_reader(&client);
+    assert!(client.read(SOURCE_OF_LARGE_VOTES).unwrap().unwrap().step_count < STEP_COUNT);
+}
+
+fn wait_for_full_reader(client: &Client) {
+    wait_until("a node reports the reader", || {
+        let nodes = client.get_status().unwrap().nodes.into_iter().flat_map(|node| node.status);
+        let mut delays = nodes.flat_map(|node| node.metrics.delays);
+        delays.find(|delay| delay.cause == DelayCause::Voterless { actor: READER.into() })
+    });
 }

@@ -2,12 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::time::Duration;
 
 use bytes::Bytes;
 use seqmail::testing::{TestCluster, read_faults, wait_until};
 use seqmail::{
-    Actor, ActorFault, ActorId, Address, App, Checkpoint, Client, Context, Limits, StepActor, Votes,
+    Actor, ActorFault, ActorId, Address, App, Checkpoint, Client, Context, StepActor, Votes,
 };
 use seqmail_core::checkpoint::{CheckpointReader, CheckpointWriter, Delivery, Record};
 use seqmail_core::format::encode_value;
@@ -124,6 +123,16 @@ fn check_suspended(client: &Client, expected: &str) {
     assert!(error.contains(expected), "{error}");
 }
 
+fn wait_for_unknown_steps(client: &Client, keys: &[u64]) {
+    let build_fault =
+        |key: &u64| ActorFault::UnknownStep { actor: Address::<Module>::new(*key).into() };
+    wait_until("the nodes report the unknown steps", || {
+        let faults: Vec<_> = read_faults(client).collect();
+        let has_all = keys.iter().all(|key| faults.contains(&build_fault(key)));
+        (has_all && faults.len() == keys.len()).then_some(())
+    });
+}
+
 fn write_checkpoint(client: &Client, directory: &TempDir) -> Checkpoint {
     client.write_checkpoint_and_stop(directory.path()).unwrap()
 }
@@ -136,8 +145,9 @@ fn restore_cluster(checkpoint: &Checkpoint) -> (TestCluster, Client) {
 
 /// Removes what format version 1 does not store: step numbers, in actors and in votes.
 fn convert_to_version_1(checkpoint: &Checkpoint, directory: &TempDir) -> Checkpoint {
-    let (reader, manifest) =
+    let (reader, mut manifest) =
         CheckpointReader::new(File::open(checkpoint.get_path()).unwrap()).unwrap();
+    manifest.description.voter_groups = Default::default();
     let path = directory.path().join("version-1");
     let mut writer = CheckpointWriter::new(File::create(&path).unwrap(), &manifest).unwrap();
     let records: Vec<Record> = reader.map(Result::unwrap).collect();
@@ -324,29 +334,14 @@ fn paused_layer_of_version_1_votes_for_the_next_step_of_its_recipient() {
     let checkpoint = convert_to_version_1(&write_checkpoint(&client, &directory), &directory);
     let (_cluster, client) = restore_cluster(&checkpoint);
     let plan = build_plan(2..5, |step| vec![Inferred(vec![0], step)]);
-    run_turn(&client, 1, vec![SetVoters(vec![2]), plan]);
+    run_turn(&client, 1, vec![Skip(2), SetVoters(vec![2]), plan]);
     run_turn(&client, 2, (2..5).map(|step| Inferred(vec![1], step)).collect());
     check_steps(&client, 0, 0, &[1; 5]);
 }
 
-/// Restores with code that has no step handler, so that the journals have the records unchanged.
-fn start_on_journals(checkpoint: &Checkpoint) -> (TestCluster, Client) {
-    let app = App::new("vote-numbering", 1).register::<Module>();
-    let mut cluster = TestCluster::prepare(app, Limits::default());
-    cluster.timeouts.idle_pair = Duration::from_secs(3600);
-    cluster.start_all();
-    Client::restore_cluster(&cluster.file, &cluster.app, checkpoint, Duration::from_secs(120))
-        .unwrap();
-    cluster.stop_all();
-    cluster.app = build_app();
-    cluster.start_all();
-    let client = cluster.connect("driver");
-    (cluster, client)
-}
-
 /// Actors 0 and 1 vote for each other and for actor 2. Those in `paused_keys` remove their voters in
-/// step 2, in which neither votes. After `upgrade`, a message resumes them.
-fn check_paused_actors(paused_keys: &[u64], upgrade: fn(&Checkpoint) -> (TestCluster, Client)) {
+/// step 2, in which neither votes. After an upgrade, a message resumes them.
+fn check_paused_actors(paused_keys: &[u64]) {
     let run_steps = |client: &Client, steps: std::ops::Range<u64>| {
         for key in 0..2 {
             let vote = |step| Inferred(vec![1 - key, 2], step);
@@ -372,30 +367,31 @@ fn check_paused_actors(paused_keys: &[u64], upgrade: fn(&Checkpoint) -> (TestClu
     run_steps(&client, 0..3);
     let directory = TempDir::new().unwrap();
     let checkpoint = convert_to_version_1(&write_checkpoint(&client, &directory), &directory);
-    let (_cluster, client) = upgrade(&checkpoint);
+    let (_cluster, client) = restore_cluster(&checkpoint);
+    wait_for_unknown_steps(&client, paused_keys);
+    paused_keys.iter().for_each(|key| run_turn(&client, *key, vec![Skip(3)]));
     run_steps(&client, 3..8);
     check_steps(&client, 2, 0, &[2; 8]);
 }
 
 #[test]
-fn votes_of_paused_actors_in_journals_of_version_1_are_not_discarded() {
-    check_paused_actors(&[0, 1], start_on_journals);
+fn paused_actors_of_version_1_do_not_restart_at_step_0() {
+    check_paused_actors(&[0, 1]);
 }
 
 #[test]
 fn paused_actor_in_a_checkpoint_of_version_1_takes_the_votes_of_one_with_voters() {
-    check_paused_actors(&[1], restore_cluster);
+    check_paused_actors(&[1]);
 }
 
 #[test]
-fn receiver_in_journals_whose_type_gains_steps_starts_at_step_0() {
-    let mut cluster = TestCluster::start(App::new("vote-numbering", 1).register::<Module>());
+fn receiver_whose_type_gains_steps_starts_at_step_0() {
+    let cluster = TestCluster::start(App::new("vote-numbering", 1).register::<Module>());
     let client = cluster.connect("driver");
     run_turn(&client, 1, vec![Greet(0)]);
     wait_until("the greeting is handled", || client.read(Address::<Module>::new(0)).unwrap());
-    cluster.stop_all();
-    cluster.app = build_app();
-    cluster.start_all();
+    let directory = TempDir::new().unwrap();
+    let (_cluster, client) = restore_cluster(&write_checkpoint(&client, &directory));
     start_pair(&client, 5, 2);
     check_steps(&client, 0, 0, &[2, 2, 1, 2, 2]);
 }
@@ -412,43 +408,39 @@ fn restore_rewired_actor() -> (TestCluster, Client) {
     restore_cluster(&checkpoint)
 }
 
-/// Under version 1, the votes of an actor that is not named wait until it is. Here the even steps take
-/// those of voter 1, and the odd ones those of voter 2.
 #[test]
-fn actor_of_version_1_that_alternates_between_voters_takes_all_their_votes() {
+fn rewired_actor_of_version_1_runs_messages_and_no_step_until_it_skips() {
     let (_cluster, client) = restore_rewired_actor();
-    let plan = build_plan(1..8, |step| vec![SetVoters(vec![2 - step % 2])]);
-    run_turn(&client, 0, vec![SetVoters(vec![1]), plan]);
-    for key in 1..=2 {
-        run_turn(&client, key, [1, 3, 5].map(|offset| Inferred(vec![0], key + offset)).into());
-    }
-    let module = wait_until("the steps have run", || {
-        assert_eq!(read_faults(&client).next(), None);
-        client.read(Address::<Module>::new(0)).unwrap().filter(|module| module.steps.len() == 8)
+    wait_for_unknown_steps(&client, &[0]);
+    (1..=2).for_each(|key| run_turn(&client, key, vec![Explicit(vec![0], 2)]));
+    let address = Address::<Module>::new(0);
+    wait_until("both votes have arrived", || {
+        client.inspect(address).unwrap()?.step.filter(|step| step.missing_voters.is_empty())
     });
-    assert_eq!(module.steps[2..], Vec::from_iter((2..8).map(|step| (None, vec![step]))));
-}
-
-/// A known issue: version 1 has not stored the step.
-#[test]
-#[should_panic(expected = "(None, [2, 2])")]
-fn rewired_actor_of_version_1_has_step_numbers() {
-    let (_cluster, client) = restore_rewired_actor();
-    (1..=2).for_each(|key| run_turn(&client, key, vec![Inferred(vec![0], 2)]));
+    // A ready step would run before the second of these messages.
+    (0..2).for_each(|_| run_turn(&client, 0, vec![]));
+    assert_eq!(client.read(address).unwrap().unwrap().steps.len(), 2);
+    run_turn(&client, 0, vec![Skip(2)]);
     check_steps(&client, 0, 0, &[1, 2, 2]);
 }
 
 #[test]
-fn rewired_actor_of_version_1_continues_without_step_numbers_until_it_skips() {
+fn rewired_actor_of_version_1_cannot_vote_until_it_skips() {
     let (_cluster, client) = restore_rewired_actor();
-    let read_step = |index: usize| {
-        wait_until("the step has run", || {
-            client.read(Address::<Module>::new(0)).unwrap()?.steps.get(index).cloned()
-        })
-    };
-    (1..=2).for_each(|key| run_turn(&client, key, vec![Inferred(vec![0], 2)]));
-    assert_eq!(read_step(2), (None, vec![2, 2]));
-    run_turn(&client, 0, vec![Skip(3)]);
-    (1..=2).for_each(|key| run_turn(&client, key, vec![Explicit(vec![0], 3)]));
-    assert_eq!(read_step(3), (Some(3), vec![3, 3]));
+    client.send(Address::<Module>::new(0), &vec![Explicit(vec![1], 2)]).unwrap();
+    let (_, error) =
+        wait_until("an actor is suspended", || client.list_suspended_actors().unwrap().pop());
+    assert!(error.contains("Call skip_to_step"), "{error}");
+}
+
+#[test]
+fn votes_that_arrive_while_the_step_is_unknown_are_checked_after_a_skip_to_step_0() {
+    let (_cluster, client) = restore_rewired_actor();
+    (1..=2).for_each(|key| run_turn(&client, key, vec![Explicit(vec![0], 2)]));
+    wait_until("both votes have arrived", || {
+        let step = client.inspect(Address::<Module>::new(0)).unwrap()?.step;
+        step.filter(|step| step.missing_voters.is_empty())
+    });
+    run_turn(&client, 0, vec![Skip(0)]);
+    check_suspended(&client, "has sent no vote for step 0");
 }

@@ -9,7 +9,7 @@ use seqmail::{
 use serde::Serialize;
 use serde_json::Value;
 
-use crate::status::{SequenceGap, ShardState, list_shard_states};
+use crate::status::{SequenceGap, ShardState, describe_unknown_step, list_shard_states};
 
 #[derive(Debug, Serialize)]
 pub(super) struct ActorReport {
@@ -37,7 +37,7 @@ pub(super) struct Details {
     pub handled_total: u64,
     pub senders: Vec<Pair>,
     pub recipients: Vec<Pair>,
-    /// The handler's whole error, if the actor is suspended.
+    /// The handler's whole error, if the actor is suspended, or why it runs no step.
     pub error: Option<String>,
     pub sequence_gaps: Vec<SequenceGap>,
     /// `None` until a turn is recorded.
@@ -134,6 +134,9 @@ impl Details {
                 .collect(),
             error: faults.clone().find_map(|fault| match fault {
                 ActorFault::Suspended { error, .. } => Some(error.clone()),
+                ActorFault::UnknownStep { actor } => {
+                    Some(describe_unknown_step(&app.format_address(*actor)))
+                }
                 ActorFault::SequenceGap { .. } => None,
             }),
             sequence_gaps: faults.filter_map(|fault| SequenceGap::from_fault(fault, app)).collect(),

@@ -16,7 +16,7 @@ use super::latest_checkpoint::get_checkpoint_name;
 use super::records::{Outcome, Status, StopRequest};
 use super::shared_file::read_text;
 use super::stalls::StallMonitor;
-use crate::status::check_serving;
+use crate::status::{check_serving, describe_unknown_step};
 
 /// Turns a run that cannot finish into a failure, so that it does not use up its allocation.
 pub struct Monitor {
@@ -196,11 +196,14 @@ fn has_empty_disk(node: &NodeReport) -> bool {
     node.status.as_ref().is_some_and(|status| status.table_version == 0)
 }
 
-/// Returns a description for each actor that is suspended or has a sequence gap.
+/// Returns a description for each actor that has a fault.
 pub fn describe_faults(status: &ClusterStatus, app: &App) -> BTreeMap<ActorId, String> {
     let describe = |fault: &ActorFault| match *fault {
         ActorFault::Suspended { actor, ref error } => {
             (actor, format!("actor {} is suspended: {error}", app.format_address(actor)))
+        }
+        ActorFault::UnknownStep { actor } => {
+            (actor, describe_unknown_step(&app.format_address(actor)))
         }
         ActorFault::SequenceGap { sender, recipient, expected, .. } => {
             let [from, to] = [sender, recipient].map(|actor| app.format_address(actor));

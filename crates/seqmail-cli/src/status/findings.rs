@@ -5,13 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use seqmail::metrics::Severity;
 use seqmail::{ClusterStatus, NodeFailure, summarize_error};
 
-use super::report::{NodeRow, NodeState, Replica, Report, ShardState, SuspendedActor};
+use super::report::{
+    NodeRow, NodeState, Replica, Report, ShardState, SuspendedActor, describe_unknown_step,
+};
 use super::verdict::{Finding, Health, MAX_DETAIL_COUNT, Verdict, format_names};
 use crate::format::format_variant;
 use crate::launch::LaunchState;
 
 /// A cause precedes its effects.
-const CHECKS: [fn(&Report, &ClusterStatus) -> Vec<Finding>; 13] = [
+const CHECKS: [fn(&Report, &ClusterStatus) -> Vec<Finding>; 14] = [
     check_run_phase,
     check_conflicts,
     check_diverged_nodes,
@@ -20,6 +22,7 @@ const CHECKS: [fn(&Report, &ClusterStatus) -> Vec<Finding>; 13] = [
     check_awaited_nodes,
     check_unavailable_shards,
     check_suspended_actors,
+    check_unknown_steps,
     check_delays,
     check_nodes,
     check_controller,
@@ -299,6 +302,13 @@ fn check_suspended_actors(report: &Report, _: &ClusterStatus) -> Vec<Finding> {
     let finding = Finding::new(Health::Stalled, describe(first));
     let finding = finding.with_location(Some(first.actor.clone()), first.machine.clone());
     vec![finding.with_details(others.iter().map(describe))]
+}
+
+fn check_unknown_steps(report: &Report, _: &ClusterStatus) -> Vec<Finding> {
+    let Some((first, others)) = report.unknown_steps.split_first() else { return Vec::new() };
+    let finding = Finding::new(Health::Stalled, describe_unknown_step(first));
+    let details = others.iter().map(|actor| format!("actor {actor} has an unknown step"));
+    vec![finding.with_location(Some(first.clone()), None).with_details(details)]
 }
 
 fn check_delays(report: &Report, _: &ClusterStatus) -> Vec<Finding> {

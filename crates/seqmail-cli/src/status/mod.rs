@@ -27,7 +27,8 @@ pub use self::events::EventsArguments;
 pub(crate) use self::monitor::{Monitor, Rates, Totals};
 pub(crate) use self::poller::{Poll, Poller};
 pub(crate) use self::report::{
-    NodeLoad, NodeRow, Report, SequenceGap, ShardCounts, ShardState, list_shard_states,
+    NodeLoad, NodeRow, Report, SequenceGap, ShardCounts, ShardState, describe_unknown_step,
+    list_shard_states,
 };
 pub(crate) use self::timeline::{EventRow, Timeline};
 pub(crate) use self::verdict::{Health, Verdict};

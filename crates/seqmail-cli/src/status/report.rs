@@ -45,6 +45,8 @@ pub(crate) struct Report {
     /// The shards that do not commit.
     pub unavailable_shards: Vec<UnavailableShard>,
     pub suspended_actors: Vec<SuspendedActor>,
+    /// The actors whose step an earlier release has not stored.
+    pub unknown_steps: Vec<String>,
     pub sequence_gaps: Vec<SequenceGap>,
     pub slow_actors: Vec<SlowActor>,
     /// The likeliest origin of a stall is first.
@@ -179,6 +181,7 @@ impl Report {
             shard_counts: BTreeMap::new(),
             unavailable_shards: Vec::new(),
             suspended_actors: Vec::new(),
+            unknown_steps: Vec::new(),
             sequence_gaps: Vec::new(),
             slow_actors: list_slow_actors(cluster, app),
             blocking_voters: list_blocking_voters(cluster, app),
@@ -247,6 +250,8 @@ impl Report {
         if let ActorFault::Suspended { actor, error } = fault {
             let (actor, error) = (app.format_address(*actor), error.clone());
             self.suspended_actors.push(SuspendedActor { actor, machine: machine.cloned(), error });
+        } else if let ActorFault::UnknownStep { actor } = fault {
+            self.unknown_steps.push(app.format_address(*actor));
         }
     }
 }
@@ -260,6 +265,13 @@ impl ShardState {
         Self::Unreachable,
         Self::Stopped,
     ];
+}
+
+pub(crate) fn describe_unknown_step(actor: &str) -> String {
+    format!(
+        "actor {actor} has an unknown step, which an earlier release has not stored; call \
+         skip_to_step with its next step in a message or timer handler"
+    )
 }
 
 impl SequenceGap {

@@ -12,7 +12,7 @@ use serde::Serialize;
 
 use super::delays::describe_delay;
 use super::failure_times::resolve_failures;
-use super::report::SequenceGap;
+use super::report::{SequenceGap, describe_unknown_step};
 use super::verdict::{Health, format_names};
 use crate::format::{Timestamp, escape_controls, format_seconds, format_table};
 
@@ -327,6 +327,9 @@ fn describe_fault(
             let (actor, time) =
                 (app.format_address(*actor), format_seconds(duration.as_secs_f64()));
             (Health::Stalled, format!("actor {actor} suspended for {time}{note}: {error}"))
+        }
+        ActorFault::UnknownStep { actor } => {
+            (Health::Stalled, describe_unknown_step(&app.format_address(*actor)) + &note)
         }
         ActorFault::SequenceGap { .. } => {
             let gap = SequenceGap::from_fault(fault, app).map(|gap| gap.to_string());

@@ -9,8 +9,10 @@ use super::Record;
 use crate::format::codec::Reader;
 use crate::format::{DecodeError, decode_value, encode_value};
 use crate::io::MAX_FRAME_BYTES;
+use crate::migration::ManifestVersion3;
 use crate::placement::ShardMap;
 use crate::time::WallTime;
+use crate::turn::VoterGroups;
 
 const MAGIC: [u8; 8] = *b"SEQMAILC";
 /// The version of the blocks, the manifest and the records.
@@ -37,6 +39,8 @@ pub struct RunDescription {
     pub application_version: String,
     /// A JSON object.
     pub configuration: String,
+    /// Of every type that any node knew. Empty in format versions 1 to 3.
+    pub voter_groups: VoterGroups,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -67,7 +71,6 @@ pub struct CheckpointReader<R> {
     content: Vec<u8>,
     content_offset: usize,
     is_finished: bool,
-    version: u32,
 }
 
 impl<W: Write> CheckpointWriter<W> {
@@ -115,7 +118,6 @@ impl<R: Read> CheckpointReader<R> {
             content: Vec::new(),
             content_offset: 0,
             is_finished: false,
-            version: 0,
         };
         match reader.read_array() {
             Ok(MAGIC) => reader.digest.update(&MAGIC),
@@ -124,21 +126,21 @@ impl<R: Read> CheckpointReader<R> {
         }
         let version = reader.read_array()?;
         reader.digest.update(&version);
-        reader.version = u32::from_le_bytes(version);
-        if !(1..=FILE_VERSION).contains(&reader.version) {
-            return Err(FileError::Version(reader.version));
+        let version = u32::from_le_bytes(version);
+        if !(1..=FILE_VERSION).contains(&version) {
+            return Err(FileError::Version(version));
         }
         if reader.read_block()? != MANIFEST_BLOCK {
             return Err(reader.describe_damage(DecodeError("it is not the manifest")));
         }
-        let manifest = decode_value(&reader.content).and_then(Manifest::validate);
-        let manifest = manifest.map_err(|cause| reader.describe_damage(cause))?;
+        let manifest = match version {
+            ..=3 => decode_value::<ManifestVersion3>(&reader.content).map(Manifest::from),
+            _ => decode_value(&reader.content),
+        };
+        let manifest =
+            manifest.and_then(Manifest::validate).map_err(|cause| reader.describe_damage(cause))?;
         reader.content.clear();
         Ok((reader, manifest))
-    }
-
-    pub fn get_format_version(&self) -> u32 {
-        self.version
     }
 
     /// Returns `None` after the last block.

@@ -5,7 +5,7 @@
 
 mod audit;
 mod backlog;
-mod base_counts;
+mod conversion;
 mod file;
 mod import;
 mod queued_messages;
@@ -14,10 +14,11 @@ mod record;
 mod tests;
 mod validation;
 mod vote_graph;
+mod voter_group_change;
 
 pub use audit::{AuditReport, Auditor, Mismatch};
 pub use backlog::{Backlog, BacklogCounter, Queue};
-pub use base_counts::BaseCounts;
+pub use conversion::{Conversion, ConversionBuilder};
 pub use file::{CheckpointReader, CheckpointWriter, FileError, Manifest, RunDescription};
 pub use import::{ImportBatch, ImportRouter};
 pub use queued_messages::QueuedMessageCheck;

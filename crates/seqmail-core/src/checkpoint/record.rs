@@ -113,6 +113,16 @@ impl Record {
         }
     }
 
+    /// Iterates over the (sender, recipient) and the sequence number of each of the record's messages.
+    pub(crate) fn iter_messages(&self) -> impl Iterator<Item = ((ActorId, ActorId), u64)> {
+        let sender = match self {
+            Self::Actor(actor) => actor.id,
+            Self::Sent { sender, .. } | Self::Parked { sender, .. } => *sender,
+        };
+        let messages = self.get_deliveries().iter().filter(|it| it.kind != DeliveryKind::Close);
+        messages.map(move |delivery| ((sender, delivery.recipient), delivery.sequence))
+    }
+
     /// An item is an actor or a delivery. A shard's image shows how many it has imported.
     pub(crate) fn get_item_count(&self) -> u64 {
         self.get_deliveries().len().max(1) as u64

@@ -26,12 +26,12 @@ pub enum ValidationError {
     #[error("it has group {group} with Placement::{found:?}, and the application has another")]
     OtherPlacement { group: GroupId, found: Placement },
     #[error(
-        "it has queued ordinary messages from actor {sender} to actor {recipient}, which this code \
-         would take for votes, because the sender's group is a new voter group (pairs with such \
-         messages: {pair_count}). Restore it with the earlier code, stop those sends, and write a \
-         checkpoint once the messages are handled"
+        "this code changes whether group {} is a voter group of group {}, and messages from actor \
+         {sender} to actor {recipient} are queued (pairs with such messages: {pair_count}). Restore \
+         it with the earlier voter groups, and write a checkpoint once those messages are handled",
+        sender.group, recipient.group
     )]
-    QueuedOrdinaryMessages { sender: ActorId, recipient: ActorId, pair_count: u64 },
+    QueuedMessages { sender: ActorId, recipient: ActorId, pair_count: u64 },
 }
 
 impl Inventory {

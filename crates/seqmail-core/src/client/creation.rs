@@ -13,6 +13,7 @@ use crate::id::{ConnectionId, NodeId};
 use crate::placement::{RunPhase, ShardMap, Table, build_genesis_table};
 use crate::status::NodeStatus;
 use crate::time::Instant;
+use crate::turn::VoterGroups;
 
 /// Longer than the probe interval, so that a node which got the table from a peer has shown it.
 const REPEAT_DELAY: Duration = Duration::from_millis(400);
@@ -26,14 +27,20 @@ pub(super) struct Creation {
     pub operation_id: OperationId,
     /// Chosen once, and then sent to the nodes that have no table.
     genesis: Option<Table>,
-    /// The checkpoint id and the shard map of a cluster that starts in the phase `Restoring`.
-    restore: Option<(u64, ShardMap)>,
+    restore: Option<Restore>,
     recipients: BTreeSet<ConnectionId>,
     step_time: Instant,
     repeat_time: Instant,
     poll_time: Instant,
     /// The durable Raft voters that each controller member last reported.
     voters: BTreeMap<NodeId, Vec<NodeId>>,
+}
+
+/// What the table of a cluster has that starts in the phase `Restoring`.
+pub(super) struct Restore {
+    pub checkpoint_id: u64,
+    pub shard_map: ShardMap,
+    pub voter_groups: VoterGroups,
 }
 
 /// A seed node that has completed its handshake.
@@ -44,7 +51,7 @@ struct Seed<'a> {
 }
 
 impl Creation {
-    pub fn new(operation_id: OperationId, restore: Option<(u64, ShardMap)>) -> Self {
+    pub fn new(operation_id: OperationId, restore: Option<Restore>) -> Self {
         Self {
             operation_id,
             genesis: None,
@@ -78,6 +85,10 @@ impl Creation {
                 let node = links.get_node(connection).cloned();
                 seeds.extend(node.map(|node| Seed { address, connection, node }));
             }
+        }
+        // A node may restart with another program before it gets the table.
+        if let Err(error) = check_voter_groups(&seeds, self.restore.as_ref(), links) {
+            return Some(Err(error.into()));
         }
         if self.genesis.is_none() {
             if let Err(error) = check_seed_code(&seeds, links) {
@@ -174,10 +185,27 @@ fn check_seed_code(seeds: &[Seed], links: &Links) -> Result<(), CreationError> {
     })
 }
 
+fn check_voter_groups(
+    seeds: &[Seed],
+    restore: Option<&Restore>,
+    links: &Links,
+) -> Result<(), CreationError> {
+    let mut expected = restore.map(|restore| restore.voter_groups.clone()).unwrap_or_default();
+    for seed in seeds {
+        let Some(code) = links.get_code(seed.connection) else { continue };
+        expected.check_agreement(&code.voter_groups).map_err(|mismatch| {
+            let (address, mismatch) = (seed.address.to_owned(), mismatch.into());
+            CreationError::OtherVoterGroups { address, mismatch }
+        })?;
+        expected.add_missing_types(&code.voter_groups);
+    }
+    Ok(())
+}
+
 /// Returns the table to send, or `None` while more answers are needed.
 fn choose_genesis(
     seeds: &[Seed],
-    restore: Option<&(u64, ShardMap)>,
+    restore: Option<&Restore>,
     links: &mut Links,
     routing: &Routing,
 ) -> Result<Option<Table>, CreationError> {
@@ -186,9 +214,10 @@ fn choose_genesis(
     let Some(newest) = newest.filter(|seed| seed.node.table_version > 0) else {
         let nodes: Vec<_> = seeds.iter().map(|seed| seed.node.clone()).collect();
         let mut genesis = has_all_seeds.then(|| build_genesis_table(&nodes)).transpose()?;
-        if let Some((table, (checkpoint_id, shard_map))) = genesis.as_mut().zip(restore) {
-            table.run.phase = RunPhase::Restoring { checkpoint_id: *checkpoint_id };
-            table.shard_map.graphs.clone_from(&shard_map.graphs);
+        if let Some((table, restore)) = genesis.as_mut().zip(restore) {
+            table.run.phase = RunPhase::Restoring { checkpoint_id: restore.checkpoint_id };
+            table.shard_map.graphs.clone_from(&restore.shard_map.graphs);
+            table.voter_groups.clone_from(&restore.voter_groups);
             table.assign_creation_id();
         }
         return Ok(genesis);

@@ -2,6 +2,7 @@
 //! its output until all had one, and then the snapshots are read.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::mem;
 use std::sync::Arc;
 
 use super::SnapshotStep;
@@ -167,10 +168,12 @@ impl Cut {
             return false;
         }
         match (self.stage, reply) {
-            (Stage::Taking, SnapshotReply::Taken { table_version, description }) => {
+            (Stage::Taking, SnapshotReply::Taken { table_version, description, voter_groups }) => {
                 if let Some(description) = description {
-                    self.description = *description;
+                    let voter_groups = mem::take(&mut self.description.voter_groups);
+                    self.description = RunDescription { voter_groups, ..*description };
                 }
+                self.description.voter_groups.add_missing_types(&voter_groups);
                 self.table_version = self.table_version.max(table_version);
             }
             (Stage::Confirming, SnapshotReply::Confirmed) => self.unread.push_back(shard),

@@ -5,6 +5,7 @@ use crate::format::code::CodeMismatch;
 use crate::format::handshake::HandshakeError;
 use crate::id::CreationId;
 use crate::placement::GenesisError;
+use crate::turn::VoterGroupMismatch;
 
 /// Why one node did not answer.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -50,6 +51,12 @@ pub enum CreationError {
     ClusterFileUsed { creation_id: CreationId },
     #[error("node {} rejects node {}: {error}", addresses[0], addresses[1])]
     OtherCode { addresses: Box<[String; 2]>, error: Box<CodeMismatch> },
+    #[error(
+        "node {address} has group {} with the voter groups {:?} instead of {:?}; start every node \
+         with one program, and run `restore` with the nodes' program",
+        mismatch.group, mismatch.found, mismatch.expected
+    )]
+    OtherVoterGroups { address: String, mismatch: Box<VoterGroupMismatch> },
     #[error(transparent)]
     Genesis(#[from] GenesisError),
 }

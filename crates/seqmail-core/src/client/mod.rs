@@ -28,7 +28,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use self::administration::Administrations;
-use self::creation::Creation;
+use self::creation::{Creation, Restore};
 pub use self::error::{CreationError, NodeFailure, OperationError, SessionError};
 use self::imports::Imports;
 use self::links::Links;
@@ -48,6 +48,7 @@ use crate::id::{ActorId, ConnectionId, CreationId, ShardId};
 use crate::io::{CloseReason, NetworkEvent};
 use crate::placement::{ShardMap, Table};
 use crate::time::Instant;
+use crate::turn::VoterGroups;
 
 /// The resolution of retries and timeouts while an operation is outstanding.
 const BUSY_TICK: Duration = Duration::from_millis(10);
@@ -221,8 +222,9 @@ impl ClientCore {
         &mut self,
         checkpoint_id: u64,
         shard_map: ShardMap,
+        voter_groups: VoterGroups,
     ) -> OperationId {
-        self.start_creation(Some((checkpoint_id, shard_map)))
+        self.start_creation(Some(Restore { checkpoint_id, shard_map, voter_groups }))
     }
 
     /// Completes with `Reply::Done` once all `batches` have committed. Each shard takes its batches
@@ -383,7 +385,7 @@ impl ClientCore {
         OperationId(self.next_operation_id)
     }
 
-    fn start_creation(&mut self, restore: Option<(u64, ShardMap)>) -> OperationId {
+    fn start_creation(&mut self, restore: Option<Restore>) -> OperationId {
         assert!(self.creation.is_none(), "a cluster creation is already outstanding");
         let operation_id = self.start_operation();
         self.creation = Some(Creation::new(operation_id, restore));

@@ -14,7 +14,7 @@ use crate::checkpoint::{ImportBatch, RunDescription};
 use crate::id::{ActorId, GroupId, NodeId, ShardId};
 use crate::placement::{GraphMap, LostRecords, RunLimits, RunPhase, RunState, Table, TableDelta};
 use crate::status::NodeStatus;
-use crate::turn::SendError;
+use crate::turn::{SendError, VoterGroups};
 
 /// Chosen by the client, and echoed in the response.
 pub type RequestId = u64;
@@ -121,7 +121,11 @@ pub enum SnapshotContent {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SnapshotReply {
     /// Only shard 0 has the `description`.
-    Taken { table_version: u64, description: Option<Box<RunDescription>> },
+    Taken {
+        table_version: u64,
+        description: Option<Box<RunDescription>>,
+        voter_groups: VoterGroups,
+    },
     /// The copy is committed, and no primary released later output before the `Confirm`.
     Confirmed,
     /// Whole `Record`s.

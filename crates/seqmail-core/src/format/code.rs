@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::id::GroupId;
+use crate::turn::VoterGroups;
 
 /// The content of a program, independent of its path and of its declared name and version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +24,8 @@ pub struct NodeCode {
     pub replaced_id: Option<String>,
     /// For each group that this code or any earlier one on the node's data directory has registered.
     pub is_graph_placed: BTreeMap<GroupId, bool>,
+    /// For the same groups, and for those of the table.
+    pub voter_groups: VoterGroups,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -28,7 +28,7 @@ use crate::journal::Lsn;
 use crate::metrics::{Counters, Delay, DelayCause, MissingVote, NodeMetrics, Severity, SlowTurn};
 use crate::placement::*;
 use crate::status::{ActorFault, LinkTraffic, NodeStatus, ShardStatus};
-use crate::turn::{Pacing, SendError, Timer};
+use crate::turn::{Pacing, SendError, Timer, VoterGroups};
 
 const ACTOR: ActorId = ActorId { group: 3, key: 300 };
 const PEER: ActorId = ActorId { group: 4, key: 5 };
@@ -401,9 +401,14 @@ impl Listing {
             application_name: "a".into(),
             application_version: "1".into(),
             configuration: "{}".into(),
+            voter_groups: VoterGroups::default(),
         };
         self.add_enum(&[
-            SnapshotReply::Taken { table_version: 2, description: Some(description.into()) },
+            SnapshotReply::Taken {
+                table_version: 2,
+                description: Some(description.into()),
+                voter_groups: build_voter_groups(),
+            },
             SnapshotReply::Confirmed,
             SnapshotReply::Part { records: BODY, is_last: true },
             SnapshotReply::Failed,
@@ -456,6 +461,7 @@ impl Listing {
         self.add_enum(&[
             ActorFault::Suspended { actor: ACTOR, error: "e".into() },
             ActorFault::SequenceGap { sender: PEER, recipient: ACTOR, expected: 1, received: 2 },
+            ActorFault::UnknownStep { actor: ACTOR },
         ]);
     }
 }
@@ -466,7 +472,12 @@ fn build_hello() -> Hello {
         NodeHello { node_id: NODE, incarnation: INCARNATION, address, machine, table_version: 2 };
     let version = CodeVersion { id: "c".into(), parts: [("f".into(), "d".into())].into() };
     let is_graph_placed = [(3, true)].into();
-    let code = Some(NodeCode { version, replaced_id: Some("b".into()), is_graph_placed });
+    let code = Some(NodeCode {
+        version,
+        replaced_id: Some("b".into()),
+        is_graph_placed,
+        voter_groups: build_voter_groups(),
+    });
     Hello {
         cluster_id: 1,
         creation_id: Some(CreationId(16)),
@@ -498,6 +509,10 @@ fn build_delta() -> TableDelta {
         run: Some(run),
         limits: Some(build_table().limits),
     }
+}
+
+fn build_voter_groups() -> VoterGroups {
+    [(3, &[2, 3][..])].into()
 }
 
 fn build_table() -> Table {
@@ -556,6 +571,7 @@ fn build_table() -> Table {
             value: RunLimits { step_limits: Some([(1, 18)].into()), are_timers_held: true },
         },
         creation_id: CreationId(16),
+        voter_groups: build_voter_groups(),
     }
 }
 

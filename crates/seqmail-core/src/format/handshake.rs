@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::code::{CodeMismatch, NodeCode, check_code};
 use super::{DecodeError, WIRE_VERSION, append_value, decode_value};
 use crate::id::{CreationId, GroupId, Incarnation, NodeId};
+use crate::turn::VoterGroupMismatch;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hello {
@@ -58,6 +59,12 @@ pub enum HandshakeError {
     Code(#[from] Box<CodeMismatch>),
     #[error("the peer has another placement for group {0}, and a group's placement never changes")]
     Placement(GroupId),
+    #[error(
+        "the peer has group {} with the voter groups {:?}, and this node has {:?}; only the restore \
+         of a checkpoint can change them",
+        .0.group, .0.found, .0.expected
+    )]
+    VoterGroups(Box<VoterGroupMismatch>),
     #[error(transparent)]
     Malformed(#[from] DecodeError),
 }
@@ -100,11 +107,14 @@ impl Hello {
             }
             _ => {
                 check_code(self.code.as_ref(), peer.code.as_ref())?;
-                let codes = self.code.as_ref().zip(peer.code.as_ref());
-                match codes.and_then(|(local, peer)| local.find_changed_placement(peer)) {
-                    Some(group) => Err(HandshakeError::Placement(group)),
-                    None => Ok(peer),
+                if let Some((local, peer)) = self.code.as_ref().zip(peer.code.as_ref()) {
+                    if let Some(group) = local.find_changed_placement(peer) {
+                        return Err(HandshakeError::Placement(group));
+                    }
+                    (local.voter_groups.check_agreement(&peer.voter_groups))
+                        .map_err(|mismatch| HandshakeError::VoterGroups(mismatch.into()))?;
                 }
+                Ok(peer)
             }
         }
     }

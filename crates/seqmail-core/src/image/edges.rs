@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::operation::{EDGE_CHANGE, write_value};
 use super::{ActorImage, ShardLog, Slot};
 use crate::id::ActorId;
-use crate::turn::{EdgeHistory, VotePosition};
+use crate::turn::EdgeHistory;
 
 /// An actor keeps the last step of this many former voters whose pairs are reclaimed.
 const MAX_RECLAIMED_VOTER_COUNT: usize = 16;
@@ -16,7 +16,8 @@ pub(crate) enum EdgeChange {
     AddReclaimableRecipient(ActorId),
     SetRecipientBase(ActorId, u64),
     SetSenderBase(ActorId, u64),
-    SetEarlyVoteEnd(u64),
+    /// Only format version 3 has written it. It has no effect.
+    Version3EarlyVoteEnd(u64),
     ForgetVoter(ActorId),
 }
 
@@ -33,11 +34,7 @@ impl ActorImage {
         self.outbound.swap_remove(index);
         let Some(history) = &mut self.edge_history else { return };
         history.base_counts.remove(&recipient);
-        if history.reclaimable_recipients.remove(&recipient) {
-            let next_step = self.step_progress.as_ref().map_or(0, |progress| progress.next_step);
-            let early_vote_end = history.early_vote_end;
-            history.forgotten_votes = VotePosition { next_step, early_vote_end };
-        }
+        history.reclaimable_recipients.remove(&recipient);
     }
 
     /// The pair must not be a voter's. The last pair takes its index.
@@ -83,7 +80,7 @@ impl ActorImage {
             EdgeChange::SetSenderBase(sender, count) => {
                 self.vote_history.get_or_insert_default().base_counts.insert(sender, count);
             }
-            EdgeChange::SetEarlyVoteEnd(step) => history.early_vote_end = step,
+            EdgeChange::Version3EarlyVoteEnd(_) => {}
             EdgeChange::ForgetVoter(voter) => {
                 let end_step =
                     self.vote_history.as_mut().and_then(|it| it.voter_ends.remove(&voter));

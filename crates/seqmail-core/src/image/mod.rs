@@ -11,7 +11,6 @@ mod pending;
 mod record;
 mod snapshot;
 mod state;
-mod step_adoption;
 mod steps;
 mod timers;
 mod transfer;

@@ -62,7 +62,7 @@ pub(super) const VOTE_SUMMARY: u8 = 19;
 pub(super) const END_VOTERS: u8 = 20;
 /// An `EdgeChange`, as `postcard`.
 pub(super) const EDGE_CHANGE: u8 = 21;
-/// A `SendSource`, as `postcard`.
+/// A `SendSource`, as `postcard`. Only format version 3 has written it.
 pub(super) const SEND_SOURCE: u8 = 22;
 
 #[inline(always)]

@@ -327,7 +327,7 @@ impl ShardLog {
         self.image.modify_actor(slot).voters = indexes;
     }
 
-    pub(super) fn record_step_progress(&mut self, slot: Slot, progress: &StepProgress) {
+    pub fn record_step_progress(&mut self, slot: Slot, progress: &StepProgress) {
         let stored = self.record_value(STEP_PROGRESS, slot, progress);
         StepProgress::clone_from(stored.step_progress.get_or_insert_default(), progress);
     }

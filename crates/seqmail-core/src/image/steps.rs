@@ -4,12 +4,10 @@ use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
 
-use super::operation::{END_VOTERS, SEND_SOURCE, VOTE_HISTORY, VOTE_SUMMARY};
+use super::operation::{END_VOTERS, VOTE_HISTORY, VOTE_SUMMARY};
 use super::{ActorImage, ShardLog, Slot};
 use crate::prefetch::prefetch;
-use crate::turn::{
-    InitialVotes, SendSource, StepProgress, TurnContext, VoteHistory, VoteSummary, VoterKind,
-};
+use crate::turn::{InitialVotes, StepProgress, TurnContext, VoteHistory, VoteSummary, VoterKind};
 
 static EMPTY_HISTORY: VoteHistory = VoteHistory {
     summary: VoteSummary {
@@ -61,7 +59,7 @@ impl ActorImage {
         self.vote_history.get_or_insert_default().voter_ends.extend(voters);
     }
 
-    /// Returns `None` for a step actor that `adopt_step_actors` has left without step numbers.
+    /// Returns `None` for a step actor of format version 1 whose step is unknown.
     #[inline(always)]
     pub fn get_step_progress(&self) -> Option<&StepProgress> {
         self.step_progress.as_deref().or_else(|| self.state.is_none().then_some(&INITIAL_PROGRESS))
@@ -84,7 +82,7 @@ impl ActorImage {
         self.vote_history.as_deref().into_iter().for_each(prefetch);
     }
 
-    /// Returns the next step, or for an actor without step numbers the most votes of any voter.
+    /// Returns the next step or, if that is unknown, the most votes of any voter.
     pub fn estimate_next_step(&self) -> u64 {
         let counts = self.voters.iter().map(|index| {
             let (history, index) = (self.get_vote_history(), *index as usize);
@@ -113,7 +111,9 @@ impl ShardLog {
             context.voters.as_ref().filter(|voters| !old_voters.eq(voters.iter().copied()));
         let is_numbered = numbering.voter_kind == VoterKind::Numbered;
         let old_progress = actor.step_progress.as_deref().unwrap_or(&INITIAL_PROGRESS);
+        // The votes that arrived while the step was unknown have not been checked.
         let is_rewired = new_voters.is_some()
+            || (is_numbered && actor.get_vote_history().summary.is_unnumbered)
             || (is_numbered && old_progress.voters_step != numbering.progress.voters_step);
         let has_skipped = is_numbered && old_progress.first_step != numbering.progress.first_step;
         let has_voters = new_voters.map_or(actor.voters.len(), Vec::len) > 0;
@@ -156,12 +156,7 @@ impl ShardLog {
         }
     }
 
-    pub fn record_send_source(&mut self, slot: Slot, entry: SendSource) {
-        let actor = self.record_value(SEND_SOURCE, slot, &entry);
-        entry.insert_into(&mut actor.vote_history.get_or_insert_default().send_sources);
-    }
-
-    pub(super) fn record_vote_history(&mut self, slot: Slot, history: VoteHistory) {
+    pub fn record_vote_history(&mut self, slot: Slot, history: VoteHistory) {
         let actor = self.record_value(VOTE_HISTORY, slot, &history);
         actor.vote_history = Some(Box::new(history));
     }

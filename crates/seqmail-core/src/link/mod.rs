@@ -35,6 +35,7 @@ use crate::io::{Frame, FramePart, NetworkCommand};
 use crate::placement::Table;
 use crate::status::LinkTraffic;
 use crate::time::Instant;
+use crate::turn::VoterGroups;
 
 /// A link that carried nothing for this long is closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -200,6 +201,15 @@ impl Links {
 
     pub fn set_code(&mut self, code: NodeCode) {
         self.hello.code = Some(code);
+    }
+
+    pub fn get_own_code(&self) -> Option<&NodeCode> {
+        self.hello.code.as_ref()
+    }
+
+    /// Makes the node reject peers that disagree with `voter_groups`.
+    pub fn add_voter_groups(&mut self, voter_groups: &VoterGroups) {
+        self.hello.code.iter_mut().for_each(|it| it.voter_groups.add_missing_types(voter_groups));
     }
 
     /// Pass 0 while the node is not admitted.

@@ -27,6 +27,7 @@ mod source_pacing;
 mod table;
 mod timer_admission;
 mod turn_summary;
+mod voter_groups;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 // `lendable` gets its locks from here, so that a model checker can replace them.

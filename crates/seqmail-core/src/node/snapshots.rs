@@ -127,7 +127,9 @@ impl Node {
         client.snapshots.insert((snapshot_id, shard), PrimarySnapshot { primary_epoch, content });
         self.count_copied_bytes(connection, byte_count);
         let description = (shard == ShardId(0)).then(|| Box::new(self.description.clone()));
-        Some(SnapshotReply::Taken { table_version: self.tables.get_version(), description })
+        let (table_version, voter_groups) =
+            (self.tables.get_version(), self.collect_voter_groups());
+        Some(SnapshotReply::Taken { table_version, description, voter_groups })
     }
 
     fn read_snapshot(

@@ -56,6 +56,7 @@ pub fn build_genesis_table(nodes: &[NodeHello]) -> Result<Table, GenesisError> {
         recovery,
         limits: Default::default(),
         creation_id,
+        voter_groups: Default::default(),
     };
     let ring = Ring::new(&table);
     let controllers = ring.choose_controllers(&[]);

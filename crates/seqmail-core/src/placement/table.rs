@@ -8,6 +8,7 @@ use super::{Fork, GraphMap, RecoveryState, RunState, ShardLookup, VersionedRunLi
 use crate::format::DecodeError;
 use crate::format::handshake::NodeHello;
 use crate::id::{ActorId, CreationId, Epoch, GroupId, Incarnation, NodeId, Position, ShardId};
+use crate::turn::VoterGroups;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Table {
@@ -23,6 +24,8 @@ pub struct Table {
     pub limits: VersionedRunLimits,
     pub recovery: RecoveryState,
     pub creation_id: CreationId,
+    /// Those for which a restore has converted its checkpoint. Empty after `create`. They never change.
+    pub voter_groups: VoterGroups,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -167,6 +170,13 @@ impl Table {
             })
         };
         self.is_eligible(node_id) && !self.assignments.iter().any(is_moving)
+    }
+
+    /// Whether a complete replica of each shard has been admitted after table `version`.
+    pub fn has_every_shard_restarted(&self, version: u64) -> bool {
+        let has_restarted =
+            |node_id| self.members.get(node_id).is_some_and(|member| member.join_version > version);
+        self.assignments.iter().all(|entry| entry.complete.iter().any(has_restarted))
     }
 
     /// Checks the references that the rest of the code indexes by.

@@ -64,7 +64,9 @@ impl ShardHost {
             handled_total: actor.handled_total,
             senders,
             recipients,
-            faults: suspension.into_iter().chain(gaps.map(|(_, gap)| gap.clone())).collect(),
+            faults: (suspension.into_iter().chain(find_unknown_step(cell, actor)))
+                .chain(gaps.map(|(_, gap)| gap.clone()))
+                .collect(),
         })
     }
 
@@ -89,6 +91,11 @@ impl ShardHost {
                 if index < WHOLE_ERROR_COUNT { error.into() } else { summarize_error(error) };
             ActorFault::Suspended { actor, error }
         })
+    }
+
+    pub(super) fn iter_unknown_steps(&self, log: &ShardLog) -> impl Iterator<Item = ActorFault> {
+        let actors = self.cells.iter().zip(&log.image.actors);
+        actors.filter_map(|(cell, actor)| find_unknown_step(cell, actor))
     }
 
     pub fn iter_running_turns(&self, now: WallTime) -> impl Iterator<Item = SlowTurn> {
@@ -124,6 +131,11 @@ impl ShardHost {
     pub(super) fn get_wait_time(&self, now: Instant, step: &StepState) -> Duration {
         now - step.waiting_since.max(self.started_at)
     }
+}
+
+fn find_unknown_step(cell: &Cell, actor: &ActorImage) -> Option<ActorFault> {
+    (cell.step.is_some() && actor.get_step_progress().is_none())
+        .then_some(ActorFault::UnknownStep { actor: actor.id })
 }
 
 fn get_activity(now: WallTime, cell: &Cell) -> Activity {

@@ -74,6 +74,7 @@ use crate::format::encode_value;
 use crate::id::{ActorId, Epoch, ShardId};
 use crate::image::{ActorImage, ShardLog, Slot};
 use crate::link::Links;
+use crate::migration::migrate_step_actors;
 use crate::outbox::Outbox;
 use crate::placement::ShardMap;
 use crate::status::{ActorFault, ShardStatus};
@@ -160,7 +161,7 @@ impl ShardHost {
         now: Instant,
         log: &mut ShardLog,
     ) -> Self {
-        log.adopt_step_actors(&application);
+        migrate_step_actors(log, &application);
         let mut host = Self {
             shard,
             primary_epoch,
@@ -273,7 +274,9 @@ impl ShardHost {
             parked_bytes: log.image.get_inbox_bytes() as u64,
             uncommitted_records: log.get_covering_index() - log.commit_index,
             standby_lag,
-            faults: self.iter_suspensions().chain(self.gaps.values().cloned()).collect(),
+            faults: (self.iter_suspensions().chain(self.iter_unknown_steps(log)))
+                .chain(self.gaps.values().cloned())
+                .collect(),
         }
     }
 

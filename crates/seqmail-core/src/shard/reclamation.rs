@@ -17,7 +17,6 @@ use rustc_hash::FxHashMap;
 use super::ShardHost;
 use super::inbox::Origin;
 use super::mailbox::{Envelope, Mailbox};
-use super::scheduler::TurnState;
 use crate::config::NodeConfig;
 use crate::format::chunk::{ChunkView, ChunkWriter};
 use crate::format::message::Message;
@@ -26,7 +25,7 @@ use crate::format::{decode_value, encode_value};
 use crate::id::{ActorId, CLIENT_GROUP};
 use crate::image::{ActorImage, ChunkId, EdgeChange, ShardLog, Slot};
 use crate::time::Instant;
-use crate::turn::{Admission, TurnContext};
+use crate::turn::Admission;
 
 /// The longest mailbox that is searched for a single close.
 const MAX_SEARCHED_LENGTH: usize = 64;
@@ -46,8 +45,7 @@ pub(super) struct Reclamation {
     deferred: BTreeMap<(Slot, ActorId), (PairClose, ChunkId)>,
     /// By recipient and sender, how far the current deliveries have moved the pairs that restarted.
     shifts: BTreeMap<Slot, FxHashMap<ActorId, u64>>,
-    /// The descending indexes of idle outbound pairs that wait for a later tick, or for the end of a
-    /// running turn, which marks its votes by what the actor had forgotten at its start.
+    /// The descending indexes of idle outbound pairs that wait for a later tick.
     postponed: BTreeMap<Slot, Vec<usize>>,
 }
 
@@ -150,11 +148,7 @@ impl ShardHost {
         }
         let mut max_count = MAX_TICK_CLOSE_COUNT;
         for slot in self.reclamation.postponed.keys().copied().collect::<Vec<_>>() {
-            if self.cells[slot as usize].schedule.state != TurnState::Running
-                || log.image.actors[slot as usize].get_edge_history().is_none()
-            {
-                max_count -= self.close_postponed_pairs(slot, max_count, log);
-            }
+            max_count -= self.close_postponed_pairs(slot, max_count, log);
         }
         self.reclamation.next_slot = self.reclamation.next_slot.max(end_slot);
         if progress >= 1.0 {
@@ -163,14 +157,16 @@ impl ShardHost {
     }
 
     fn is_reclaimable(&self, sender: &ActorImage, recipient: ActorId) -> bool {
-        let mut sources = sender.get_vote_history().send_sources.iter();
-        if self.application.is_vote(sender.id.group, recipient.group)
-            || sources.any(|entry| entry.is_vote && entry.recipient_group == recipient.group)
-        {
-            let edges = sender.get_edge_history();
-            return edges.is_some_and(|edges| edges.reclaimable_recipients.contains(&recipient));
-        }
-        self.application.groups.contains_key(&recipient.group)
+        !self.may_carry_votes(sender.id, recipient)
+            || sender
+                .get_edge_history()
+                .is_some_and(|it| it.reclaimable_recipients.contains(&recipient))
+    }
+
+    /// A type's voter groups never change, but this code may lack the recipient's type.
+    fn may_carry_votes(&self, sender: ActorId, recipient: ActorId) -> bool {
+        let group = self.application.groups.get(&recipient.group);
+        group.is_none_or(|group| group.voter_groups.contains(&sender.group))
     }
 
     /// Closes those of the actor's first `max_count` postponed pairs that are still idle. Returns how
@@ -191,24 +187,7 @@ impl ShardHost {
         count
     }
 
-    /// Call after the turn's sends and step numbers are recorded.
-    #[inline]
-    pub(super) fn record_edge_changes(
-        &mut self,
-        slot: Slot,
-        context: &TurnContext,
-        log: &mut ShardLog,
-    ) {
-        let edges = log.image.actors[slot as usize].get_edge_history();
-        let end_step = context.numbering.early_vote_end;
-        if end_step > edges.map_or(0, |edges| edges.early_vote_end) {
-            log.record_edge_change(slot, EdgeChange::SetEarlyVoteEnd(end_step));
-        }
-        self.close_postponed_pairs(slot, MAX_TICK_CLOSE_COUNT, log);
-    }
-
     /// Records that the pair's first message follows number `base_count`, if it may carry votes.
-    /// During an upgrade, the sender's code may have a step actor type or a voter group that ours lacks.
     pub(super) fn record_base_count(
         &mut self,
         slot: Slot,
@@ -216,13 +195,8 @@ impl ShardHost {
         base_count: u64,
         log: &mut ShardLog,
     ) {
-        if base_count == 0 {
-            return;
-        }
-        let (step, group) =
-            (&mut self.cells[slot as usize].step, log.image.actors[slot as usize].id.group);
-        step.iter_mut().for_each(|it| it.scan.has_base_counts |= it.is_voter_group(sender.group));
-        if step.is_some() || !self.application.groups.contains_key(&group) {
+        if base_count > 0 && self.may_carry_votes(sender, log.image.actors[slot as usize].id) {
+            self.cells[slot as usize].step.iter_mut().for_each(|it| it.scan.has_base_counts = true);
             log.record_edge_change(slot, EdgeChange::SetSenderBase(sender, base_count));
         }
     }

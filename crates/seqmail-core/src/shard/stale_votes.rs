@@ -80,7 +80,6 @@ impl ShardHost {
         let base_counts = &actor.get_vote_history().base_counts;
         let (next_step, mut stale_indexes, mut has_irregular_vote) =
             (progress.next_step, Vec::new(), false);
-        let mut possible_repetition = None;
         for (index, envelope) in (0..).zip(&cell.mailbox.envelopes) {
             let section = &self.inbox.sections[envelope.section as usize];
             let Message { actor: voter, payload } =
@@ -108,11 +107,6 @@ impl ShardHost {
                         "voter {voter} has sent two votes for step {step}, or one after a vote for \
                          a later step. Send each recipient one vote for each step, in order"
                     ));
-                } else if matches!(vote.step, VoteStep::Backdated { .. })
-                    && actor.get_edge_history().is_some_and(|it| step < it.forgotten_voter_end)
-                {
-                    // A correct voter that the step has ignored can send the same vote.
-                    possible_repetition = Some((voter, step));
                 }
                 pair.stale_count += 1;
                 stale_indexes.push(index);
@@ -134,13 +128,6 @@ impl ShardHost {
                 pair.kept_count += 1;
                 has_irregular_vote |= step != expected;
             }
-        }
-        if let Some((voter, step)) = possible_repetition {
-            tracing::warn!(
-                actor = %actor.id, %voter, step,
-                "discarded a vote for a past step whose voters are no longer known. If that step \
-                 named the voter, it has sent two votes for it"
-            );
         }
         let has_no_voters = actor.voters.is_empty();
         state.scan = VoteScan { is_due: false, has_irregular_vote, has_no_voters, ..state.scan };

@@ -74,7 +74,7 @@ impl StepState {
         }
     }
 
-    /// `message` is the last of its pair's `pending_count`. An actor without step numbers has no
+    /// `message` is the last of its pair's `pending_count`. An actor whose step is unknown has no
     /// `next_step`.
     #[inline(always)]
     pub fn count_arrival(
@@ -143,6 +143,7 @@ impl StepState {
         self.present_count == actor.voters.len()
             && self.present_count > 0
             && self.deferred_until.is_none()
+            && actor.get_step_progress().is_some()
     }
 
     pub fn select_ordinary_messages(

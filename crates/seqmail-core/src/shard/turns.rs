@@ -216,10 +216,8 @@ impl ShardHost {
         if let Some(failures) = &self.cells[slot as usize].failures {
             turn.should_save |= failures.is_split(turn);
         }
-        let actor = &log.image.actors[slot as usize];
-        turn.context.numbering.forgotten_votes =
-            actor.get_edge_history().map(|edges| edges.forgotten_votes).unwrap_or_default();
         if self.cells[slot as usize].step.is_some() {
+            let actor = &log.image.actors[slot as usize];
             let initial_votes = &actor.get_vote_history().initial_votes;
             turn.context.numbering.start_turn(
                 actor.get_step_progress(),
@@ -471,7 +469,6 @@ impl ShardHost {
         self.record_vote_source(slot, turn, log);
         self.record_receipts(slot, limits, log);
         self.record_step_changes(slot, &turn.context, turn.is_step, log);
-        self.record_edge_changes(slot, &turn.context, log);
         if turn.is_step {
             self.join_next_cohort(slot, log);
         }

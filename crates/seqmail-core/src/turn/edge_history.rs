@@ -15,20 +15,10 @@ pub struct EdgeHistory {
     pub reclaimable_recipients: BTreeSet<ActorId>,
     /// For each other recipient of votes, the number after which its pair started, unless that is 0.
     pub base_counts: BTreeMap<ActorId, u64>,
-    /// The step after the highest one that a vote has named ahead of the actor's own steps.
-    pub early_vote_end: u64,
-    /// The actor's position when it last forgot a recipient.
-    pub forgotten_votes: VotePosition,
+    /// Format version 3 has used them to mark a vote that may repeat one of a forgotten pair.
+    unused_fields: [u64; 3],
     /// The highest value that has been removed from `VoteHistory::voter_ends`.
     pub forgotten_voter_end: u64,
-}
-
-/// Bounds the steps of all votes that an actor has sent: each is before `early_vote_end`, or before
-/// `next_step` plus the lead of its group.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct VotePosition {
-    pub next_step: u64,
-    pub early_vote_end: u64,
 }
 
 impl EdgeHistory {

@@ -17,6 +17,7 @@ mod unwinding;
 mod vote;
 mod vote_history;
 mod vote_numbering;
+mod voter_groups;
 
 use std::num::NonZeroU64;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -33,13 +34,14 @@ pub(crate) use batch_watch::BatchWatch;
 pub use call::{Call, Input, MessageCursor, Messages};
 pub(crate) use call::{MESSAGE_PREFETCH_DISTANCE, prefetch_message};
 pub use context::{Pacing, Timer, TimerId, TurnContext};
-pub use edge_history::{EdgeHistory, VotePosition};
+pub use edge_history::EdgeHistory;
 pub use send_sources::{SendSource, SendSources};
 pub use vote::{MAX_STEP, MAX_VOTE_DELAY, Vote};
 pub(crate) use vote::{MAX_VOTE_HEADER_BYTES, VoteStep};
 pub use vote_history::{InitialVotes, VoteHistory, VoteSource, VoteSummary};
 pub(crate) use vote_numbering::VoterKind;
 pub use vote_numbering::{StepProgress, VoteLead};
+pub use voter_groups::{VoterGroupMismatch, VoterGroups};
 
 pub(crate) use self::input_buffers::InputBuffers;
 use crate::config::MAX_STATE_BYTES;

@@ -14,8 +14,8 @@ pub(crate) const MAX_VOTE_HEADER_BYTES: usize = 1 + 9 + 2;
 /// The step and the delay follow, as varints. A delay of 0 stands for `VoteStep::Any`.
 const DELAYED_CODE: u64 = 3;
 const FIRST_STEP_CODE: u64 = 4;
-/// Added to the delay of `VoteStep::Backdated`.
-const BACKDATED_DELAY_OFFSET: u16 = 2048;
+/// Format version 3 has set this bit in some delays.
+const VERSION_3_DELAY_FLAG: u16 = 2048;
 
 /// Which of its recipient's steps a vote is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,7 +23,7 @@ pub(crate) enum VoteStep {
     /// From format version 1, which has no step numbers. It is like `Initial` for a recipient whose
     /// step follows from its pairs' counts, and like `Any` for others.
     Unknown,
-    /// From an actor without step numbers. Any step takes such a vote.
+    /// From an actor without step numbers, in format versions 2 and 3. Any step takes such a vote.
     Any,
     /// Message `n + 1` of its pair is for step `n`. That is wrong if the sender has left the
     /// recipient out at times, so a vote that seems stale is an error and is never discarded.
@@ -33,12 +33,6 @@ pub(crate) enum VoteStep {
     Exact(u64),
     /// Like `Exact`, with a delay of 2 or more, which flow control must allow for.
     Delayed {
-        step: u64,
-        delay: u16,
-    },
-    /// Like `Delayed`, with any delay. The sender may have voted for this step or a later one on a
-    /// pair that it has forgotten, so only such a vote can repeat one of an earlier life of its pair.
-    Backdated {
         step: u64,
         delay: u16,
     },
@@ -61,9 +55,7 @@ impl VoteStep {
 
     pub fn get_number(self) -> Option<u64> {
         match self {
-            Self::Exact(step) | Self::Delayed { step, .. } | Self::Backdated { step, .. } => {
-                Some(step)
-            }
+            Self::Exact(step) | Self::Delayed { step, .. } => Some(step),
             Self::Unknown | Self::Any | Self::Counted | Self::Initial => None,
         }
     }
@@ -76,12 +68,9 @@ impl<'a> Vote<'a> {
         let header = if payload.is_empty() { 0 } else { reader.read_varint()? };
         let step = match header >> 1 {
             code @ FIRST_STEP_CODE.. => VoteStep::Exact(code - FIRST_STEP_CODE),
-            DELAYED_CODE => match (reader.read_varint()?, reader.read_integer()?) {
+            DELAYED_CODE => match (reader.read_varint()?, reader.read_integer::<u16>()?) {
                 (_, 0) => VoteStep::Any,
-                (step, delay @ BACKDATED_DELAY_OFFSET..) => {
-                    VoteStep::Backdated { step, delay: delay - BACKDATED_DELAY_OFFSET }
-                }
-                (step, delay) => VoteStep::Delayed { step, delay },
+                (step, delay) => VoteStep::Delayed { step, delay: delay & !VERSION_3_DELAY_FLAG },
             },
             2 => VoteStep::Initial,
             1 => VoteStep::Counted,
@@ -91,8 +80,8 @@ impl<'a> Vote<'a> {
             1 => Ok(Self { step, value: Some(reader.get_remainder()) }),
             _ if reader.is_empty() => Ok(Self { step, value: None }),
             _ => Err(DecodeError(
-                "bytes follow an empty vote, so it is an ordinary message of code without this \
-                 voter group. Run that code until the message is handled",
+                "bytes follow an empty vote, so an earlier release has stored it as an ordinary \
+                 message. Restore a checkpoint of that release without this voter group",
             )),
         }
     }
@@ -105,15 +94,12 @@ impl<'a> Vote<'a> {
             VoteStep::Counted => 1,
             VoteStep::Initial => 2,
             VoteStep::Exact(step) => FIRST_STEP_CODE + step,
-            VoteStep::Delayed { .. } | VoteStep::Backdated { .. } | VoteStep::Any => DELAYED_CODE,
+            VoteStep::Delayed { .. } | VoteStep::Any => DELAYED_CODE,
         };
         buffer.write_varint(code << 1 | u64::from(self.value.is_some()));
         if let VoteStep::Delayed { step, delay } = self.step {
             buffer.write_varint(step);
             buffer.write_varint(delay.into());
-        } else if let VoteStep::Backdated { step, delay } = self.step {
-            buffer.write_varint(step);
-            buffer.write_varint((delay + BACKDATED_DELAY_OFFSET).into());
         } else if self.step == VoteStep::Any {
             buffer.extend([0, 0]);
         }
@@ -125,9 +111,7 @@ impl<'a> Vote<'a> {
     pub(crate) fn get_step(self, sequence: u64, base_count: Option<u64>) -> Option<u64> {
         let count_votes = |base_count: u64| sequence.saturating_sub(base_count.saturating_add(1));
         match self.step {
-            VoteStep::Exact(step)
-            | VoteStep::Delayed { step, .. }
-            | VoteStep::Backdated { step, .. } => Some(step),
+            VoteStep::Exact(step) | VoteStep::Delayed { step, .. } => Some(step),
             VoteStep::Counted | VoteStep::Initial => Some(count_votes(base_count.unwrap_or(0))),
             VoteStep::Unknown => base_count.map(count_votes),
             VoteStep::Any => None,
@@ -142,7 +126,7 @@ impl<'a> Vote<'a> {
     #[inline(always)]
     pub(crate) fn get_delay(self) -> u16 {
         match self.step {
-            VoteStep::Delayed { delay, .. } | VoteStep::Backdated { delay, .. } => delay,
+            VoteStep::Delayed { delay, .. } => delay,
             _ => 1,
         }
     }
@@ -161,7 +145,6 @@ mod tests {
             VoteStep::Counted,
             VoteStep::Initial,
             VoteStep::new(MAX_STEP, 300),
-            VoteStep::Backdated { step: MAX_STEP, delay: MAX_VOTE_DELAY as u16 },
         ];
         for step in exact_steps.into_iter().chain(other_steps) {
             for value in [None, Some(&[][..]), Some(&[0x80, 1])] {
@@ -171,6 +154,12 @@ mod tests {
                 assert_eq!(Vote::decode(&payload), Ok(vote));
             }
         }
+    }
+
+    #[test]
+    fn flag_of_format_version_3_is_not_part_of_the_delay() {
+        let vote = Vote::decode(&[6, 9, 0x82, 0x10]).unwrap();
+        assert_eq!(vote, Vote { step: VoteStep::Delayed { step: 9, delay: 2 }, value: None });
     }
 
     #[test]

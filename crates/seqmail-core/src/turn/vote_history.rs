@@ -7,10 +7,11 @@ use serde::{Deserialize, Serialize};
 use super::SendSources;
 use crate::id::{ActorId, GroupId};
 
-/// Present on each actor that has exchanged a message with an actor, or has a step handler.
+/// Present on each actor that has voted, or has a step handler.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VoteHistory {
     pub summary: VoteSummary,
+    /// Only format version 3 has written them. See `migration/vote_kinds.rs`.
     pub send_sources: SendSources,
     pub initial_votes: InitialVotes,
     /// For each voter of an earlier set of voters, the step after the last one that named it. The
@@ -92,6 +93,10 @@ impl InitialVotes {
 
     pub(crate) fn has_inferred_step(&self, group: GroupId) -> bool {
         self.0.iter().any(|((other, _), votes)| *other == group && votes.has_inferred_step)
+    }
+
+    pub(crate) fn remove_groups(&mut self, is_removed: impl Fn(GroupId) -> bool) {
+        self.0.retain(|(group, _), _| !is_removed(*group));
     }
 
     /// Forgets the votes for steps before `step`.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::vote::{MAX_STEP, MAX_VOTE_DELAY, Vote, VoteStep};
-use super::{InitialVotes, SendError, TurnContext, VotePosition};
+use super::{InitialVotes, SendError, TurnContext};
 use crate::config::MAX_TURN_SEND_BYTES;
 use crate::format::message::{DELIVERY_OVERHEAD_BYTES, Message};
 use crate::id::{ActorId, GroupId};
@@ -46,13 +46,10 @@ pub(crate) struct VoteNumbering {
     /// Only for `VoterKind::Numbered`. It includes the running turn.
     pub progress: StepProgress,
     running_step: Option<u64>,
-    /// Only for `VoterKind::Numbered`. It includes the running turn.
+    /// Only for a step actor. It includes the running turn.
     pub initial_votes: InitialVotes,
     /// `None` unless the turn has voted. Otherwise the step after the highest one that it has named.
     pub vote_end: Option<u64>,
-    /// `EdgeHistory::early_vote_end`, of the turn's votes alone.
-    pub early_vote_end: u64,
-    pub forgotten_votes: VotePosition,
     /// The step of each vote that has a number, and its range in the turn's recipients.
     exact_votes: Vec<(u64, Range<usize>)>,
     /// A vote has been refused for lack of room.
@@ -68,8 +65,9 @@ pub(crate) enum VoterKind {
     #[default]
     Ordinary,
     Numbered,
-    /// A step actor that format version 1 has stored, and whose step number is unknown.
-    Unnumbered,
+    /// A step actor that format version 1 has stored, and whose step is unknown. It runs no step and
+    /// sends no vote until it calls `skip_to_step`.
+    UnknownStep,
 }
 
 impl StepProgress {
@@ -99,22 +97,29 @@ impl VoteNumbering {
         self.voter_kind = VoterKind::Ordinary;
         self.exact_votes.clear();
         (self.has_backlogged_vote, self.error) = (false, None);
-        (self.vote_end, self.early_vote_end) = (None, 0);
+        self.vote_end = None;
     }
 
-    /// Prepares a turn of a step actor, whose `progress` is `None` if it is unnumbered.
+    /// Prepares a turn of a step actor, whose `progress` is `None` if its step is unknown.
     pub fn start_turn(
         &mut self,
         progress: Option<&StepProgress>,
         initial_votes: &InitialVotes,
         is_step: bool,
     ) {
-        let Some(progress) = progress else { return self.voter_kind = VoterKind::Unnumbered };
+        self.initial_votes.clone_from(initial_votes);
+        match progress {
+            Some(progress) => self.load_progress(progress, is_step),
+            None => self.voter_kind = VoterKind::UnknownStep,
+        }
+    }
+
+    #[inline]
+    fn load_progress(&mut self, progress: &StepProgress, is_step: bool) {
         self.voter_kind = VoterKind::Numbered;
         self.progress.clone_from(progress);
         self.running_step = is_step.then_some(progress.next_step);
         self.progress.next_step = progress.next_step.saturating_add(is_step.into());
-        self.initial_votes.clone_from(initial_votes);
         if self.running_step == Some(progress.first_step) {
             for (group, lead) in mem::take(&mut self.initial_votes).into_leads() {
                 self.progress.infer_lead(group, lead);
@@ -168,10 +173,8 @@ impl VoteNumbering {
 
     /// The vote must not be one before the first step.
     fn choose_step(&mut self, sender_group: GroupId, group: GroupId) -> VoteStep {
-        match self.voter_kind {
-            VoterKind::Ordinary => return VoteStep::Counted,
-            VoterKind::Unnumbered => return VoteStep::Any,
-            VoterKind::Numbered => {}
+        if self.voter_kind != VoterKind::Numbered {
+            return VoteStep::Counted;
         }
         self.running_step.into_iter().for_each(|step| self.detect_layer(group, step));
         match (self.running_step, self.progress.find_lead(group)) {
@@ -180,30 +183,6 @@ impl VoteNumbering {
             // Another type may step at another rate, and the number of steps before a timer or a
             // message depends on timing.
             _ => VoteStep::Counted,
-        }
-    }
-
-    /// Returns the step after those that the steps before `next_step` vote for, without naming one.
-    #[inline]
-    fn get_inferred_end(&self, next_step: u64, sender_group: GroupId, group: GroupId) -> u64 {
-        if self.voter_kind != VoterKind::Numbered || next_step == 0 {
-            return 0;
-        }
-        let lead = self.progress.find_lead(group).unwrap_or((group == sender_group).into());
-        next_step.saturating_add(lead)
-    }
-
-    /// Marks `vote` if it is backdated, and counts it if it is early.
-    #[inline]
-    fn classify_vote(&mut self, sender_group: GroupId, group: GroupId, vote: &mut Vote<'_>) {
-        let Some(step) = vote.step.get_number() else { return };
-        let VotePosition { next_step, early_vote_end } = self.forgotten_votes;
-        if step < early_vote_end.max(self.get_inferred_end(next_step, sender_group, group)) {
-            vote.step = VoteStep::Backdated { step, delay: vote.get_delay() };
-        }
-        // A pair with a vote for step 0 is not reclaimed.
-        if step >= self.get_inferred_end(self.progress.next_step, sender_group, group).max(1) {
-            self.early_vote_end = self.early_vote_end.max(step + 1);
         }
     }
 
@@ -232,6 +211,13 @@ impl TurnContext {
         value: Option<&[u8]>,
         mut on_refusal: impl FnMut(ActorId, SendError),
     ) {
+        if self.numbering.voter_kind == VoterKind::UnknownStep {
+            return self.numbering.error = Some(
+                "the actor cannot vote, because an earlier release has not stored its step. Call \
+                 skip_to_step with its next step before the vote"
+                    .into(),
+            );
+        }
         let mut distinct_keys = mem::take(&mut self.numbering.keys);
         distinct_keys.clear();
         distinct_keys.extend(keys);
@@ -297,7 +283,7 @@ impl TurnContext {
         &mut self,
         group: GroupId,
         keys: &[u64],
-        mut vote: Vote<'_>,
+        vote: Vote<'_>,
         mut on_refusal: impl FnMut(ActorId, SendError),
     ) -> Range<usize> {
         let step = vote.step.get_number();
@@ -306,8 +292,6 @@ impl TurnContext {
             self.numbering.error = Some(error);
             return 0..0;
         }
-        let sender_group = self.get_actor().group;
-        self.numbering.classify_vote(sender_group, group, &mut vote);
         let mut header = mem::take(&mut self.numbering.header);
         header.clear();
         vote.write_header(&mut header);
@@ -333,12 +317,9 @@ impl TurnContext {
     #[cold]
     fn repeat_vote(&mut self, indexes: Range<usize>, steps: Range<u64>, value: Option<&[u8]>) {
         let delay = steps.end - steps.start;
-        let (sender_group, group) = (self.get_actor().group, self.recipients[indexes.start].group);
         for step in steps.skip(1) {
             let (mut payload, first_index) = (Vec::new(), self.recipients.len());
-            let mut vote = Vote { step: VoteStep::new(step, delay), value };
-            self.numbering.classify_vote(sender_group, group, &mut vote);
-            vote.write_header(&mut payload);
+            Vote { step: VoteStep::new(step, delay), value }.write_header(&mut payload);
             payload.extend_from_slice(value.unwrap_or_default());
             if self.messages.len() + first_index * DELIVERY_OVERHEAD_BYTES > MAX_TURN_SEND_BYTES {
                 return self.numbering.error = Some(format!(
@@ -373,7 +354,7 @@ impl TurnContext {
         let has_lead = numbering.progress.find_lead(group).is_some()
             || numbering.initial_votes.has_inferred_step(group);
         let error = if numbering.voter_kind != VoterKind::Numbered {
-            "set_vote_delay needs a step actor with step numbers".into()
+            "set_vote_delay needs a step actor whose step is known".into()
         } else if !(1..=MAX_VOTE_DELAY).contains(&delay) {
             format!("set_vote_delay got {delay}, outside 1..={MAX_VOTE_DELAY}")
         } else if numbering.progress.find_vote_delay(group) == Some(delay) {
@@ -393,7 +374,8 @@ impl TurnContext {
     /// Limits the actor to one step in each `period` of the wall clock. Zero removes the limit.
     pub fn set_step_period(&mut self, period: Duration) {
         if self.numbering.voter_kind != VoterKind::Numbered {
-            self.numbering.error = Some("a step rate needs a step actor with step numbers".into());
+            self.numbering.error =
+                Some("a step rate needs a step actor whose step is known".into());
         }
         self.numbering.progress.step_period = period.as_micros().try_into().unwrap_or(u64::MAX);
     }
@@ -407,8 +389,8 @@ impl TurnContext {
     /// Makes `step` the actor's next step. Later votes are numbered as before a first step.
     pub fn skip_to_step(&mut self, step: u64) {
         let numbering = &mut self.numbering;
-        if numbering.voter_kind == VoterKind::Unnumbered {
-            numbering.start_turn(Some(&StepProgress::default()), &InitialVotes::new(), false);
+        if numbering.voter_kind == VoterKind::UnknownStep {
+            numbering.load_progress(&StepProgress::default(), false);
         }
         let VoteNumbering { voter_kind, progress, running_step, error, .. } = numbering;
         let next_step = progress.next_step;

@@ -5,6 +5,7 @@ mod finish;
 mod generator;
 mod interpreter;
 mod program;
+mod restore;
 mod traffic;
 
 use std::collections::BTreeSet;
@@ -21,6 +22,7 @@ use self::finish::{check_final_votes, check_step_limit};
 pub(crate) use self::interpreter::{DRIVER, INJECTED_ERROR, ModelRun, is_model_actor};
 use self::interpreter::{State, build_groups, decode_state, get_run};
 pub use self::program::StepModel;
+use self::restore::restore_with_other_voter_groups;
 pub(crate) use self::traffic::ModelTraffic;
 use crate::checker::{Violation, violation};
 use crate::config::WorldConfig;
@@ -50,6 +52,10 @@ pub fn run_step_model_seed(seed: u64) -> SeedReport {
             hung_nodes: BTreeSet::new(),
             attempted_steps: BTreeSet::new(),
         });
+        let restore_rng = &mut Rng::with_seed(seed.rotate_left(20));
+        if restore_rng.draw_bool(0.25) {
+            restore_with_other_voter_groups(world, restore_rng)?;
+        }
         inject_random_faults(world)?;
         world.set_load(false);
         world.lift_all()?;

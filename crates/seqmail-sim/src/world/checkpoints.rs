@@ -2,11 +2,16 @@
 
 use std::mem;
 use std::rc::Rc;
+use std::sync::Arc;
 
+use seqmail_core::checkpoint::{ConversionBuilder, Record, ValidationError};
 use seqmail_core::client::ClientCore;
+use seqmail_core::id::GroupId;
 use seqmail_core::placement::{SHARDS_PER_NODE, ShardMap};
+use seqmail_core::turn::VoterGroups;
 
 use super::World;
+use crate::checker::checkpoints::Checkpoint;
 use crate::checkpoint_process::{CheckpointProcess, Goal};
 use crate::config::WorldConfig;
 
@@ -50,17 +55,48 @@ impl World {
         }
         self.commands = previous.commands;
         self.next_inspection_time = previous.next_inspection_time;
-        let goal = Goal::Restore { checkpoint: Rc::new(checkpoint), turn_count };
+        let goal = Goal::Restore { checkpoint: checkpoint.into(), turn_count };
         self.checkpoints.insert(CheckpointProcess::new(goal, environment)).checkpoint_count =
             checkpoint_count;
+    }
+
+    /// Returns the type's previous voter groups. Call before the first node starts.
+    pub(crate) fn set_voter_groups(
+        &mut self,
+        group: GroupId,
+        groups: Vec<GroupId>,
+    ) -> Vec<GroupId> {
+        let application = Arc::get_mut(&mut self.environment.application);
+        let group = application.expect("no node has started").groups.get_mut(&group);
+        mem::replace(&mut group.expect("the type is registered").voter_groups, groups)
+    }
+
+    /// Call after `move_to_new_machines`.
+    pub(crate) fn get_checkpoint_records(&mut self) -> &[Record] {
+        &get_restored_checkpoint(&mut self.checkpoints).records
+    }
+
+    /// Converts the checkpoint for the current voter groups, as `restore` does. A refusal changes nothing.
+    pub(crate) fn convert_checkpoint(&mut self) -> Result<(), ValidationError> {
+        let Checkpoint { manifest, records, .. } = get_restored_checkpoint(&mut self.checkpoints);
+        let mut builder = ConversionBuilder::new(&self.environment.application, manifest);
+        records.iter().for_each(|record| builder.add_record(record));
+        let conversion = builder.finish();
+        if let Some(mut check) = conversion.start_queue_check() {
+            records.iter().for_each(|record| check.add_record(record));
+            check.finish()?;
+        }
+        records.iter_mut().for_each(|record| conversion.convert_record(record));
+        manifest.description.voter_groups = conversion.voter_groups;
+        Ok(())
     }
 
     /// Starts to create an empty cluster, or one that waits for its restore.
     pub(super) fn request_creation(&mut self) {
         let restore = self.find_restore();
         self.administrator.start_operation(&mut self.environment, |core| match restore {
-            Some((checkpoint_id, shard_map)) => {
-                core.create_cluster_for_restore(checkpoint_id, shard_map)
+            Some((checkpoint_id, shard_map, voter_groups)) => {
+                core.create_cluster_for_restore(checkpoint_id, shard_map, voter_groups)
             }
             None => ClientCore::create_cluster(core),
         });
@@ -73,13 +109,20 @@ impl World {
             .then(|| format!("a checkpoint or restore is under way: {run:?}"))
     }
 
-    fn find_restore(&self) -> Option<(u64, ShardMap)> {
+    fn find_restore(&self) -> Option<(u64, ShardMap, VoterGroups)> {
         let Goal::Restore { checkpoint, .. } = &self.checkpoints.as_ref()?.goal else {
             return None;
         };
         let (manifest, shard_count) = (&checkpoint.manifest, self.nodes.len() * SHARDS_PER_NODE);
         let shard_map =
             checkpoint.inventory.resize_shard_map(&manifest.shard_map, shard_count as u16, 0);
-        Some((manifest.checkpoint_id, shard_map))
+        Some((manifest.checkpoint_id, shard_map, manifest.description.voter_groups.clone()))
     }
+}
+
+fn get_restored_checkpoint(process: &mut Option<CheckpointProcess>) -> &mut Checkpoint {
+    let Some(CheckpointProcess { goal: Goal::Restore { checkpoint, .. }, .. }) = process else {
+        panic!("the world has no checkpoint to restore");
+    };
+    Rc::get_mut(checkpoint).expect("the restore has not started")
 }

@@ -9,8 +9,10 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use seqmail_core::checkpoint::{
-    CheckpointReader, FileError, Inventory, Manifest, QueuedMessageCheck, Record, RunDescription,
+    CheckpointReader, Conversion, ConversionBuilder, FileError, Inventory, Manifest, Record,
+    RunDescription,
 };
+use seqmail_core::turn::{Application, VoterGroups};
 use serde_json::{Value, json};
 
 pub(crate) use self::directory::{PendingCheckpoint, prepare_directory};
@@ -56,36 +58,31 @@ impl Checkpoint {
     }
 
     /// Reads the whole file, and checks that `app` can resume it. Any version of `app` can,
-    /// unless its voter groups make votes of queued ordinary messages.
+    /// unless it changes a voter group whose messages are queued.
     pub fn validate(&self, app: &App) -> Result<(), CheckpointError> {
-        self.read_inventory(app, |_| {}).map(drop)
+        self.prepare_restore(app, &app.build_application()).map(drop)
     }
 
-    pub(crate) fn read_format_version(&self) -> Result<u32, CheckpointError> {
-        Ok(open_reader(&self.path)?.0.get_format_version())
-    }
-
-    /// Also calls `visit` with each record.
-    pub(crate) fn read_inventory(
-        &self,
+    /// `application` is that of `app`.
+    pub(crate) fn prepare_restore<'a>(
+        &'a self,
         app: &App,
-        mut visit: impl FnMut(&Record),
-    ) -> Result<Inventory, CheckpointError> {
+        application: &'a Application,
+    ) -> Result<(Inventory, Conversion<'a>), CheckpointError> {
         check_application_name(app, self.get_description())?;
         let describe = |error| CheckpointError::Invalid { path: self.path.clone(), error };
-        let application = app.build_application();
         let mut inventory = Inventory::default();
-        let mut queue_check = QueuedMessageCheck::new(&application);
+        let mut builder = ConversionBuilder::new(application, &self.manifest);
         self.visit_records(|record| {
-            visit(&record);
-            queue_check.find_candidates(&record);
+            builder.add_record(&record);
             inventory.add_record(&record).map_err(describe)
         })?;
-        let unknown_groups = (inventory.check_application(&application, &self.manifest.shard_map))
-            .map_err(describe)?;
-        if queue_check.has_candidates() {
+        let unknown_groups =
+            inventory.check_application(application, &self.manifest.shard_map).map_err(describe)?;
+        let conversion = builder.finish();
+        if let Some(mut queue_check) = conversion.start_queue_check() {
             self.visit_records(|record| {
-                queue_check.count_messages(&record);
+                queue_check.add_record(&record);
                 Ok(())
             })?;
             queue_check.finish().map_err(describe)?;
@@ -97,7 +94,7 @@ impl Checkpoint {
                 self.path.display()
             );
         }
-        Ok(inventory)
+        Ok((inventory, conversion))
     }
 
     /// Calls `visit` with each record, in order. Only `Ok` means that the file is intact.
@@ -142,6 +139,8 @@ pub(crate) fn describe_run(app: &App, options: &NodeOptions, code: &[CodeEntry])
         application_name: app.name.clone(),
         application_version: app.get_identity()[app.name.len() + 1..].to_owned(),
         configuration: configuration.to_string(),
+        // Each snapshot adds those that its node then knows.
+        voter_groups: VoterGroups::default(),
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use seqmail_core::checkpoint::{BaseCounts, ImportRouter};
+use seqmail_core::checkpoint::{Conversion, ImportRouter};
 use seqmail_core::format::client::Administration;
 use seqmail_core::placement::SHARDS_PER_NODE;
 
@@ -32,20 +32,22 @@ impl Client {
         let manifest = &checkpoint.manifest;
         let shard_count = cluster.get_addresses().len() * SHARDS_PER_NODE;
         let application = app.build_application();
-        let mut base_counts = BaseCounts::new(&application, checkpoint.read_format_version()?);
-        let shard_map = checkpoint
-            .read_inventory(app, |record| base_counts.add_record(record))?
-            .resize_shard_map(
-                &manifest.shard_map,
-                // Creation refuses that many nodes.
-                shard_count.try_into().unwrap_or(u16::MAX),
-                DIGEST_ENTRY_COUNT,
-            );
+        let (inventory, conversion) = checkpoint.prepare_restore(app, &application)?;
+        let shard_map = inventory.resize_shard_map(
+            &manifest.shard_map,
+            // Creation refuses that many nodes.
+            shard_count.try_into().unwrap_or(u16::MAX),
+            DIGEST_ENTRY_COUNT,
+        );
         let audit = checkpoint.audit()?;
         let client = Self::start(cluster, Some(app.get_identity()), None)?;
         client.set_timeout(timeout);
         let creation = (client.shared).start_operation(|core| {
-            core.create_cluster_for_restore(manifest.checkpoint_id, shard_map)
+            core.create_cluster_for_restore(
+                manifest.checkpoint_id,
+                shard_map,
+                conversion.voter_groups.clone(),
+            )
         });
         let deadline = client.shared.start_deadline("restore_cluster");
         let table_version = match client.wait_for_creation(creation, deadline) {
@@ -62,7 +64,7 @@ impl Client {
             _ => return Err(CheckpointError::ClusterExists(path)),
         }
         cluster.get_creation_record().save_id(table.creation_id).map_err(ClientError::from)?;
-        client.import_records(checkpoint, &base_counts, &table)?;
+        client.import_records(checkpoint, &conversion, &table)?;
         let phase = if audit.is_balanced() { RunPhase::Running } else { RunPhase::Stopped };
         let request = Administration::SetRunPhase { expected: table.run, phase };
         client.administer(request, client.shared.start_deadline("restore_cluster"))?;
@@ -79,7 +81,7 @@ impl Client {
     fn import_records(
         &self,
         checkpoint: &Checkpoint,
-        base_counts: &BaseCounts<'_>,
+        conversion: &Conversion<'_>,
         table: &Table,
     ) -> Result<(), CheckpointError> {
         let mut router =
@@ -96,7 +98,7 @@ impl Client {
             )
         };
         checkpoint.visit_records(|mut record| {
-            base_counts.complete_record(&mut record);
+            conversion.convert_record(&mut record);
             router.add_record(&record);
             if router.get_buffered_bytes() >= ROUND_BYTES {
                 start_round(&mut router)?;

@@ -150,7 +150,7 @@ impl Client {
         let faults = self.fetch_shard_statuses(deadline)?.into_iter().flat_map(|it| it.faults);
         let select_suspended = |fault| match fault {
             ActorFault::Suspended { actor, error } => Some((actor, error)),
-            ActorFault::SequenceGap { .. } => None,
+            ActorFault::SequenceGap { .. } | ActorFault::UnknownStep { .. } => None,
         };
         Ok(faults.filter_map(select_suspended).collect())
     }

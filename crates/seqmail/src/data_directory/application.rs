@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use seqmail_core::id::GroupId;
+use seqmail_core::node::Node as Core;
+use seqmail_core::turn::{VoterGroupMismatch, VoterGroups};
 use serde::{Deserialize, Serialize};
 
 use super::DataDirectoryError;
@@ -16,16 +18,35 @@ pub(super) struct ApplicationRecord {
     /// Whether each group that any version has registered is placed by a graph. A graph for a
     /// group that was hashed would move its actors' addresses away from their states.
     pub is_graph_placed: BTreeMap<GroupId, bool>,
+    /// For the same groups. They decide which of the stored messages are votes.
+    pub voter_groups: VoterGroups,
+    /// In a directory of an earlier release, the table version at this release's first start. Until
+    /// every shard has run since then, the other nodes may still refuse `voter_groups`.
+    upgrade_version: Option<u64>,
+}
+
+/// Also the layout of versions 1 and 2.
+#[derive(Deserialize)]
+pub(super) struct ApplicationRecordVersion3 {
+    name: String,
+    is_graph_placed: BTreeMap<GroupId, bool>,
 }
 
 impl ApplicationRecord {
     pub fn new(app: &App) -> Self {
-        let groups = app.build_application().groups.into_iter();
-        let placements = groups.map(|(id, group)| (id, group.placement == Placement::Graph));
-        Self { name: app.name.clone(), is_graph_placed: placements.collect() }
+        let application = app.build_application();
+        let groups = application.groups.iter();
+        let placements = groups.map(|(id, group)| (*id, group.placement == Placement::Graph));
+        Self {
+            name: app.name.clone(),
+            is_graph_placed: placements.collect(),
+            voter_groups: VoterGroups::new(&application),
+            upgrade_version: None,
+        }
     }
 
     /// Returns the record that covers this one and `next`, if `next` may use this one's data.
+    /// `merge_voter_groups` must follow.
     pub fn merge(&self, mut next: Self, path: &Path) -> Result<Self, DataDirectoryError> {
         if self.name != next.name {
             let (path, found, expected) = (path.into(), self.name.clone(), next.name);
@@ -38,5 +59,40 @@ impl ApplicationRecord {
             }
         }
         Ok(next)
+    }
+
+    /// Like `merge`, for the voter groups. `core` has recovered the directory's journal.
+    pub fn merge_voter_groups(
+        &self,
+        mut next: Self,
+        core: &Core,
+        path: &Path,
+    ) -> Result<Self, DataDirectoryError> {
+        let table = core.get_table();
+        next.upgrade_version = self.upgrade_version.zip(table).and_then(|(version, table)| {
+            let version = version.min(table.version);
+            (!table.has_every_shard_restarted(version)).then_some(version)
+        });
+        let mut recorded = match next.upgrade_version {
+            Some(_) => core.derive_stored_voter_groups(),
+            None => self.voter_groups.clone(),
+        };
+        table.into_iter().for_each(|table| recorded.add_missing_types(&table.voter_groups));
+        if let Err(mismatch) = recorded.check_agreement(&next.voter_groups) {
+            let VoterGroupMismatch { group, expected: found, found: expected } = mismatch;
+            let path = path.into();
+            return Err(DataDirectoryError::OtherVoterGroups { path, group, found, expected });
+        }
+        next.voter_groups.add_missing_types(&recorded);
+        Ok(next)
+    }
+}
+
+impl From<ApplicationRecordVersion3> for ApplicationRecord {
+    fn from(
+        ApplicationRecordVersion3 { name, is_graph_placed }: ApplicationRecordVersion3,
+    ) -> Self {
+        let (voter_groups, upgrade_version) = (VoterGroups::default(), Some(u64::MAX));
+        Self { name, is_graph_placed, voter_groups, upgrade_version }
     }
 }

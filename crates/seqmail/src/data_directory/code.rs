@@ -4,6 +4,7 @@ use std::io::{ErrorKind, Write};
 use std::time::SystemTime;
 
 use seqmail_core::format::code::CodeVersion;
+use seqmail_core::node::Node as Core;
 use serde::{Deserialize, Serialize};
 
 use super::application::ApplicationRecord;
@@ -54,10 +55,11 @@ impl DataDirectory {
     pub fn record_program(
         &mut self,
         app: &App,
+        core: &Core,
         version: &CodeVersion,
         mut versions: Vec<CodeEntry>,
     ) -> Result<Vec<CodeEntry>, DataDirectoryError> {
-        self.bind_application(app)?;
+        self.bind_application(app, core)?;
         if versions.last().is_some_and(|entry| entry.version.id == version.id) {
             return Ok(versions);
         }

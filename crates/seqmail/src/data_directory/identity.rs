@@ -6,12 +6,14 @@ use std::path::Path;
 
 use crc_fast::crc32_iscsi;
 use seqmail_core::format::codec::Reader;
-use seqmail_core::format::{FORMAT_VERSION, READABLE_FORMAT_VERSIONS, append_value, decode_value};
+use seqmail_core::format::{
+    DecodeError, FORMAT_VERSION, READABLE_FORMAT_VERSIONS, append_value, decode_value,
+};
 use seqmail_core::id::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::DataDirectoryError;
-use super::application::ApplicationRecord;
+use super::application::{ApplicationRecord, ApplicationRecordVersion3};
 use super::files::{PathContext, write_atomically};
 
 pub(super) const IDENTITY_FILE: &str = "identity";
@@ -56,7 +58,21 @@ impl Identity {
         if !READABLE_FORMAT_VERSIONS.contains(&version) {
             return Err(DataDirectoryError::UnsupportedVersion { path: directory.into(), version });
         }
-        decode_value(reader.get_remainder()).map(Some).map_err(|_| corruption())
+        let identity = match version {
+            ..=3 => Self::decode_version_3(reader.get_remainder()),
+            _ => decode_value(reader.get_remainder()),
+        };
+        identity.map(Some).map_err(|_| corruption())
+    }
+
+    fn decode_version_3(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let (cluster_id, node_id, segment_count, application): (
+            _,
+            _,
+            _,
+            ApplicationRecordVersion3,
+        ) = decode_value(bytes)?;
+        Ok(Self { cluster_id, node_id, segment_count, application: application.into() })
     }
 
     /// Replaces the identity file of `directory`, atomically and durably.

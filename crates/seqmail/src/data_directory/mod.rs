@@ -20,6 +20,8 @@ use seqmail_core::id::{GroupId, NodeId};
 use seqmail_core::journal::{
     JournalError, JournalSummary, check_high_water_mark, summarize_journal,
 };
+use seqmail_core::node::Node as Core;
+use seqmail_core::turn::VoterGroups;
 
 use self::application::ApplicationRecord;
 pub(crate) use self::code::CodeEntry;
@@ -63,6 +65,12 @@ pub enum DataDirectoryError {
          group cannot change, so give the actor type another GROUP"
     )]
     OtherPlacement { path: PathBuf, group: u16, found: Placement },
+    #[error(
+        "data directory {path} has group {group} with the voter groups {found:?}, and this program \
+         has {expected:?}; to change them, write a checkpoint with the earlier program and restore \
+         it with this one"
+    )]
+    OtherVoterGroups { path: PathBuf, group: u16, found: Vec<u16>, expected: Vec<u16> },
     #[error(
         "this program (code {expected}) differs in {differences} from code {found}, which has run \
          on data directory {path}; start that program, or upgrade with `--upgrade-from {found}` \
@@ -136,10 +144,12 @@ impl DataDirectory {
 
     /// Records `app` as the owner, or refuses it and changes nothing. A directory without a journal
     /// takes any application, so starting the wrong program on a new one is harmless.
-    pub fn bind_application(&mut self, app: &App) -> Result<(), DataDirectoryError> {
+    pub fn bind_application(&mut self, app: &App, core: &Core) -> Result<(), DataDirectoryError> {
         let mut application = ApplicationRecord::new(app);
         if self.identity.segment_count > 0 {
-            application = self.identity.application.merge(application, &self.path)?;
+            let recorded = &self.identity.application;
+            application = recorded.merge(application, &self.path)?;
+            application = recorded.merge_voter_groups(application, core, &self.path)?;
         }
         // This also raises the format version, so that an earlier release refuses the new batches.
         Ok(self.replace_identity(Identity { application, ..self.identity.clone() })?)
@@ -148,6 +158,10 @@ impl DataDirectory {
     /// Returns whether each recorded group is placed by a graph.
     pub fn get_placements(&self) -> BTreeMap<GroupId, bool> {
         self.identity.application.is_graph_placed.clone()
+    }
+
+    pub fn get_voter_groups(&self) -> VoterGroups {
+        self.identity.application.voter_groups.clone()
     }
 
     pub fn get_node_id(&self) -> NodeId {

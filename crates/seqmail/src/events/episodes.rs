@@ -166,8 +166,8 @@ impl Episode {
 
 pub(super) fn get_fault_actor(fault: &ActorFault) -> ActorId {
     match *fault {
-        ActorFault::Suspended { actor, .. } | ActorFault::SequenceGap { recipient: actor, .. } => {
-            actor
-        }
+        ActorFault::Suspended { actor, .. }
+        | ActorFault::UnknownStep { actor }
+        | ActorFault::SequenceGap { recipient: actor, .. } => actor,
     }
 }

@@ -13,7 +13,7 @@ use crate::data_directory::{PathContext, write_atomically};
 
 pub(super) const FILE_NAME: &str = "events.json";
 /// Version 2 only adds to version 1.
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 
 pub(crate) struct EventLog {
     start_time: Option<SystemTime>,

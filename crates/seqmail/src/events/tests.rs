@@ -207,10 +207,10 @@ fn a_saved_history_is_read_back_and_another_version_is_refused() {
     history.end_events();
     assert_eq!(EventHistory::load(directory.path()).unwrap().get_events(), history.get_events());
 
-    std::fs::write(directory.path().join(FILE_NAME), r#"{"format_version":3,"history":0}"#)
+    std::fs::write(directory.path().join(FILE_NAME), r#"{"format_version":99,"history":0}"#)
         .unwrap();
     let error = EventHistory::load(directory.path()).unwrap_err().to_string();
-    assert!(error.contains("format_version is 3"), "{error}");
+    assert!(error.contains("format_version is 99"), "{error}");
 }
 
 #[test]

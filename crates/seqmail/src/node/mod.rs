@@ -147,7 +147,7 @@ impl Node {
             recover_core(config, &application, &mut directory, options.data_directory.clone())?;
         let creation_record = cluster.get_creation_record().clone();
         apply_creation_record(&mut core, &creation_record, &options.data_directory)?;
-        let code_history = directory.record_program(app, &code, code_history)?;
+        let code_history = directory.record_program(app, &core, &code, code_history)?;
         core.set_description(describe_run(app, &options, &code_history));
         tracing::info!(node_id = %directory.get_node_id(), address, machine, code = code.id, "node started");
         let replaced_id = match options.code_upgrade {
@@ -162,8 +162,9 @@ impl Node {
             let (actor, signal) = (app.format_address(crash.actor), crash.signal.as_deref());
             tracing::warn!(signal, "an earlier process of this node ended in a handler of {actor}");
         }
-        let is_graph_placed = directory.get_placements();
-        core.set_code(NodeCode { version: code, replaced_id, is_graph_placed });
+        let (is_graph_placed, voter_groups) =
+            (directory.get_placements(), directory.get_voter_groups());
+        core.set_code(NodeCode { version: code, replaced_id, is_graph_placed, voter_groups });
         core.add_own_crashes(crashes);
 
         let path = options.data_directory.clone();

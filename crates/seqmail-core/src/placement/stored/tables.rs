@@ -90,6 +90,7 @@ impl From<TableVersion3> for Table {
             limits: Default::default(),
             recovery: table.recovery.into(),
             creation_id: table.creation_id,
+            voter_groups: Default::default(),
         }
     }
 }

@@ -1,0 +1,110 @@
+//! Gives step numbers to the step actors of format versions 1 and 2, where their data determines them.
+
+use std::collections::BTreeMap;
+
+use crate::id::ActorId;
+use crate::image::{ActorImage, ShardLog, Slot};
+use crate::turn::{Application, InitialVotes, StepProgress, VoteHistory};
+
+/// Call before the first turn of a primary. The result is recorded, so that it does not depend on
+/// when a later primary starts.
+pub(crate) fn migrate_step_actors(log: &mut ShardLog, application: &Application) {
+    for slot in 0..log.image.actors.len() {
+        let actor = &log.image.actors[slot];
+        if actor.state.is_none()
+            || (actor.has_vote_history() && actor.get_step_progress().is_some())
+            || application.get_voter_groups(actor.id.group).is_empty()
+        {
+            continue;
+        }
+        let (progress, history) = derive_steps(actor, application);
+        if !actor.has_vote_history() || history != *actor.get_vote_history() {
+            log.record_vote_history(slot as Slot, history);
+        }
+        if let Some(progress) = progress {
+            log.record_step_progress(slot as Slot, &progress);
+        }
+    }
+}
+
+fn derive_steps(
+    actor: &ActorImage,
+    application: &Application,
+) -> (Option<StepProgress>, VoteHistory) {
+    let inbound = actor.inbound.iter_pairs();
+    let inbound: BTreeMap<_, _> =
+        inbound.filter(|(sender, _)| application.is_vote(sender.group, actor.id.group)).collect();
+    let (outbound, edges) = (actor.outbound.iter_pairs(), actor.get_edge_history());
+    let is_unnumbered = actor.get_vote_history().summary.is_unnumbered;
+    // The type of such an actor took no votes, so its messages to that type were ordinary.
+    let has_gained_steps =
+        actor.get_step_progress().is_none() && actor.has_vote_history() && !is_unnumbered;
+    let outbound: Vec<_> = outbound
+        .filter(|(recipient, _)| application.is_vote(actor.id.group, recipient.group))
+        .filter(|(recipient, _)| !has_gained_steps || recipient.group != actor.id.group)
+        .map(|(id, sequence)| (id, edges.map_or(sequence, |it| it.count_votes(id, sequence))))
+        .collect();
+    let mut history = actor.get_vote_history().clone();
+    history.summary.has_set_voters |= !actor.voters.is_empty();
+    // The votes after the first `handled_count` of each pair are for `first_step` and later steps.
+    let add_initial_votes = |history: &mut VoteHistory, handled_count: u64, first_step: u64| {
+        for &(ActorId { group, key }, count) in &outbound {
+            if let Some(count @ 1..) = count.checked_sub(handled_count) {
+                let end_step = first_step + count;
+                history.initial_votes.add_votes((group, Some(key)), count, end_step, false);
+            }
+        }
+    };
+    if let Some(progress) = actor.get_step_progress() {
+        history.summary.has_set_voters |= progress.next_step > progress.first_step;
+        if progress.next_step == 0 {
+            add_initial_votes(&mut history, 0, 0);
+        }
+        return (Some(progress.clone()), history);
+    }
+    let handled_count = inbound.values().copied().max().unwrap_or(0);
+    // Without any history, the handled messages are the votes of steps before a pause.
+    let may_have_stepped =
+        is_unnumbered || (handled_count > 0 && !actor.has_vote_history() && edges.is_none());
+    if actor.voters.is_empty() && !may_have_stepped {
+        add_initial_votes(&mut history, 0, 0);
+        history.base_counts = inbound;
+        (Some(StepProgress::default()), history)
+    } else if !actor.voters.is_empty()
+        && !is_unnumbered
+        && is_regular(actor, &inbound, &outbound, handled_count)
+    {
+        let step = handled_count;
+        add_initial_votes(&mut history, step, step);
+        history.base_counts = inbound.into_keys().map(|sender| (sender, 0)).collect();
+        // The voters apply from step 0, so another vote for a counted step is an error.
+        (Some(StepProgress { next_step: step, first_step: step, ..Default::default() }), history)
+    } else {
+        // `skip_to_step` keeps those beyond its step, which give the actor's lead.
+        history.initial_votes = InitialVotes::new();
+        add_initial_votes(&mut history, 0, 0);
+        history.summary.is_unnumbered = true;
+        (None, history)
+    }
+}
+
+/// Whether the counts are those of an actor that has run `step_count` steps without being rewired.
+fn is_regular(
+    actor: &ActorImage,
+    inbound: &BTreeMap<ActorId, u64>,
+    outbound: &[(ActorId, u64)],
+    step_count: u64,
+) -> bool {
+    let mut voter_counts =
+        actor.voters.iter().map(|index| actor.inbound.get_count(*index as usize));
+    let mut group_counts = BTreeMap::new();
+    let mut is_regular_recipient = |&(recipient, count): &(ActorId, u64)| {
+        count >= step_count && *group_counts.entry(recipient.group).or_insert(count) == count
+    };
+    let used_count = inbound.values().filter(|count| **count > 0).count();
+    step_count == 0
+        || (voter_counts.all(|count| count == step_count)
+            && inbound.values().all(|count| [0, step_count].contains(count))
+            && used_count == actor.voters.len()
+            && outbound.iter().all(&mut is_regular_recipient))
+}

@@ -1,0 +1,46 @@
+# Which messages are votes, and which step an old actor has
+
+Supersedes the fixes in `bug-gained-step-handler-shifts-votes.md`, `bug-gained-voter-group-shifts-votes.md`, `bug-two-gained-handlers-shift-votes.md`,
+`bug-two-upgrades-count-messages-as-votes.md`, `bug-message-between-upgrades-repeats-steps.md`, `bug-former-voter-group-escapes-refusal.md`,
+`bug-queued-messages-become-votes.md`, `bug-old-step-actor-takes-stale-votes.md` and `bug-paused-old-actor-restarts-steps.md`.
+
+## Problem
+
+A delivery stores no kind: the recipient's voter groups decide whether it is a vote. New code could change those on running journals, and
+each primary then inferred from its own shard what the earlier code had meant. Five expected failures showed a queued message that changed
+its kind, and two an old actor that ran steps without numbers. A shard never sees the other end of a pair, so no inference could be complete.
+
+## Options
+
+| Option | Result |
+|-|-|
+| A kind bit in each delivery | Not built. Steps and flow control count a pair's pending messages as votes, so the hot path would need two counts for each pair. |
+| More inference in each shard | The earlier state. Nine fixes left those seven cases, and every sending turn looked up a record of its sends. |
+| Freeze the relation, and change it only in a restore | Chosen. A restore reads both ends of every pair while nothing runs. It adds nothing to a turn. |
+
+The record is in the data directory, the handshake, the checkpoint's manifest and a restore's table. Each keeps the types that the code no longer
+registers, or removing a type and adding it again would escape the check. The manifest is the union over all primaries, since an empty disk
+knows only its own code.
+
+## Old data
+
+- **Format 3** has each sender's kinds, so its first start and its restore are checked. That release set the flag when code added a group, and
+  never cleared it. One sender of ordinary messages therefore outweighs all others.
+- **A node sees only its own shards.** The first design recorded the groups at a node's first start. If only the replicas of one shard
+  refused them, the other nodes would then refuse the earlier groups, and no program could open the cluster. So the record stays
+  provisional until every shard has a replica that was admitted since that start.
+- **Formats 1 and 2** trust the program. Handled messages of a voter group were then votes, so an actor without voters that has some is paused, and
+  its step is unknown. The restore's guess from the file's version and from other actors is gone: it restarted a fully paused model at step 0.
+
+## `skip_to_step` as the remedy
+
+Wrong guess: that the call alone would do. A rewired cell has already voted for its next step, and after a skip its first vote in a step gets
+a lead of 0, which repeats that vote. The migration now stores each outbound vote count as votes before the first step. The skip keeps those
+beyond its step, and they give the lead. A wrong lead is an error at the recipient.
+
+A skip to step 0 changed no stored step number, so it did not start a scan of the votes that had arrived unchecked. It now does.
+
+## Repeated votes of forgotten voters
+
+Senders marked a vote that might repeat one of a reclaimed pair, which took three counters and a check for each vote. It fed only a warning,
+because a correct, ignored voter can send the same bytes. Such a vote is for a step that has run, so it changes no result. The tracking is deleted.

@@ -1,0 +1,86 @@
+"""The application of the archives `fixtures/steps-*.tar.gz`. It also runs under earlier releases.
+
+Each vote's value is the step that it is meant for.
+"""
+
+import os
+from typing import Any
+
+from seqmail import Address, App, Batch, Context
+
+# Set by the generator, so that the readout is suspended with its message.
+FAILING_VARIABLE = "FIXTURE_IS_READOUT_FAILING"
+# Makes the sensor a voter group of the readout.
+VOTER_VARIABLE = "FIXTURE_HAS_READOUT_STEPS"
+
+app = App("step fixture")
+
+
+@app.actor(1)
+class Sensor:
+    def __init__(self, key: int) -> None:
+        pass
+
+    def handle(self, context: Context, sender: Address, message: tuple[str, int]) -> None:
+        name, value = message
+        if name == "send":
+            context.send(Address(Readout, 0), value)
+        elif name == "vote":
+            context.send_vote(Cell, [0], value)
+        else:
+            context.send_vote(Cell, [0], value, step=value)
+
+
+@app.actor(2, voter_groups=[1, 2])
+class Cell:
+    """Cells 0 and 1 vote for each other. With `is_rewired`, cell 0 adds the sensor in step 0."""
+
+    def __init__(self, key: int) -> None:
+        self.key, self.pause_step, self.is_rewired = key, 0, False
+        self.steps: list[list[int]] = []
+
+    def handle(self, context: Context, sender: Address, message: tuple[str, Any]) -> None:
+        name, value = message
+        if name == "skip":
+            context.skip_to_step(len(self.steps))
+        else:
+            self.pause_step, self.is_rewired = value
+            context.set_voters({Cell: [1 - self.key]})
+            context.send_vote(Cell, [1 - self.key], len(self.steps))
+
+    def handle_step(self, context: Context, votes: Batch) -> None:
+        self.steps.append(list(votes.values))
+        if self.is_rewired and (self.key, len(self.steps)) == (0, 1):
+            context.set_voters({Cell: [1], Sensor: [0]})
+        if len(self.steps) == self.pause_step:
+            context.set_voters({})
+        else:
+            context.send_vote(Cell, [1 - self.key], len(self.steps))
+
+
+class ReadoutBase:
+    def __init__(self, key: int) -> None:
+        self.messages: list[int] = []
+
+    def handle(self, context: Context, sender: Address, message: int) -> None:
+        if FAILING_VARIABLE in os.environ:
+            raise RuntimeError("the injected failure")
+        self.messages.append(message)
+
+
+if VOTER_VARIABLE in os.environ:
+
+    @app.actor(3, voter_groups=[1])
+    class Readout(ReadoutBase):
+        def handle_step(self, context: Context, votes: Batch) -> None:
+            pass
+
+else:
+
+    @app.actor(3)
+    class Readout(ReadoutBase):  # type: ignore[no-redef]
+        pass
+
+
+if __name__ == "__main__":
+    app.main()
