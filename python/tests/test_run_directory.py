@@ -93,7 +93,9 @@ def test_earlier_release_resumes_after_a_restore_with_its_journals(tmp_path: Pat
     assert not list((tmp_path / "run/journals").iterdir())
 
 
-@pytest.mark.xfail(strict=True, reason="the first run directory takes journals without an owner")
+@pytest.mark.xfail(
+    raises=AssertionError, reason="the first run directory takes journals without an owner"
+)
 def test_copy_cannot_advance_the_moved_journals_of_an_earlier_release(tmp_path: Path) -> None:
     workspace = Workspace(tmp_path)
     kill_run_without_owner(workspace, "journals")
