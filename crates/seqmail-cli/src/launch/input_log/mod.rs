@@ -173,9 +173,9 @@ impl InputLog {
             if is_from_hook_thread {
                 log.calls.add_message(recipient, prefix.count)?;
             }
-            let is_accepted = log.replay.add_message(recipient, prefix)?;
+            // A wrong number of calls also changes the digest, and is the more useful error.
             log.converted.add_message(recipient, prefix.count, is_from_hook_thread)?;
-            Ok(is_accepted)
+            log.replay.add_message(recipient, prefix)
         })?;
         if !is_from_hook_thread {
             self.record_send_interval();

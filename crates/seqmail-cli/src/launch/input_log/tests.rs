@@ -330,3 +330,14 @@ fn stalled_replay_fails_only_after_twice_the_time_of_the_slowest_worker() {
     let error = log.check_progress("a wait", seconds(3600), seconds(10)).unwrap_err();
     assert!(error.to_string().contains("the number of threads"), "{error}");
 }
+
+#[test]
+fn file_of_version_4_is_replayed() {
+    const SCRIPT: &str = "a w 0 r f +r:x +w:y +1 0";
+    const CONTENT: &[u8] = include_bytes!("version-4.input");
+    let directory = tempdir().unwrap();
+    let (directory, path) = (directory.path(), directory.path().join("1.input"));
+    fs::write(&path, CONTENT).unwrap();
+    let outcomes = run_script(directory, ([2, 1], 0), 100, SCRIPT).unwrap();
+    assert_eq!(outcomes, "0 skipped 3 failed 5 skipped");
+}
