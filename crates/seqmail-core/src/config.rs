@@ -139,7 +139,11 @@ impl Default for Timeouts {
             receipt_delay: Duration::from_millis(150),
             park_delay: Duration::from_secs(2),
             batch_call: Duration::from_secs(1),
-            unused_votes: Duration::MAX,
+            unused_votes: if planted_bug!(PausedActorLosesVotes) {
+                Duration::from_secs(10)
+            } else {
+                Duration::MAX
+            },
             idle_pair: Duration::from_secs(5),
             standby_interval: Duration::from_secs(1),
             cold_start: Duration::from_secs(2),

@@ -3,6 +3,11 @@
 //! Nothing in this crate touches a socket, file, thread, clock or OS random source, so the
 //! production drivers and the simulator run the same code.
 
+// First, so that its macro is in scope everywhere.
+#[doc(hidden)]
+#[macro_use]
+pub mod planted_bugs;
+
 pub mod checkpoint;
 pub mod client;
 pub mod config;

@@ -31,24 +31,6 @@ fn old_disks_after_long_histories_keep_every_promise() {
     assert_seeds_pass(200, run_history_seed);
 }
 
-/// In this seed, the survivor's dials displace the new disk's link before each of its ticks.
-#[test]
-fn survivor_of_two_learns_of_the_new_disk_from_its_own_dial() {
-    assert_seeds_pass(1, |_| run_seed(2_089_764));
-}
-
-/// In these seeds, most addresses run an earlier creation before the administrator's first change.
-#[test]
-fn administrator_keeps_the_creation_that_it_has_made() {
-    assert_seeds_pass(2, |index| run_history_seed([70_200_521, 70_200_741][index as usize]));
-}
-
-/// In this seed, a replaced disk of two returns, and the survivor commits several tables in one tick.
-#[test]
-fn readmitted_voter_is_not_excluded_repeatedly() {
-    assert_seeds_pass(1, |_| run_history_seed(71_001_027));
-}
-
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..12 {

@@ -114,7 +114,9 @@ impl Creation {
         let created_count = seeds.iter().filter(|seed| seed.node.table_version > 0).count();
         if created_count == routing.get_seed_addresses().len() {
             if self.is_controller_durable(&seeds) {
-                links.set_recorded_creation(genesis_id);
+                if !planted_bug!(CreatorIsNotBound) {
+                    links.set_recorded_creation(genesis_id);
+                }
                 return Some(Ok(()));
             }
             if links.now >= self.poll_time {

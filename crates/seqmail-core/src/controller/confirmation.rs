@@ -35,6 +35,7 @@ pub(super) fn confirm_replicas(table: &Table, next: &mut Table, reports: &[&Cont
         for &(shard, floor) in &report.higher_floors {
             if let Some(assignment) = next.assignments.get_mut(shard.to_index())
                 && assignment.unconfirmed_position.is_some_and(|position| position < floor)
+                && !planted_bug!(FloorReportsIgnored)
             {
                 halt_below_floor(assignment, floor);
             }
@@ -89,7 +90,10 @@ fn decide_on_all_reports(table: &mut Table) {
 fn is_witness_heard(assignment: &Assignment, table: &Table) -> bool {
     let get_member = |node_id: Option<NodeId>| table.members.get(&node_id?);
     let members = get_member(assignment.witness).zip(get_member(assignment.primary));
-    members.is_some_and(|(witness, primary)| witness.is_up && witness.machine != primary.machine)
+    members.is_some_and(|(witness, primary)| {
+        (witness.is_up || planted_bug!(ConfirmationWithoutWitness))
+            && witness.machine != primary.machine
+    })
 }
 
 #[cfg(test)]
@@ -153,5 +157,15 @@ mod tests {
         table.members.get_mut(&table.assignments[0].witness.unwrap()).unwrap().is_up = false;
         let assignment = plan_assignment(&table, 5);
         assert!(assignment.is_halted && assignment.forks.is_empty());
+    }
+
+    #[test]
+    #[cfg(feature = "planted-bugs")]
+    fn planted_bugs_are_caught() {
+        use crate::planted_bugs::PlantedBug;
+        PlantedBug::FloorReportsIgnored
+            .assert_caught_by(replica_is_confirmed_only_at_or_above_every_reported_floor);
+        PlantedBug::ConfirmationWithoutWitness
+            .assert_caught_by(replica_is_not_confirmed_while_its_witness_is_down);
     }
 }

@@ -341,6 +341,7 @@ impl Controller {
                     for (node_id, member) in &delta.members {
                         if member.as_ref().is_some_and(|member| member.is_up)
                             && tables.table.as_ref().is_some_and(|table| table.is_lost(*node_id))
+                            && !planted_bug!(ReadmittedVoterStaysLost)
                         {
                             consensus.remove_lost_member(*node_id);
                         }

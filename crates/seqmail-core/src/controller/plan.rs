@@ -31,7 +31,7 @@ pub(super) fn plan_table(
     for report in reports.iter().filter(|report| is_admitted(table, report)) {
         for &(shard, epoch, shard_report) in &report.shards {
             if let Some(assignment) = next.assignments.get_mut(shard.to_index())
-                && assignment.epoch == epoch
+                && (assignment.epoch == epoch || planted_bug!(ControllerIgnoresEpoch))
                 && assignment.primary == Some(report.node_id)
             {
                 apply_shard_report(assignment, shard_report);
@@ -241,8 +241,8 @@ fn repair_assignment(
             (warm.filter(is_up).find(|node_id| !ring.is_same_machine(*node_id, primary)))
                 .or_else(|| ring.choose_node(shard, previous.home, &[Some(primary)]));
     }
-    let is_new_primary =
-        assignment.primary != previous.primary || has_restarted(assignment.primary);
+    let is_new_primary = assignment.primary != previous.primary
+        || has_restarted(assignment.primary) && !planted_bug!(RestartKeepsEpoch);
     // It voids the takeover's reports from the time when that replica was away.
     let has_peer_returned = previous.get_serving_primary().is_none()
         && previous.complete.iter().any(|node_id| joined.contains(node_id));

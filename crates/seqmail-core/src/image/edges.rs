@@ -30,7 +30,9 @@ impl ActorImage {
     /// The last pair takes the removed pair's index.
     pub(super) fn remove_recipient(&mut self, index: usize) {
         let recipient = self.outbound.get_peer(index);
-        self.sequence_floor = self.sequence_floor.max(self.outbound.get_count(index));
+        if !planted_bug!(ReusedPairStartsAtOne) {
+            self.sequence_floor = self.sequence_floor.max(self.outbound.get_count(index));
+        }
         self.outbound.swap_remove(index);
         let Some(history) = &mut self.edge_history else { return };
         history.base_counts.remove(&recipient);

@@ -51,7 +51,9 @@ impl PendingTransfer {
         let end = self.update.end;
         assert!(image.has_ancestor(end), "{end:?} is not an ancestor of {:?}", image.position);
         for id in self.chunk_ids {
-            if let Some(chunk) = image.find_unchanged_chunk(id, end) {
+            if let Some(chunk) = image.find_unchanged_chunk(id, end)
+                && !(planted_bug!(TransferOmitsUnreleasedChunk) && image.position != end)
+            {
                 self.update.append_parts(super::transfer::encode_chunk(id, chunk));
             }
         }

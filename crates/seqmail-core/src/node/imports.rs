@@ -54,11 +54,17 @@ impl Node {
             }
             let imported_count = import.item_count.saturating_sub(item_count);
             item_count += record.get_item_count();
-            records.extend(record.skip_items(imported_count));
+            records.extend(record.skip_items(if planted_bug!(CheckpointImportRepeatsItems) {
+                0
+            } else {
+                imported_count
+            }));
         }
         log.import_records(&records);
         import.item_count = import.item_count.max(item_count);
-        import.uncommitted.push_back((log.get_covering_index(), connection, request_id));
+        let index =
+            if planted_bug!(CheckpointImportBeforeCommit) { 0 } else { log.get_covering_index() };
+        import.uncommitted.push_back((index, connection, request_id));
         Ok(())
     }
 

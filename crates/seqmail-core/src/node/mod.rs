@@ -315,7 +315,10 @@ impl Node {
         let suspects = self.crashes.has_suspects().then(|| self.crashes.list_survivors(batch));
         let mut summaries = std::mem::take(&mut self.turn_summaries);
         match self.shards.get_owner(owner) {
-            Some((host, log)) if pause::allows_turns(self.tables.table.as_ref(), batch, log) => {
+            Some((host, log))
+                if pause::allows_turns(self.tables.table.as_ref(), batch, log)
+                    || planted_bug!(CheckpointTurnSurvivesPause) =>
+            {
                 host.finish_turns(now, &self.config.limits, log, batch, |turn, host| {
                     summaries.push(TurnSummary::new(turn, Some(host)));
                 });

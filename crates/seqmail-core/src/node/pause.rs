@@ -22,7 +22,7 @@ impl Node {
         for (host, log) in self.shards.iter_mut().filter_map(LocalShard::get_host) {
             if run.is_running() {
                 host.reset_rate_lags(wall_time);
-            } else {
+            } else if !planted_bug!(CheckpointSessionsSurvivePause) {
                 host.end_sessions(log);
             }
         }
@@ -38,6 +38,7 @@ impl Node {
     pub(super) fn expire_pause(&mut self) {
         if matches!(self.run.phase, RunPhase::Paused { .. })
             && self.now - self.run_changed_at >= PAUSE_LEASE
+            && !planted_bug!(CheckpointPauseNeverExpires)
         {
             let (expected, phase) = (self.run, RunPhase::Running);
             self.controller.handle_administration(Administration::SetRunPhase { expected, phase });

@@ -40,10 +40,9 @@ impl Node {
     fn apply_membership(&mut self) {
         let Some(table) = &self.tables.table else { return };
         let node_id = self.config.node_id;
-        let member = table
-            .members
-            .get(&node_id)
-            .filter(|member| member.incarnation == self.config.incarnation);
+        let member = table.members.get(&node_id).filter(|member| {
+            member.incarnation == self.config.incarnation || planted_bug!(RestartWithoutAdmission)
+        });
         let is_joined = member.is_some_and(|member| member.is_up);
         if is_joined != self.is_joined {
             tracing::info!(table_version = table.version, is_joined, "membership changed");

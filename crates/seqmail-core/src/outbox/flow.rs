@@ -78,8 +78,11 @@ impl Outbox {
         let find_lane = |shard: ShardId| {
             self.lanes.get(shard.to_index()).filter(|lane| lane.get_peer() == Some(peer))
         };
-        let is_open =
-            |shard, lane_id| find_lane(shard).is_some_and(|lane| lane.id == Some(lane_id));
+        let is_open = |shard, lane_id| {
+            find_lane(shard).is_some_and(|lane| {
+                lane.id.is_some_and(|id| id == lane_id || planted_bug!(AcknowledgementOfOldLane))
+            })
+        };
         match message {
             LaneMessage::Ack { shard, lane_id, section_count, window_bytes }
                 if is_open(shard, lane_id) =>

@@ -110,6 +110,9 @@ impl Holds {
         }
         let exempt_bytes = (totals.into_iter())
             .map(|(source, [pair_bytes, whole_bytes])| {
+                if planted_bug!(HeldInputDeadlock) {
+                    return (source, pair_bytes + whole_bytes.min(max_bytes));
+                }
                 let share = (max_bytes as f64 / whole_bytes.max(max_bytes) as f64).powi(2);
                 let remaining_bytes = ((reserve_bytes as f64 * share) as usize).max(1);
                 (source, pair_bytes + whole_bytes - (reserve_bytes - remaining_bytes))

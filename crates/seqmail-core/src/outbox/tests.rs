@@ -12,7 +12,7 @@ use crate::config::{Limits, MAX_MESSAGE_BYTES};
 use crate::format::chunk::{ChunkView, ChunkWriter};
 use crate::format::data::RunForm;
 use crate::format::message::{DELIVERY_OVERHEAD_BYTES, Message};
-use crate::format::peer::Hold;
+use crate::format::peer::{Hold, LaneMessage};
 use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::frame::{Frame, FramePart};
 use crate::id::{ActorId, Epoch, NodeId, ShardId};
@@ -292,4 +292,32 @@ fn only_bytes_held_for_whole_recipients_shrink_the_reserve() {
         assert_eq!(room_bytes, (reserve_bytes / divisor).max(1), "{chunk_count} chunks");
         assert_eq!(measure_room_bytes(chunk_count, Some(ActorId::default())).0, reserve_bytes);
     }
+}
+
+#[test]
+fn ack_counts_only_for_its_own_opening_of_the_lane() {
+    let (mut links, config) = build_links();
+    let (mut outbox, shard) = (Outbox::new(&config), ShardId(0));
+    outbox.lanes.push(Lane::default());
+    outbox.retarget_lane(shard, Some((config.node_id, Epoch(1))));
+    let mut writer = ChunkWriter::default();
+    let tag = DeliveryTag::new(ActorId { group: 1, key: 0 }, 1, DeliveryKind::Next);
+    writer.write_message(Message { actor: ActorId::default(), payload: &[0] }, [tag]);
+    let origin = (shard, ChunkId { index: 1, ordinal: 0 });
+    outbox.add_chunk(Instant(0), origin, &writer.finish().into(), &Fixture::new(1).shard_map);
+    outbox.transmit(&mut links, config.node_id);
+    let open_id = outbox.lanes[0].id.unwrap();
+    for lane_id in [open_id.wrapping_sub(1), open_id] {
+        let ack = LaneMessage::Ack { shard, lane_id, section_count: 1, window_bytes: 1 << 20 };
+        outbox.handle_message(Instant(0), config.node_id, ack);
+        assert_eq!(outbox.lanes[0].get_oldest_chunk().is_none(), lane_id == open_id);
+    }
+}
+
+#[test]
+#[cfg(feature = "planted-bugs")]
+fn planted_bugs_are_caught() {
+    use crate::planted_bugs::PlantedBug;
+    PlantedBug::AcknowledgementOfOldLane
+        .assert_caught_by(ack_counts_only_for_its_own_opening_of_the_lane);
 }

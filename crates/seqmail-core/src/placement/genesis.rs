@@ -72,7 +72,8 @@ impl Table {
     /// A `create` that is repeated on the same processes thus builds the same table.
     pub(crate) fn assign_creation_id(&mut self) {
         let digest = crc_fast::checksum(CrcAlgorithm::Crc64Nvme, &encode_value(self));
-        self.creation_id = CreationId(digest.max(1));
+        self.creation_id =
+            CreationId(if planted_bug!(CreationsShareIdentity) { 1 } else { digest.max(1) });
     }
 }
 

@@ -13,7 +13,7 @@ const GENERATION_SHIFT: u32 = 32;
 /// The bits of an epoch above these are its generation, which has room for more epochs than a shard
 /// can have in it.
 pub(crate) const EPOCH_SHIFT: u32 = 20;
-/// A shard's older forks are dropped. See [`Assignment::may_have_dropped_fork_since`].
+/// A shard's older forks are dropped. See `Assignment::may_have_dropped_fork_since`.
 pub const MAX_FORK_COUNT: usize = 64;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

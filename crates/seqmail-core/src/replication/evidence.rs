@@ -62,7 +62,9 @@ impl Evidence {
 
     /// Call before appending anything that may depend on a floor.
     pub fn store_floors(&mut self, storage: &mut Storage) {
-        if self.floors.has_unstored_change() {
+        if self.floors.has_unstored_change()
+            && !(planted_bug!(FloorsNotJournaled) && self.stored_lsn.is_some())
+        {
             self.append_to_journal(false, false, storage);
         }
     }

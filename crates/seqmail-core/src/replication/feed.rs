@@ -108,7 +108,8 @@ impl Feed {
     ) -> Option<Transmit> {
         let part_bytes = copy.config.limits.part_bytes;
         let can_send = !self.queue.is_empty()
-            && self.queued_at_index <= copy.log.commit_index
+            && (self.queued_at_index <= copy.log.commit_index
+                || planted_bug!(StandbyAheadOfCommit))
             && get_backlog(self.peer) < part_bytes;
         if !can_send {
             return None;

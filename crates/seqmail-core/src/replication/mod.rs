@@ -221,7 +221,9 @@ impl Replica {
         body: Bytes,
     ) -> Result<(), DecodeError> {
         let copy = &mut self.copy;
-        if copy.assignment.as_ref().is_none_or(|assignment| assignment.epoch != epoch) {
+        let is_checked = !planted_bug!(NoEpochCheck);
+        if copy.assignment.as_ref().is_none_or(|assignment| is_checked && assignment.epoch != epoch)
+        {
             return Ok(());
         }
         match (&mut self.role, message) {
@@ -229,7 +231,7 @@ impl Replica {
             (Role::Candidate(takeover), message) => {
                 takeover.handle_message(peer, message, body, copy)?
             }
-            (Role::Follower { .. }, _) if !copy.is_primary(peer) => {}
+            (Role::Follower { .. }, _) if is_checked && !copy.is_primary(peer) => {}
             // On arrival, not with the reply, which can be later than the `Fetch` that follows.
             (Role::Follower { fetched }, ReplicationMessage::Probe { .. }) => fetched.interrupt(),
             (Role::Follower { fetched }, ReplicationMessage::Fetch { base, next_fragment }) => {
@@ -269,7 +271,9 @@ impl Replica {
         let copy = &mut self.copy;
         let previous = copy.durable;
         while let Some(&(lsn, position)) = copy.unsynced.front()
-            && lsn < durable_end
+            && (lsn < durable_end
+                || planted_bug!(BackupAcknowledgesBeforeFsync)
+                    && matches!(self.role, Role::Follower { .. }))
         {
             copy.durable = position;
             copy.unsynced.pop_front();

@@ -78,7 +78,7 @@ impl Primary {
 
     pub fn is_committing(&self, now: Instant, copy: &LocalCopy) -> bool {
         let config = &copy.config;
-        copy.get_assignment().is_active()
+        (copy.get_assignment().is_active() || planted_bug!(ReleaseBeforeCompareAndSwap))
             && self.uncommitted_bytes < config.limits.uncommitted_bytes
             && (self.get_uncommitted_since())
                 .is_none_or(|since| now - since < config.timeouts.failure)
@@ -134,7 +134,7 @@ impl Primary {
 
     pub fn advance(&mut self, now: Instant, copy: &mut LocalCopy) {
         if let Some(position) = self.get_replicated_position(copy)
-            && copy.get_assignment().is_active()
+            && (copy.get_assignment().is_active() || planted_bug!(ReleaseBeforeCompareAndSwap))
         {
             self.replicated = self.replicated.max(position);
         }
@@ -200,7 +200,10 @@ impl Primary {
 
     /// Returns the last position of this epoch that is durable on both machines.
     fn get_replicated_position(&self, copy: &LocalCopy) -> Option<Position> {
-        let position = copy.durable.min(self.backup.as_ref()?.durable);
+        let backup = self.backup.as_ref()?.durable;
+        let position =
+            if planted_bug!(CommitBeforeOwnFsync) { backup } else { copy.durable.min(backup) };
+        let position = if planted_bug!(CommitOnPrimaryAlone) { copy.durable } else { position };
         (position >= self.epoch_start).then_some(position)
     }
 

@@ -96,7 +96,7 @@ impl Takeover {
             let Some(peer_position) = feed.queued else { return false };
             if assignment.complete.contains(&feed.peer) {
                 is_alone = false;
-                if peer_position > position {
+                if peer_position > position && !planted_bug!(NoPositionComparison) {
                     (position, source) = (peer_position, Some(feed.peer));
                 }
             }
@@ -113,7 +113,9 @@ impl Takeover {
             self.state = State::Stale { floor };
             return false;
         }
-        let Some(source) = source else { return !self.needs_confirmation };
+        let Some(source) = source else {
+            return !self.needs_confirmation || planted_bug!(RestartedReplicaContinuesAlone);
+        };
         let fetch =
             ReplicationMessage::Fetch { base: own_position, next_fragment: copy.next_fragment };
         copy.send(source, fetch);

@@ -256,3 +256,28 @@ fn standby_that_ignores_a_delta_is_probed_again() {
         assert_eq!(fixture.transmits.iter().filter(is_probe).count(), expected_count);
     }
 }
+
+#[test]
+fn durable_report_of_another_epoch_commits_nothing() {
+    let mut fixture = Fixture::start();
+    fixture.replica.copy.log.request_commit();
+    fixture.seal_record();
+    fixture.sync_journal();
+    let position = fixture.replica.copy.log.image.position;
+    let backup = fixture.table.assignments[0].backup.unwrap();
+    for (epoch, should_commit) in [(Epoch(0), false), (Epoch(1), true)] {
+        let report = ReplicationMessage::Durable { position };
+        fixture.replica.handle_message(fixture.now, backup, epoch, report, Bytes::new()).unwrap();
+        fixture.flush();
+        assert_eq!(fixture.replica.copy.log.commit_index == position.index, should_commit);
+    }
+}
+
+#[test]
+#[cfg(feature = "planted-bugs")]
+fn planted_bugs_are_caught() {
+    use crate::planted_bugs::PlantedBug;
+    PlantedBug::NoEpochCheck.assert_caught_by(durable_report_of_another_epoch_commits_nothing);
+    PlantedBug::StandbyAheadOfCommit
+        .assert_caught_by(delta_omits_chunks_once_their_removal_has_committed);
+}

@@ -18,7 +18,11 @@ impl Witnessing {
     pub fn advance(&mut self, assignment: &Assignment, replicated: Position) -> Position {
         // With two machines there is no witness, and no replica continues alone.
         let is_exempt = assignment.witness.is_none() && assignment.witness_change_version.is_none();
-        let covered = if is_exempt { replicated } else { assignment.floor.min(replicated) };
+        let covered = if is_exempt || planted_bug!(ResponseBeforeWitness) {
+            replicated
+        } else {
+            assignment.floor.min(replicated)
+        };
         self.witnessed = self.witnessed.max(covered);
         self.witnessed
     }

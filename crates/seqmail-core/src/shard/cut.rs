@@ -31,7 +31,11 @@ impl ShardHost {
         expires_at: Instant,
         log: &ShardLog,
     ) {
-        let index = log.image.position.index;
+        let index = if planted_bug!(CheckpointOutputNotWithheld) {
+            u64::MAX
+        } else {
+            log.image.position.index
+        };
         self.holds.push(OutputHold { connection, snapshot_id, index, expires_at });
     }
 
@@ -47,7 +51,7 @@ impl ShardHost {
         self.end_holds(|other_connection, other_id| {
             (other_connection, other_id) == (connection, snapshot_id)
         });
-        let is_intact = self.holds.len() < hold_count;
+        let is_intact = self.holds.len() < hold_count || planted_bug!(CheckpointLostHoldConfirmed);
         if is_intact {
             log.request_commit();
             let (shard, reply) = (self.shard, SnapshotReply::Confirmed);
@@ -62,7 +66,7 @@ impl ShardHost {
 
     /// Returns the last record whose output no hold withholds.
     pub(super) fn get_releasable_index(&mut self, now: Instant) -> u64 {
-        self.holds.retain(|hold| now < hold.expires_at);
+        self.holds.retain(|hold| now < hold.expires_at || planted_bug!(CheckpointHoldNeverExpires));
         self.holds.iter().map(|hold| hold.index).min().unwrap_or(u64::MAX)
     }
 

@@ -303,6 +303,9 @@ impl ShardHost {
     pub(super) fn retire_sections(&mut self, log: &mut ShardLog) {
         while let Some(key) = self.inbox.finished.pop() {
             match self.inbox.sections.remove(key as usize).origin {
+                Origin::Lane(section) if planted_bug!(AcknowledgeBeforeCommit) => {
+                    self.inbox.mark_committed(section)
+                }
                 Origin::Lane(section) => self.acks.push_back((log.get_covering_index(), section)),
                 Origin::Parked(id) => log.remove_chunk(id),
             }

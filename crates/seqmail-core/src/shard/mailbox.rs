@@ -61,8 +61,9 @@ impl Mailbox {
     /// Returns true if `section` gained a hold, which `release_duplicates` returns later.
     pub fn hold_duplicate(&mut self, section: SectionKey) -> bool {
         let length = self.envelopes.len() as u32;
-        let is_new =
-            length > self.parked_count && self.duplicates.last() != Some(&(section, length));
+        let is_new = length > self.parked_count
+            && self.duplicates.last() != Some(&(section, length))
+            && !planted_bug!(AcknowledgeDuplicateEarly);
         if is_new {
             self.duplicates.push((section, length));
         }

@@ -213,7 +213,11 @@ impl ShardHost {
         outbox: &mut Outbox,
         links: &mut Links,
     ) {
-        let commit_index = log.commit_index;
+        let commit_index = if planted_bug!(OutputBeforeCommit) {
+            log.image.position.index
+        } else {
+            log.commit_index
+        };
         let commit_index = commit_index.min(self.get_releasable_index(now));
         if self.next_routed_index <= commit_index {
             let chunks = log.image.iter_chunks(self.next_routed_index);

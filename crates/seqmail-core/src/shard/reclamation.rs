@@ -106,7 +106,9 @@ impl Reclamation {
     /// Call for each `Close` that is received, before any later section is read.
     #[cold]
     pub fn fence_senders(&mut self, notice: &[u8]) {
-        self.min_table_version = self.min_table_version.max(decode_value(notice).unwrap_or(0));
+        let version =
+            if planted_bug!(NoReclamationFence) { 0 } else { decode_value(notice).unwrap_or(0) };
+        self.min_table_version = self.min_table_version.max(version);
     }
 }
 
@@ -306,7 +308,9 @@ impl ShardHost {
             for run in deliveries.chunk_by(|left, right| left.0 == right.0) {
                 chunk.write_message(run[0].1, run.iter().map(|(.., tag)| *tag));
             }
-            log.put_chunk(id, chunk.finish().into());
+            if !planted_bug!(ParkedMessagesKeepOldNumbers) {
+                log.put_chunk(id, chunk.finish().into());
+            }
         }
     }
 
@@ -349,7 +353,9 @@ impl ShardHost {
                 is_next.then_some(next_index).or_else(|| outbound.find_index(recipient))
             {
                 next_index = index + 1;
-                outbound.replace_idle_flag(index, false);
+                if !planted_bug!(ReclaimUnacknowledgedPair) {
+                    outbound.replace_idle_flag(index, false);
+                }
             }
         });
         let deferred: Vec<_> = mem::take(&mut self.reclamation.deferred).into_values().collect();

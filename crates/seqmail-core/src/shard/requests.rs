@@ -69,7 +69,9 @@ impl ShardHost {
                 break;
             }
         }
-        log.request_commit();
+        if !planted_bug!(ReadWithoutCommit) {
+            log.request_commit();
+        }
         self.respond(log, connection, Response::Read { request_id, values });
         byte_count
     }

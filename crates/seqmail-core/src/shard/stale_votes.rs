@@ -49,8 +49,13 @@ impl VoteScan {
         let needs_base = self.has_base_counts && vote.step.get_number().is_none();
         let base_count = needs_base.then(find_base_count).flatten();
         let expected = next_step.wrapping_add(pending_count.into()).wrapping_sub(1);
-        let is_regular =
-            |step| if self.has_no_voters { step >= next_step } else { step == expected };
+        let is_regular = |step| {
+            if self.has_no_voters {
+                step >= next_step
+            } else {
+                step == expected || planted_bug!(StaleVoteTaken) && step < expected
+            }
+        };
         self.is_due |= vote.step == VoteStep::Unknown
             || !vote.get_step(sequence, base_count).is_none_or(is_regular);
     }

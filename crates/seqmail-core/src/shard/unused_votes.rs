@@ -118,9 +118,10 @@ impl ShardHost {
         for pair_index in 0..actor.inbound.get_length() {
             let sender = actor.inbound.get_peer(pair_index);
             let is_due = match may_be_unused(actor, sender, &self.application) {
+                true if planted_bug!(PrunedActorBlocksVoters) => !is_pruned(actor),
                 true => config.timeouts.unused_votes == Duration::MAX,
                 // The message that sets its voters may depend on this sender.
-                false => wait_time >= GROWTH_DELAY,
+                false => wait_time >= GROWTH_DELAY && !planted_bug!(AbsentActorBlocksCreator),
             };
             if is_due
                 && self.application.is_vote(sender.group, actor.id.group)

@@ -175,7 +175,9 @@ impl TurnContext {
     /// Replaces the senders whose votes make this step actor's next steps.
     pub fn set_voters(&mut self, voters: impl IntoIterator<Item = ActorId>) {
         let mut voters: Vec<_> = voters.into_iter().collect();
-        voters.sort_unstable();
+        if !planted_bug!(VotesUnsorted) {
+            voters.sort_unstable();
+        }
         voters.dedup();
         self.voters = Some(voters);
     }
@@ -213,7 +215,9 @@ impl TurnContext {
     }
 
     pub(crate) fn reserve_room(&mut self) {
-        (self.is_paced, self.room_bytes) = (true, MAX_TURN_SEND_BYTES);
+        if !planted_bug!(PacedTurnIsRefused) {
+            (self.is_paced, self.room_bytes) = (true, MAX_TURN_SEND_BYTES);
+        }
     }
 
     /// Like `reserve_room`, but backlogged recipients and shards are still refused.

@@ -178,6 +178,7 @@ impl VoteNumbering {
         }
         self.running_step.into_iter().for_each(|step| self.detect_layer(group, step));
         match (self.running_step, self.progress.find_lead(group)) {
+            (Some(0), Some(0)) if planted_bug!(LayerStep0Counted) => VoteStep::Counted,
             (Some(step), Some(lead)) => VoteStep::new(step.saturating_add(lead), lead),
             (Some(step), None) if group == sender_group => VoteStep::Exact(step.saturating_add(1)),
             // Another type may step at another rate, and the number of steps before a timer or a
@@ -272,7 +273,9 @@ impl TurnContext {
             let vote = Vote { step: VoteStep::Exact(step), value };
             for index in self.multicast_vote(group, &keys, vote, &mut *on_refusal) {
                 let recipient = (group, Some(self.recipients[index].key));
-                self.numbering.initial_votes.add_votes(recipient, 1, step + 1, is_inferred);
+                let count =
+                    u64::from(is_inferred || first_step == 0 || !planted_bug!(JoinerVoteShift));
+                self.numbering.initial_votes.add_votes(recipient, count, step + 1, is_inferred);
             }
         }
     }

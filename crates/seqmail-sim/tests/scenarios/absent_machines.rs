@@ -57,7 +57,7 @@ fn measure_recovery(world: &mut World) -> Outcome<Duration> {
 }
 
 #[test]
-fn corrupt_last_write_beside_a_paused_peer_loses_no_accepted_send() {
+pub(super) fn corrupt_last_write_beside_a_paused_peer_loses_no_accepted_send() {
     for machine_count in [3, 5] {
         assert_scenario(
             |seed| build_lagging_standbys(seed, machine_count),
@@ -103,7 +103,7 @@ fn old_primary_and_returning_standby_do_not_overwrite_a_paused_backup() {
 }
 
 #[test]
-fn old_disk_whose_partners_all_boot_late_waits_for_them() {
+pub(super) fn old_disk_whose_partners_all_boot_late_waits_for_them() {
     assert_scenario(
         |seed| WorldConfig { client_count: 1, ..build_lagging_standbys(seed, 24) },
         |world| {
@@ -129,7 +129,7 @@ fn old_disk_whose_partners_all_boot_late_waits_for_them() {
 
 /// No client has seen the sender's commit, but the recipient has journaled its message.
 #[test]
-fn commit_that_only_another_shard_depends_on_is_not_lost() {
+pub(super) fn commit_that_only_another_shard_depends_on_is_not_lost() {
     assert_scenario(
         |seed| build_lagging_standbys(seed, 8),
         |world| {

@@ -27,7 +27,7 @@ fn delayed_drain_request_does_not_undo_its_cancellation() {
 }
 
 #[test]
-fn expired_pause_keeps_the_step_limit() {
+pub(super) fn expired_pause_keeps_the_step_limit() {
     assert_scenario(build_five_machines, |world| {
         world.create_cluster()?;
         let limits = RunLimits { step_limits: Some([(1, 7)].into()), are_timers_held: true };

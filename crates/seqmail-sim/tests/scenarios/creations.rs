@@ -168,3 +168,34 @@ fn check_convergence_after_wipe(world: &mut World) -> Outcome {
     (1..world.get_node_count() - 1).for_each(|node| world.wipe_disk(node));
     world.check_convergence()
 }
+
+/// Most addresses run an earlier creation before the administrator's first change.
+#[test]
+pub(super) fn administrator_keeps_the_creation_that_it_has_made() {
+    assert_scenario(
+        |seed| build_config(seed, 2),
+        |world| {
+            let config = world.get_config();
+            let mut earlier = World::new(WorldConfig { seed: !config.seed, ..config.clone() });
+            earlier.create_cluster()?;
+            world.create_cluster()?;
+            // They have no record of the creation, and would stop at the conflict.
+            world.inject_all([0, 1].map(Fault::KillClient))?;
+            let power_loss = Fault::PowerLoss(LEFTOVER_MACHINE);
+            world.inject(power_loss.clone())?;
+            let disks = [1, 2].map(|node| (node, world.copy_disk(node)));
+            (1..3).for_each(|node| world.mount_leftover_disk(node, earlier.copy_disk(node)));
+            world.lift(&power_loss)?;
+            world.run_for(seconds(8))?;
+            world.place_graph();
+            world.run_for(seconds(2))?;
+            world.inject(power_loss.clone())?;
+            disks.into_iter().for_each(|(node, disk)| world.restore_disk(node, disk));
+            world.lift(&power_loss)?;
+            world.run_until("the graph is placed", |world| {
+                !world.get_table().shard_map.graphs.is_empty()
+            })?;
+            world.check_convergence()
+        },
+    );
+}

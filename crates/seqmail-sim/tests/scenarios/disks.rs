@@ -241,7 +241,7 @@ fn cluster_with_a_wiped_quorum_does_not_start() {
 }
 
 #[test]
-fn receiver_crashes_before_it_replicates_while_the_sender_truncates() {
+pub(super) fn receiver_crashes_before_it_replicates_while_the_sender_truncates() {
     assert_scenario(build_small_journal, |world| {
         world.create_cluster()?;
         let client_nodes = world.list_client_nodes();

@@ -22,7 +22,7 @@ fn add_sender_and_recipient(world: &mut World) -> [Subject; 2] {
 }
 
 #[test]
-fn duplicate_is_not_acknowledged_before_its_original_commits() {
+pub(super) fn duplicate_is_not_acknowledged_before_its_original_commits() {
     // The original's turn is either still running, or recorded and not on the backup.
     for is_recorded in [false, true] {
         assert_scenario(build_config, |world| {

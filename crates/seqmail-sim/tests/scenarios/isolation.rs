@@ -238,7 +238,7 @@ fn check_multicast_rewrites(group_size: usize) {
 }
 
 #[test]
-fn pairs_that_restart_together_rewrite_a_parked_multicast_once() {
+pub(super) fn pairs_that_restart_together_rewrite_a_parked_multicast_once() {
     check_multicast_rewrites(16);
 }
 

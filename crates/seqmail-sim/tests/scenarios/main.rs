@@ -18,8 +18,11 @@ mod metrics;
 mod moves;
 mod overload;
 mod ownership;
+#[cfg(feature = "planted-bugs")]
+mod planted_bugs;
 mod reclamation;
 mod regressions;
+mod replaced_disks;
 mod schedule;
 mod slow_disks;
 mod slow_links;

@@ -86,7 +86,7 @@ fn owner_that_is_paused_in_a_handler_commits_nothing_after_the_takeover() {
 }
 
 #[test]
-fn replaced_primary_serves_no_read() {
+pub(super) fn replaced_primary_serves_no_read() {
     assert_scenario(build_five_machines, |world| {
         world.create_cluster()?;
         let subject = world.add_subject_apart(&world.list_client_nodes());

@@ -119,7 +119,7 @@ fn replaced_primary_resends_a_message_of_a_reclaimed_pair() {
 
 /// An evicted node's frames are dropped as a whole. These are from a node that stays up.
 #[test]
-fn frame_of_a_moved_primary_arrives_after_its_pair_is_reclaimed() {
+pub(super) fn frame_of_a_moved_primary_arrives_after_its_pair_is_reclaimed() {
     let build_config = |seed| {
         let mut config = build_config(seed);
         config.timeouts.failure = seconds(15);

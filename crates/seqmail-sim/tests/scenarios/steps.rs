@@ -110,7 +110,7 @@ fn early_votes_of_one_voter_do_not_get_the_others_parked() {
 }
 
 #[test]
-fn cyclic_graph_with_the_smallest_buffers_matches_its_reference_through_faults() {
+pub(super) fn cyclic_graph_with_the_smallest_buffers_matches_its_reference_through_faults() {
     let build_config = |seed| {
         let mut config = shrink_buffers(build_five_machines(seed));
         config.workload.step_graph =

@@ -80,7 +80,8 @@ pub(in crate::shard) fn get_growth_limit(limits: &Limits, is_certain: bool) -> u
 impl Allowances {
     pub fn get_allowance(&self, cell: &Cell, sender: ActorId) -> u32 {
         let recipient = cell.schedule.id;
-        let initial = cell.step.as_ref().map_or(PAIR_ALLOWANCE, |step| step.get_pair_allowance());
+        let minimum = if planted_bug!(PauseIgnoresAllowance) { 0 } else { PAIR_ALLOWANCE };
+        let initial = cell.step.as_ref().map_or(minimum, |step| step.get_pair_allowance());
         let initial =
             initial.max(self.voterless_queues.find_allowance(recipient, sender).unwrap_or(0));
         if self.is_full {

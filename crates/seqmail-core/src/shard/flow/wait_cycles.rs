@@ -135,7 +135,9 @@ impl ShardHost {
     fn find_full_queue(&self, slot: Slot, sender: ActorId, log: &ShardLog) -> Option<FullQueue> {
         let (cell, actor) = (&self.cells[slot as usize], &log.image.actors[slot as usize]);
         let is_vote = cell.step.as_ref().is_some_and(|step| step.is_voter_group(sender.group));
-        let is_stuck = is_vote || cell.schedule.has_blocked_messages;
+        let is_stuck =
+            is_vote || cell.schedule.has_blocked_messages && !planted_bug!(RelayFeedbackDeadlock);
+        let is_stuck = is_stuck && !(is_vote && planted_bug!(VotesAheadDeadlock));
         (is_stuck && self.flow.is_restricted(slot, sender)).then(|| {
             let pair_index = actor.inbound.find_index(sender);
             let pending_count =

@@ -149,7 +149,9 @@ impl ShardHost {
                 self.return_excess(slot, parkable_count, log);
                 self.cells[slot as usize].mailbox.get_length()
             } else {
-                self.return_messages(slot, parkable_count, log);
+                if !planted_bug!(FullInboxBlocksLane) {
+                    self.return_messages(slot, parkable_count, log);
+                }
                 if self.cells[slot as usize].mailbox.get_length() != parkable_count {
                     continue;
                 }

@@ -1,0 +1,154 @@
+//! Deliberate bugs, which show that the tests would catch real ones.
+//!
+//! Each breaks one rule of the protocol where `planted_bug!` names it. Only the feature
+//! `planted-bugs` can enable one. `seqmail-sim/tests/scenarios/planted_bugs.rs` lists what catches each.
+
+/// Whether this thread runs with the named [`PlantedBug`]. Without the feature, it is `false`.
+macro_rules! planted_bug {
+    ($name:ident) => {
+        $crate::planted_bugs::PlantedBug::$name.is_enabled()
+    };
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PlantedBug {
+    /// The queues of an actor that has yet to set its voters do not grow.
+    AbsentActorBlocksCreator,
+    /// A section is acknowledged when its receipts are recorded, before they commit.
+    AcknowledgeBeforeCommit,
+    /// A duplicate is acknowledged while its original is still in the mailbox.
+    AcknowledgeDuplicateEarly,
+    /// An acknowledgement counts for a later opening of its lane.
+    AcknowledgementOfOldLane,
+    /// A follower reports a record as durable before its own write is.
+    BackupAcknowledgesBeforeFsync,
+    /// A shard withholds its output for a client whose machine has lost power.
+    CheckpointHoldNeverExpires,
+    /// An import is answered before it commits.
+    CheckpointImportBeforeCommit,
+    /// A primary imports a repeated batch again.
+    CheckpointImportRepeatsItems,
+    /// A shard confirms a hold that has expired, or that an earlier primary had.
+    CheckpointLostHoldConfirmed,
+    /// A shard releases its output between its snapshot and those of the others.
+    CheckpointOutputNotWithheld,
+    /// The cluster stays paused for a client that has died.
+    CheckpointPauseNeverExpires,
+    /// Clients keep receiving and acknowledging after the final cut.
+    CheckpointSessionsSurvivePause,
+    /// A turn that began before the pause is recorded after the final cut.
+    CheckpointTurnSurvivesPause,
+    /// A record commits once the backup alone has it on disk.
+    CommitBeforeOwnFsync,
+    /// A record commits once the primary alone has it on disk.
+    CommitOnPrimaryAlone,
+    /// A restarted replica is confirmed although its witness is away.
+    ConfirmationWithoutWitness,
+    /// The controller records a pair as complete on a report from an earlier epoch.
+    ControllerIgnoresEpoch,
+    /// Every creation of a cluster has the same id.
+    CreationsShareIdentity,
+    /// The client that has created a cluster may change to another creation.
+    CreatorIsNotBound,
+    /// The controller confirms a replica that a floor report contradicts.
+    FloorReportsIgnored,
+    /// A record is journaled without the floors on which it depends.
+    FloorsNotJournaled,
+    /// Messages beyond the parking quota stay in their lane.
+    FullInboxBlocksLane,
+    /// Messages held for ordinary actors are exempt only up to the limit of their outbox.
+    HeldInputDeadlock,
+    /// A joiner's explicit first votes do not count toward its lead.
+    JoinerVoteShift,
+    /// The votes of step 0 are only counted, so no step can ignore them.
+    LayerStep0Counted,
+    /// A replica takes updates of any epoch from any node.
+    NoEpochCheck,
+    /// A new primary continues from its own copy, whatever the other replicas hold.
+    NoPositionComparison,
+    /// A receiver takes data from a replaced primary after it has forgotten the pair.
+    NoReclamationFence,
+    /// Sends and responses leave a shard when their record is sealed.
+    OutputBeforeCommit,
+    /// A turn that has waited for room can still run out of it.
+    PacedTurnIsRefused,
+    /// A pair's parked messages are not renumbered for its next life.
+    ParkedMessagesKeepOldNumbers,
+    /// A backlog pauses light senders too.
+    PauseIgnoresAllowance,
+    /// An actor without voters discards its oldest votes by default.
+    PausedActorLosesVotes,
+    /// The queues of an actor that has removed its voters do not grow.
+    PrunedActorBlocksVoters,
+    /// A read is answered without a new commit, so a replaced primary can serve it.
+    ReadWithoutCommit,
+    /// A readmitted voter counts as lost until the next tick.
+    ReadmittedVoterStaysLost,
+    /// A sender forgets a pair that still has a message in its outbox.
+    ReclaimUnacknowledgedPair,
+    /// A cycle of waits through a relay's mailbox is not found.
+    RelayFeedbackDeadlock,
+    /// A new pair of replicas commits before the controller has recorded it.
+    ReleaseBeforeCompareAndSwap,
+    /// A record commits, and its output leaves, before the witness has its position.
+    ResponseBeforeWitness,
+    /// A primary that has restarted continues its old epoch.
+    RestartKeepsEpoch,
+    /// A node that has restarted acts on its stored table before it is admitted again.
+    RestartWithoutAdmission,
+    /// A restarted replica continues without its peer and without confirmation.
+    RestartedReplicaContinuesAlone,
+    /// A pair that is used again repeats the numbers of its earlier life.
+    ReusedPairStartsAtOne,
+    /// A vote that arrives after its step is not discarded.
+    StaleVoteTaken,
+    /// A standby gets a delta before its end has committed.
+    StandbyAheadOfCommit,
+    /// A standby's delta or a journal checkpoint omits an outbox chunk that is not released.
+    TransferOmitsUnreleasedChunk,
+    /// No cycle of waits makes a queue of votes grow.
+    VotesAheadDeadlock,
+    /// A step's votes are in the order of set_voters.
+    VotesUnsorted,
+}
+
+#[cfg(not(feature = "planted-bugs"))]
+impl PlantedBug {
+    #[inline(always)]
+    pub(crate) const fn is_enabled(self) -> bool {
+        false
+    }
+}
+
+#[cfg(feature = "planted-bugs")]
+mod selection {
+    use std::cell::Cell;
+    use std::panic::{AssertUnwindSafe, catch_unwind};
+    use std::thread;
+
+    use super::PlantedBug;
+
+    thread_local! {
+        static ENABLED_BUG: Cell<Option<PlantedBug>> = const { Cell::new(None) };
+    }
+
+    impl PlantedBug {
+        /// Calls `run` with this bug enabled on the calling thread, and catches its panic.
+        pub fn run_enabled<T>(self, run: impl FnOnce() -> T) -> thread::Result<T> {
+            ENABLED_BUG.set(Some(self));
+            let result = catch_unwind(AssertUnwindSafe(run));
+            ENABLED_BUG.set(None);
+            result
+        }
+
+        /// Asserts that `test` passes without this bug and fails with it.
+        pub fn assert_caught_by(self, test: fn()) {
+            test();
+            assert!(self.run_enabled(test).is_err(), "the test passes with {self:?}");
+        }
+
+        pub(crate) fn is_enabled(self) -> bool {
+            ENABLED_BUG.get() == Some(self)
+        }
+    }
+}
