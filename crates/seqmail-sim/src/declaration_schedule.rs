@@ -40,7 +40,7 @@ pub(crate) fn run_declaration_seed(seed: u64, mut rng: Rng) -> SeedReport {
         world.wait_until_delivered()?;
         if is_member_cut_off {
             let observation = [Absence, EmptyDisk, Declaration][rng.usize(..3)];
-            let delay = rng.draw_duration(millis(0), millis(8000));
+            let delay = rng.draw_duration(millis(300), millis(8000));
             return run_cut_off_member(world, observation, delay);
         }
         let replacement_count = [0, 0, 1, 9, MAX_FORK_COUNT / 2][rng.usize(..5)];

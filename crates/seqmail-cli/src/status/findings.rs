@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use seqmail::metrics::Severity;
-use seqmail::{ClusterStatus, NodeFailure, summarize_error};
+use seqmail::{ClusterStatus, MAX_FORK_COUNT, NodeFailure, summarize_error};
 
 use super::report::{
     NodeRow, NodeState, Replica, Report, ShardState, SuspendedActor, describe_unknown_step,
@@ -155,9 +155,14 @@ fn check_diverged_nodes(_: &Report, cluster: &ClusterStatus) -> Vec<Finding> {
             None if divergence.is_failure() => (Health::Failed, format!("data is lost: {divergence}")),
             None => (Health::Degraded, divergence.to_string()),
         };
+        let may_be_too_old = state == Health::Failed
+            && table.assignments.iter().any(|entry| entry.forks.len() == MAX_FORK_COUNT);
+        let caveat = may_be_too_old.then(|| {
+            format!("a disk that has missed {MAX_FORK_COUNT} forks cannot be compared, and may have no such commit")
+        });
         Finding::new(state, text)
             .with_location(None, [divergence.machine.clone()])
-            .with_details([detail].into_iter())
+            .with_details([detail].into_iter().chain(caveat).collect::<Vec<_>>().into_iter())
     });
     findings.collect()
 }

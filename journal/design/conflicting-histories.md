@@ -1,0 +1,63 @@
+# Two histories conflict, and an operator chooses
+
+Supersedes `bug-idle-generation-displaces-writes.md`, `bug-connect-ends-idleness.md`, the exception for known commits in
+`bug-returning-disks-refused.md`, and the lasting declarations of `bug-declaration-skips-survey.md`.
+
+## The problem
+
+Models that tested real processes lost accepted sends in three ways.
+
+1. After a wrong declaration, two generations each had commits. An idleness mark guessed which one mattered, and a client that only connected,
+   or an old disk, made it guess wrong.
+2. A controller member remembered a replaced or declared address for good, and later elected itself without asking the new disk there.
+   One wrong declaration and one empty disk were enough.
+3. A shard kept 16 forks. A disk that returned after more dropped its commits, and `status` said `healthy`.
+
+## Choosing between histories
+
+| Option | Result |
+|-|-|
+| The later generation wins | Simplest. It loses sends that the idleness mark kept. |
+| A finer mark | It needs each client name's count that both replicas had stored at the fork, which nothing records. Two halves with sends still lose one. |
+| Both stop, and the operator discards one | Chosen. An idle half no longer gives way by itself. |
+
+The mark cost a field in each queued response and in `OpenSession`, and a controller commit for a generation's first send. Those are gone.
+The comparison runs only for a table with a new fork, and a conflict withholds the admission that turns and sends already need.
+
+The rule as first stated compared tables. That was not enough:
+
+- An old disk can lack commits within one epoch, which only the other node's own floors show. They are now part of the comparison.
+- With two old disks, a fork can exclude a commit without any generation, so the operator has no two numbers. Starting a generation with every fork
+  would reset links and Raft members in ordinary recoveries. Instead the node rejects the table, and only then does the controller start one.
+- A generation without commits can have written a takeover record onto an old copy. A takeover would prefer it for its epoch, so such a copy counts
+  as a commit. Letting takeovers skip it was rejected: a copy would have to move backward, and an uncommitted record of the history's own earlier
+  generation can be the only copy. For the same reason, a discarded complete replica is excluded even if a shard names it.
+- A lone member in a conflict could rely on a replaced voter and start yet another generation, which changed the number under the operator's hands.
+  It now relies on a loss only after a discard.
+
+## Surveys
+
+| Option | Result |
+|-|-|
+| Let a declaration expire by time | It breaks the order "list the replacement, declare the loss, start the replacement", which can take hours |
+| Each new name clears the others | Declarations given one by one need a third command, and the third still relies on the second |
+| A command carries its whole set, which replaces the previous one. A new disk clears it. | Chosen |
+
+A replaced address is never excused: its new disk answers. An open link answers only with an echo from after the survey began, because a paused
+member still has links to processes that have ended. The cost is one more `declare-lost` if a new disk appears while a listed machine is away.
+
+## Forks
+
+| Option | Result |
+|-|-|
+| Keep all | Exact, and each generation or confirmation grows every assignment, and every delta that carries it, for good |
+| Drop forks with a declared peer last | Every replacement on two machines has one, and the fork of a generation has none |
+| Merge the oldest two | A running node's old floor of a quiet shard falls into the merged range, and stops the cluster |
+| Keep 64, and treat a disk that has seen none of them as a conflict | Chosen. It needs no stored field. It also stops for a harmless disk of that age. |
+
+Ordinary failovers add no fork. The other bounded list, of 256 diverged nodes, could fill with warnings and hide a commit. It now bounds only warnings.
+
+## Evidence
+
+The `generations` model has each old rule as a defect, and finds the three losses in 6 to 8 actions. Without the defects it passes 264,697, 18,725 and
+62,819 states. Every fourth `--histories` seed runs one of the three cases on the real core.
