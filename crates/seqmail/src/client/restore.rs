@@ -9,7 +9,9 @@ use seqmail_core::placement::SHARDS_PER_NODE;
 use super::driver::Operation;
 use super::graph::DIGEST_ENTRY_COUNT;
 use super::{Client, ClientError};
-use crate::{App, Checkpoint, CheckpointError, ClusterFile, CreationError, RunPhase, Table};
+use crate::{
+    App, Checkpoint, CheckpointError, ClusterFile, CreationError, RunLimits, RunPhase, Table,
+};
 
 /// The file is read in rounds of this size, each while the previous one is being committed.
 const ROUND_BYTES: usize = 32 << 20;
@@ -27,6 +29,17 @@ impl Client {
         cluster: &ClusterFile,
         app: &App,
         checkpoint: &Checkpoint,
+        timeout: Duration,
+    ) -> Result<(), CheckpointError> {
+        Self::restore_cluster_with_limits(cluster, app, checkpoint, &RunLimits::NONE, timeout)
+    }
+
+    /// Like [`Client::restore_cluster`], with [`Client::set_run_limits`] before any actor runs.
+    pub fn restore_cluster_with_limits(
+        cluster: &ClusterFile,
+        app: &App,
+        checkpoint: &Checkpoint,
+        limits: &RunLimits,
         timeout: Duration,
     ) -> Result<(), CheckpointError> {
         let manifest = &checkpoint.manifest;
@@ -65,6 +78,9 @@ impl Client {
         }
         cluster.get_creation_record().save_id(table.creation_id).map_err(ClientError::from)?;
         client.import_records(checkpoint, &conversion, &table)?;
+        if table.limits.value != *limits {
+            client.set_run_limits(limits)?;
+        }
         let phase = if audit.is_balanced() { RunPhase::Running } else { RunPhase::Stopped };
         let request = Administration::SetRunPhase { expected: table.run, phase };
         client.administer(request, client.shared.start_deadline("restore_cluster"))?;

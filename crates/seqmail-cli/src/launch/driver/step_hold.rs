@@ -49,11 +49,8 @@ impl Driver {
         needs_step_hold: bool,
         timeout: Duration,
     ) -> Result<(), CheckpointError> {
-        Client::restore_cluster(&self.cluster, &self.app, checkpoint, timeout)?;
-        if needs_step_hold {
-            self.client.set_run_limits(&RunLimits::FROZEN)?;
-        }
-        Ok(())
+        let limits = if needs_step_hold { RunLimits::FROZEN } else { RunLimits::NONE };
+        Client::restore_cluster_with_limits(&self.cluster, &self.app, checkpoint, &limits, timeout)
     }
 }
 
