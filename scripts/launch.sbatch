@@ -78,7 +78,8 @@ run_standby() {
   requeue_if_interrupted "$status" || scancel "$job_id"
 }
 
-earlier_launch=$(find_latest_launch outcome.json)
+# A launch that was killed after its final checkpoint gets its outcome from this job's launchers.
+earlier_launch=$(for name in outcome stopped; do find_latest_launch $name.json; done | sort -n | tail -n 1)
 definitions=$(declare -f && declare -p run_directory program job_id max_restart_count earlier_launch)
 srun --no-kill --overlap --mem=0 --nodes=1 --ntasks=1 --exclude="$SLURMD_NODENAME" --job-name=standby \
   bash -c "$definitions; run_standby" &

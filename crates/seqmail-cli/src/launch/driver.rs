@@ -38,7 +38,9 @@ use super::outage::{
 };
 use super::output_log::OutputStore;
 use super::parameters::{record_parameters, write_labels};
-use super::records::{CLUSTER_FILE_NAME, Created, LaunchDirectory, Outcome, Status, StopRequest};
+use super::records::{
+    CLUSTER_FILE_NAME, Created, LaunchDirectory, Outcome, Status, StopRequest, Stopped,
+};
 use super::run::{Run, poll_until};
 use super::saved_run::SavedRun;
 use super::shared_file::{create_directory, link_file};
@@ -159,13 +161,30 @@ impl Driver {
     }
 
     pub fn stop(&self, StopRequest { status, reason }: StopRequest) -> Result<()> {
-        let result = self.end_launch(|checkpoint| {
+        let (_guard, directory) = (self.lock_ending(), &self.launch.directory);
+        if !directory.has_ended()? {
+            let checkpoint = self.write_final_checkpoint()?;
             let path = checkpoint.get_path().display();
             let message =
                 format!("{reason}\nThe same command resumes the run from {path}, on any hosts.");
-            Ok(Some(Outcome { status, message, is_cluster_needed: false, checkpoint: None }))
-        });
-        result.map(drop)
+            let checkpoint = Some(get_checkpoint_name(&checkpoint));
+            let outcome = Outcome { status, message, is_cluster_needed: false, checkpoint };
+            directory.publish(&Stopped(outcome))?;
+            tracing::info!("stopped at {path}; publishing the results");
+        }
+        self.complete_stop()
+    }
+
+    fn complete_stop(&self) -> Result<()> {
+        let directory = &self.launch.directory;
+        if directory.read::<Outcome>()?.is_none()
+            && let Some(Stopped(outcome)) = directory.read()?
+        {
+            self.events.copy_events();
+            self.publish_results()?;
+            self.publish_outcome(&outcome)?;
+        }
+        Ok(())
     }
 
     pub fn get_client_backlog_bytes(&self) -> Result<usize> {
@@ -182,6 +201,9 @@ impl Driver {
                 return directory.abort(plan, Status::Failed, message).map(drop);
             }
             directory.publish(&Created {})?;
+        }
+        if directory.has_ended()? {
+            return self.complete_stop();
         }
         self.link_cluster_file()?;
         Monitor::start(self.clone())?;
@@ -358,33 +380,45 @@ impl Driver {
         build_outcome: impl FnOnce(Checkpoint) -> Result<Option<Outcome>>,
     ) -> Result<bool> {
         let (_guard, directory) = (self.lock_ending(), &self.launch.directory);
-        if directory.read::<Outcome>()?.is_none() {
-            let checkpoint = (self.record_own_stop())
-                .and_then(|()| {
-                    self.write_checkpoint(|client, path| client.write_checkpoint_and_stop(path))
-                })
-                .context("cannot write a checkpoint")?;
-            self.events.copy_events();
-            let prepare_outcome = || {
-                let Some(outcome) = build_outcome(checkpoint.clone())? else { return Ok(None) };
-                self.take_over_results()?;
-                self.results.publish().map(|()| Some(outcome))
-            };
-            let outcome = match prepare_outcome() {
-                Ok(Some(outcome)) => outcome,
-                // The run goes on, and each attempt would otherwise add a checkpoint.
-                result => {
-                    let removal = directory.writer.remove_entry(checkpoint.get_path());
-                    return result.and(removal).map(|()| false);
-                }
-            };
-            let checkpoint = Some(get_checkpoint_name(&checkpoint));
-            directory.publish(&Outcome { checkpoint, ..outcome })?;
-            if let Err(error) = self.results.remove_copy() {
-                tracing::warn!("{error:#}");
+        if directory.has_ended()? {
+            return self.complete_stop().map(|()| true);
+        }
+        let checkpoint = self.write_final_checkpoint()?;
+        self.events.copy_events();
+        let prepare_outcome = || {
+            let Some(outcome) = build_outcome(checkpoint.clone())? else { return Ok(None) };
+            self.publish_results().map(|()| Some(outcome))
+        };
+        match prepare_outcome() {
+            Ok(Some(outcome)) => {
+                let checkpoint = Some(get_checkpoint_name(&checkpoint));
+                self.publish_outcome(&Outcome { checkpoint, ..outcome }).map(|()| true)
+            }
+            // The run goes on, and each attempt would otherwise add a checkpoint.
+            result => {
+                let removal = directory.writer.remove_entry(checkpoint.get_path());
+                result.and(removal).map(|()| false)
             }
         }
-        Ok(true)
+    }
+
+    fn write_final_checkpoint(&self) -> Result<Checkpoint> {
+        let write = |client: &Client, path: &Path| client.write_checkpoint_and_stop(path);
+        (self.record_own_stop().and_then(|()| self.write_checkpoint(write)))
+            .context("cannot write a checkpoint")
+    }
+
+    fn publish_results(&self) -> Result<()> {
+        self.take_over_results()?;
+        self.results.publish()
+    }
+
+    fn publish_outcome(&self, outcome: &Outcome) -> Result<()> {
+        self.launch.directory.publish(outcome)?;
+        if let Err(error) = self.results.remove_copy() {
+            tracing::warn!("{error:#}");
+        }
+        Ok(())
     }
 
     /// `write` gets a staging directory, so that a replaced driver cannot add an older cut.

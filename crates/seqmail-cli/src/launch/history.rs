@@ -10,7 +10,7 @@ use super::latest_checkpoint::{find_latest_checkpoint, get_checkpoint_name};
 use super::origin::read_origin;
 use super::records::{
     CLUSTER_FILE_NAME, LaunchDirectory, Outcome, Plan, RESULTS_DIRECTORY_NAME,
-    RUN_RECORD_DIRECTORY_NAME, Status,
+    RUN_RECORD_DIRECTORY_NAME, Status, Stopped,
 };
 use super::shared_file::{create_directory, create_private_directory, list_names, list_numbers};
 
@@ -68,6 +68,19 @@ pub fn choose_launch(request: &Request) -> Result<(LaunchDirectory, Plan)> {
             publish_plan(request, number, number)?;
         }
     }
+}
+
+/// Publishes the outcome of a launch that has not got past its final checkpoint. The next driver
+/// takes over its results.
+pub fn complete_stopped_launch(run_directory: &Path) -> Result<()> {
+    if run_directory.exists()
+        && let Some((launch, _)) = find_latest_launch(run_directory)?
+        && launch.read::<Outcome>()?.is_none()
+        && let Some(Stopped(outcome)) = launch.read()?
+    {
+        launch.publish(&outcome)?;
+    }
+    Ok(())
 }
 
 pub fn find_latest_launch(run_directory: &Path) -> Result<Option<(LaunchDirectory, Plan)>> {

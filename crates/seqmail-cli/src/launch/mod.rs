@@ -116,6 +116,7 @@ impl LaunchArguments {
 
     fn run_launch(&self, program: &Program, config: Config, signals: &StopSignals) -> Result<u8> {
         let mut hosts = self.hosts.resolve()?;
+        history::complete_stopped_launch(&self.run_directory)?;
         hosts.restore_first_names(&self.run_directory, self.get_literal_directory(&config))?;
         let own_code = program.app.get_code().compute_version()?;
         self.check_run(program, &own_code, &config)?;

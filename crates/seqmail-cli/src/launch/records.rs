@@ -44,6 +44,11 @@ pub struct StopRequest {
     pub reason: String,
 }
 
+/// The cluster has stopped for good at the outcome's checkpoint, and only the results are still to be
+/// published. That takes time for each file, and the scheduler may kill the launch meanwhile.
+#[derive(Serialize, Deserialize)]
+pub struct Stopped(pub Outcome);
+
 /// The end of the launch. Every machine exits once it exists.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Outcome {
@@ -112,8 +117,16 @@ impl LaunchDirectory {
         Ok(self.get_cluster_launch(plan).read::<Created>()?.is_some())
     }
 
-    /// Ends the launch without a checkpoint. A cluster that was created stays on its disks.
+    /// Whether the cluster must not continue, and no checkpoint may be added.
+    pub fn has_ended(&self) -> Result<bool> {
+        Ok(self.read::<Stopped>()?.is_some() || self.read::<Outcome>()?.is_some())
+    }
+
+    /// Ends the launch without another checkpoint. A cluster that may be needed stays on its disks.
     pub fn abort(&self, plan: &Plan, status: Status, message: String) -> Result<Outcome> {
+        if let Some(Stopped(outcome)) = self.read()? {
+            return self.publish(&outcome);
+        }
         // During an outage, a file can seem to be missing. A listing fails instead.
         let names = list_names(&self.get_cluster_launch(plan).get_path());
         let is_cluster_needed = names.map_or(true, |names| names.contains(Created::FILE_NAME));
@@ -151,6 +164,10 @@ impl Record for Created {
 
 impl Record for StopRequest {
     const FILE_NAME: &str = "stop.json";
+}
+
+impl Record for Stopped {
+    const FILE_NAME: &str = "stopped.json";
 }
 
 impl Record for Outcome {

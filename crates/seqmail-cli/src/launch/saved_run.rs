@@ -39,7 +39,7 @@ impl LiveRun {
                     "launch {number} has ended without a checkpoint. {ADVICE}"
                 );
                 return Ok(None);
-            } else if !launch.is_cluster_created(&plan)? {
+            } else if launch.has_ended()? || !launch.is_cluster_created(&plan)? {
                 return Ok(None);
             }
             let cluster = ClusterFile::load(&launch.get_cluster_launch(&plan).get_cluster_path())?;

@@ -11,6 +11,8 @@ use std::path::{Component, Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
 use anyhow::{Context, Result, ensure};
+use rayon::ThreadPoolBuilder;
+use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use super::fence::{self, DriverId};
 use crate::launch::origin::read_origin;
@@ -110,10 +112,12 @@ impl ResultsDirectory {
         let staging =
             writer.create_temporary_directory(&published).with_context(describe_failure)?;
         let tree = staging.path().join(RESULTS_DIRECTORY_NAME);
-        (fs::create_dir(&tree).and_then(|()| copy_tree(&self.path, &tree, link_file, &copy_link)))
+        let link_tree = |source| run_in_pool(|| copy_tree(source, &tree, link_file, &copy_link));
+        fs::create_dir(&tree)
+            .and_then(|()| link_tree(&self.path))
             .with_context(describe_failure)?;
         if !published.is_symlink() {
-            copy_tree(&published, &tree, link_file, &copy_link).with_context(describe_failure)?;
+            link_tree(&published).with_context(describe_failure)?;
         }
         writer.remove_entry(&published)?;
         (fs::rename(&tree, &published).and_then(|()| sync_parent(&published)))
@@ -161,14 +165,14 @@ impl ResultsDirectory {
         // A new driver of a running source removes the copy that is being read.
         while source != Some(find_results(directory)?) {
             let source = source.insert(find_results(directory)?);
-            (self.path.canonicalize().and_then(|path| import_tree(source, &self.path, &[path])))
+            run_in_pool(|| import_tree(source, &self.path, &[self.path.canonicalize()?]))
                 .with_context(|| format!("cannot copy {}", source.display()))?;
         }
         self.remove_export_entries()
     }
 
     fn add_files(&self, source: &Path) -> Result<()> {
-        copy_tree(source, &self.path, copy_file, &copy_link)
+        run_in_pool(|| copy_tree(source, &self.path, copy_file, &copy_link))
             .with_context(|| format!("cannot copy {}", source.display()))
     }
 }
@@ -190,6 +194,8 @@ pub fn find_results(run_directory: &Path) -> Result<PathBuf> {
     }
 }
 
+/// Each file costs several round trips to shared storage, and hardly any CPU time.
+const COPY_THREAD_COUNT: usize = 16;
 const SUFFIX: &str = "results";
 const EXPORT_DIRECTORY_NAME: &str = "export";
 const EXPORT_ENTRY_NAMES: [&str; 3] = ["states", "outputs", "run.json"];
@@ -198,12 +204,21 @@ fn get_link_path(run_directory: &Path) -> PathBuf {
     fence::get_directory(run_directory).join(RESULTS_DIRECTORY_NAME)
 }
 
+/// The pool ends with `copy`, so that a hook that forks inherits no threads of it.
+fn run_in_pool(copy: impl FnOnce() -> io::Result<()> + Send) -> io::Result<()> {
+    ThreadPoolBuilder::new()
+        .num_threads(COPY_THREAD_COUNT)
+        .build()
+        .map_err(io::Error::other)?
+        .install(copy)
+}
+
 /// Adds the entries that the directory `target` lacks, durably. It skips what a hook removes meanwhile.
 fn copy_tree(
     source: &Path,
     target: &Path,
     copy: fn(&Path, &Path) -> io::Result<()>,
-    add_link: &dyn Fn(&Path, &Path) -> io::Result<()>,
+    add_link: &(dyn Fn(&Path, &Path) -> io::Result<()> + Sync),
 ) -> io::Result<()> {
     let copy_entry = |source: &Path, target: &Path| {
         let file_type = source.symlink_metadata()?.file_type();
@@ -221,8 +236,9 @@ fn copy_tree(
         }
     };
     let copy_entries = || {
-        fs::read_dir(source)?.try_for_each(|entry| {
-            let (name, path) = entry.map(|entry| (entry.file_name(), entry.path()))?;
+        let names = fs::read_dir(source)?.map(|entry| Ok(entry?.file_name()));
+        names.collect::<io::Result<Vec<_>>>()?.into_par_iter().try_for_each(|name| {
+            let path = source.join(&name);
             ignore_removal(copy_entry(&path, &target.join(name)), &path)
         })
     };
