@@ -69,9 +69,11 @@ def count_stored_files(directory: Path) -> int:
     return len(list(directory.glob("run/outputs/*.outputs")))
 
 
-def start_launch(directory: Path, *arguments: str) -> subprocess.Popen[str]:
-    (directory / "config.toml").write_text(CONFIG)
-    command = [sys.executable, __file__, "launch", "--run-dir=run", "--config=config.toml"]
+def start_launch(directory: Path, *arguments: str, config: str = CONFIG) -> subprocess.Popen[str]:
+    (directory / "config.toml").write_text(config)
+    command = [sys.executable, __file__, "launch", "--config=config.toml"]
+    if not any(argument.startswith("--run-dir") for argument in arguments):
+        command.append("--run-dir=run")
     return subprocess.Popen(
         [*command, *arguments], cwd=directory, stderr=subprocess.PIPE, text=True
     )
@@ -103,6 +105,47 @@ def test_unfinished_run_is_exported_with_its_stored_outputs(tmp_path: Path) -> N
     command = [sys.executable, __file__, "export", "--run-dir=run", "export"]
     subprocess.run(command, cwd=tmp_path, check=True, timeout=300)
     assert_outputs_match_states(tmp_path / "export")
+
+
+@pytest.mark.parametrize("damage", ["missing", "changed"])
+def test_lost_output_file_is_found_at_the_start(tmp_path: Path, damage: str) -> None:
+    def run_launch(expected_status: int, *arguments: str, config: str = CONFIG) -> str:
+        launch = start_launch(tmp_path, *arguments, config=config)
+        _, log = launch.communicate(timeout=300)
+        assert launch.returncode == expected_status, log
+        return log
+
+    (tmp_path / "endless").touch()
+    with start_launch(tmp_path) as launch:
+        while launch.poll() is None and count_stored_files(tmp_path) < 20:
+            time.sleep(0.01)
+        launch.terminate()
+        _, log = launch.communicate(timeout=300)
+    assert launch.returncode == 75, log
+    (tmp_path / "endless").unlink()
+    path, next_path = sorted(tmp_path.glob("run/outputs/*.outputs"))[1:3]
+    # As a launch that was abandoned leaves it.
+    stale_path = path.with_stem(f"{ACTOR_COUNT * OUTPUT_COUNT + 1:012}")
+    stale_path.write_bytes(path.read_bytes())
+    path.unlink()
+    if damage == "changed":
+        path.write_bytes(stale_path.read_bytes()[:-1] + b"\xff")
+
+    for arguments in (["--from=run", "--run-dir=fork"], []):
+        log = run_launch(1, *arguments)
+        assert path.name in log and "all input has been accepted" not in log
+    run_launch(0, config=CONFIG + "launch.export = false")
+    assert not stale_path.exists()
+    command = [sys.executable, __file__, "export", "--run-dir=run", "export"]
+    result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+    assert result.returncode == 1 and "--skip-lost-outputs" in result.stderr
+    command.append("--skip-lost-outputs")
+    result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=True)
+    lost_numbers = range(int(path.stem), int(next_path.stem))
+    assert f"lacks {len(lost_numbers)} lost outputs" in result.stderr
+    outputs = pd.read_parquet(tmp_path / "export/outputs/launch-results.parquet")
+    all_numbers = range(1, ACTOR_COUNT * OUTPUT_COUNT + 1)
+    assert outputs["output_number"].tolist() == [n for n in all_numbers if n not in lost_numbers]
 
 
 def assert_outputs_match_states(directory: Path) -> None:

@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use seqmail::{App, AuditReport, Checkpoint, Client, ExportedTable};
 
 use crate::arguments::{ClusterPath, parse_timeout};
+use crate::launch::output_log::Gaps;
 use crate::launch::{LiveRun, Run, SavedRun};
 use crate::write_output;
 
@@ -23,6 +24,9 @@ pub struct AuditArguments {
 pub struct ExportArguments {
     #[command(flatten)]
     source: SourceArguments,
+    /// Leave out the stored outputs whose files are missing or damaged
+    #[arg(long = "skip-lost-outputs", requires = "run_directory")]
+    should_skip_lost_outputs: bool,
     /// The directory for `run.json` and the Parquet files
     output_directory: PathBuf,
 }
@@ -78,17 +82,20 @@ impl AuditArguments {
 impl ExportArguments {
     pub(crate) fn run(self, app: &App) -> Result<()> {
         let directory = &self.output_directory;
+        let gaps = if self.should_skip_lost_outputs { Gaps::Skipped } else { Gaps::Refused };
         let tables = match self.source.open()? {
             Source::Cluster(client) => client.export_results(app, directory)?,
             Source::Checkpoint(checkpoint) => checkpoint.export_results(app, directory)?,
-            Source::LiveRun(run) => run.export_results(app, directory)?,
-            Source::Run(run) => run.export_results(app, directory)?,
+            Source::LiveRun(run) => run.export_results(app, directory, gaps)?,
+            Source::Run(run) => run.export_results(app, directory, gaps)?,
         };
         for ExportedTable { name, path, row_count, acknowledged_count, render_error, .. } in tables
         {
             let path = directory.join(path);
             write_output(format_args!("Wrote {row_count} rows to {}.\n", path.display()))?;
-            if acknowledged_count > 0 {
+            if acknowledged_count > 0 && name == Run::RESULTS_NAME && gaps == Gaps::Skipped {
+                eprintln!("warning: {} lacks {acknowledged_count} lost outputs", path.display());
+            } else if acknowledged_count > 0 {
                 let advice =
                     if name == Run::RESULTS_NAME { " `--run-dir` includes them." } else { "" };
                 write_output(format_args!(

@@ -10,6 +10,7 @@ mod backlog_poller;
 mod finishing;
 mod foreign_stop;
 mod step_hold;
+mod stored_outputs;
 
 use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -36,7 +37,7 @@ use super::origin::supply_input;
 use super::outage::{
     exit_after_outage, is_storage_error, retry_storage_errors, start_outage_reporter,
 };
-use super::output_log::OutputStore;
+use super::output_log::Gaps;
 use super::parameters::{record_parameters, write_labels};
 use super::records::{
     CLUSTER_FILE_NAME, Created, LaunchDirectory, Outcome, Status, StopRequest, Stopped,
@@ -229,6 +230,9 @@ impl Driver {
             &self.app,
             timeout,
         )?;
+        if let Some(request) = self.check_stored_outputs()? {
+            return self.stop(directory.publish(&request)?);
+        }
         self.take_over_results()?;
 
         let run =
@@ -276,18 +280,6 @@ impl Driver {
     fn take_over_results(&self) -> Result<()> {
         self.results.take_over()?;
         write_code_history(&self.launch.directory, &self.launch.plan, &self.results.path)
-    }
-
-    fn start_storing_outputs(self: &Arc<Self>) -> Result<()> {
-        let timeout = self.launch.config.get_launch_settings().client_timeout.0;
-        let client =
-            Client::connect_with_timeout(&self.cluster, &self.app, Run::RESULTS_NAME, timeout)?;
-        spawn_final_task("seqmail-outputs", self.clone(), move |driver| {
-            let Launch { directory, config, .. } = &driver.launch;
-            OutputStore::new(directory.get_output_directory(), directory.writer.clone(), config)?
-                .store_outputs(&client)
-                .context("cannot store the outputs")
-        })
     }
 
     fn create_cluster(&self, needs_step_hold: bool) -> Result<()> {
@@ -440,7 +432,9 @@ impl Driver {
 }
 
 fn export_run(run: &SavedRun, app: &App, directory: &Path) -> Result<()> {
-    for table in run.export_results(app, directory).context("cannot export the results")? {
+    for table in
+        run.export_results(app, directory, Gaps::Refused).context("cannot export the results")?
+    {
         if let Some(error) = table.render_error {
             tracing::warn!("rows of {} have only `encoded_hex`: {error}", table.path.display());
         }

@@ -2,9 +2,10 @@
 //! export. The cluster holds only `client_backlog_bytes` of them.
 //!
 //! A file is named by the number of its first output, and is durable before its outputs are
-//! acknowledged. A new driver therefore starts at a file's boundary, and replaces the file that is
-//! there. Files from after an abandoned checkpoint are replaced too, or are never reached.
+//! acknowledged. A new driver therefore starts at a file's boundary. It first removes the later
+//! files, which are unacknowledged or from after an abandoned checkpoint.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -15,7 +16,7 @@ use crc_fast::crc32_iscsi;
 use seqmail::{ActorId, Client, Received};
 
 use super::outage::retry_storage_errors;
-use super::shared_file::{Writer, create_directory};
+use super::shared_file::{Writer, create_directory, list_names};
 use crate::Config;
 
 /// Outputs that do not fill a file stay in the cluster.
@@ -27,6 +28,13 @@ pub struct OutputStore {
     byte_count: usize,
 }
 
+/// What an export does about a file that is missing or damaged.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Gaps {
+    Refused,
+    Skipped,
+}
+
 impl OutputStore {
     pub fn new(directory: PathBuf, writer: Writer, config: &Config) -> Result<Self> {
         let backlog_bytes = config.build_node_options(PathBuf::new())?.limits.client_backlog_bytes;
@@ -36,6 +44,15 @@ impl OutputStore {
 
     pub fn get_directory(&self) -> &Path {
         &self.directory
+    }
+
+    /// Otherwise an export that skips a gap could take such a file for the next one.
+    pub fn remove_files_after(&self, acknowledged_count: u64) -> Result<()> {
+        let mut numbers = list_first_numbers(&self.directory)?
+            .into_iter()
+            .filter(|number| *number > acknowledged_count);
+        numbers
+            .try_for_each(|number| self.writer.remove_entry(&build_path(&self.directory, number)))
     }
 
     /// Receives, stores and acknowledges outputs until an error.
@@ -72,18 +89,61 @@ pub fn read_outputs(directory: &Path) -> impl Iterator<Item = io::Result<Receive
     std::iter::from_fn(move || {
         number += 1;
         if outputs.len() == 0 {
-            let path = build_path(&directory, number);
-            match fs::read(&path).and_then(|bytes| decode_file(&bytes)) {
+            match read_file(&directory, number) {
                 Ok(file_outputs) => outputs = file_outputs.into_iter(),
-                Err(error) => {
-                    let message = format!("cannot read {}: {error}", path.display());
-                    return Some(Err(io::Error::new(error.kind(), message)));
-                }
+                Err(error) => return Some(Err(error)),
             }
         }
         let (sender, payload) = outputs.next()?;
         Some(Ok(Received { number, sender, payload: payload.into() }))
     })
+}
+
+/// Like `read_outputs`, with `Received::mark_lost` for each number in a gap that is skipped.
+pub fn read_for_export(
+    directory: &Path,
+    gaps: Gaps,
+) -> Result<Box<dyn Iterator<Item = io::Result<Received>>>> {
+    if gaps == Gaps::Refused {
+        let add_advice = |error: io::Error| match is_lost(&error) {
+            true => io::Error::new(
+                error.kind(),
+                format!("{error}; `export --skip-lost-outputs` exports the rest"),
+            ),
+            false => error,
+        };
+        return Ok(Box::new(read_outputs(directory).map(move |result| result.map_err(add_advice))));
+    }
+    let (directory, first_numbers) = (directory.to_owned(), list_first_numbers(directory)?);
+    let (mut outputs, mut is_after_gap) = (Vec::new().into_iter(), false);
+    Ok(Box::new((1..).map(move |number| {
+        if first_numbers.contains(&number) {
+            if outputs.len() == 0 {
+                outputs = match read_file(&directory, number) {
+                    Err(error) if is_lost(&error) => Vec::new().into_iter(),
+                    result => result?.into_iter(),
+                };
+            } else if is_after_gap {
+                // Releases up to `b49ea67` keep the files from after an abandoned checkpoint.
+                let path = build_path(&directory, number);
+                return Err(io::Error::other(format!(
+                    "{} overlaps the file before it; delete the older one, which is from an abandoned launch",
+                    path.display()
+                )));
+            }
+        }
+        is_after_gap |= outputs.len() == 0;
+        let Some((sender, payload)) = outputs.next() else { return Received::mark_lost() };
+        Ok(Received { number, sender, payload: payload.into() })
+    })))
+}
+
+/// Returns the error of the first file that is missing or damaged, among those of `output_count` outputs.
+pub fn find_gap(directory: &Path, output_count: u64) -> io::Result<Option<io::Error>> {
+    match read_outputs(directory).take(output_count as usize).find_map(Result::err) {
+        Some(error) if !is_lost(&error) => Err(error),
+        gap => Ok(gap),
+    }
 }
 
 pub fn encode_file(outputs: &[Received]) -> Result<Vec<u8>> {
@@ -104,6 +164,23 @@ const HEADER: &[u8] = b"seqmail outputs, version 1\n";
 const MAX_FILE_BYTES: usize = 1 << 20;
 /// At least what flow control counts for a message beyond its payload.
 const OUTPUT_OVERHEAD_BYTES: usize = 64;
+
+fn read_file(directory: &Path, first_number: u64) -> io::Result<Vec<(ActorId, Vec<u8>)>> {
+    let path = build_path(directory, first_number);
+    fs::read(&path).and_then(|bytes| decode_file(&bytes)).map_err(|error| {
+        io::Error::new(error.kind(), format!("cannot read {}: {error}", path.display()))
+    })
+}
+
+fn is_lost(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData)
+}
+
+fn list_first_numbers(directory: &Path) -> Result<BTreeSet<u64>> {
+    let names = directory.try_exists()?.then(|| list_names(directory)).transpose()?;
+    let parse = |name: String| name.strip_suffix(".outputs")?.parse().ok();
+    Ok(names.into_iter().flatten().filter_map(parse).collect())
+}
 
 fn build_path(directory: &Path, first_number: u64) -> PathBuf {
     directory.join(format!("{first_number:012}.outputs"))

@@ -37,6 +37,10 @@ pub struct Plan {
 #[derive(Serialize, Deserialize)]
 pub struct Created {}
 
+/// A driver of the launch has found every stored output intact.
+#[derive(Serialize, Deserialize)]
+pub struct OutputsChecked {}
+
 /// Asks the driver to write a checkpoint and end the launch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StopRequest {
@@ -160,6 +164,10 @@ impl Record for Plan {
 
 impl Record for Created {
     const FILE_NAME: &str = "created.json";
+}
+
+impl Record for OutputsChecked {
+    const FILE_NAME: &str = "outputs-checked.json";
 }
 
 impl Record for StopRequest {

@@ -9,7 +9,7 @@ use seqmail::{App, Checkpoint, Client, ClusterFile, ExportedTable};
 
 use super::history::find_latest_launch;
 use super::latest_checkpoint::find_latest_checkpoint;
-use super::output_log::read_outputs;
+use super::output_log::{Gaps, read_for_export};
 use super::records::Outcome;
 use super::run::Run;
 
@@ -58,8 +58,13 @@ impl LiveRun {
     }
 
     /// An output is stored before it is acknowledged, so the files have all that the cut lacks.
-    pub fn export_results(&self, app: &App, directory: &Path) -> Result<Vec<ExportedTable>> {
-        let outputs = read_outputs(&self.output_directory);
+    pub fn export_results(
+        &self,
+        app: &App,
+        directory: &Path,
+        gaps: Gaps,
+    ) -> Result<Vec<ExportedTable>> {
+        let outputs = read_for_export(&self.output_directory, gaps)?;
         Ok(self.client.export_results_with_outputs(app, directory, Run::RESULTS_NAME, outputs)?)
     }
 }
@@ -79,8 +84,13 @@ impl SavedRun {
         Ok(Self { checkpoint, output_directory: launch.get_output_directory() })
     }
 
-    pub fn export_results(&self, app: &App, directory: &Path) -> Result<Vec<ExportedTable>> {
-        let outputs = read_outputs(&self.output_directory);
+    pub fn export_results(
+        &self,
+        app: &App,
+        directory: &Path,
+        gaps: Gaps,
+    ) -> Result<Vec<ExportedTable>> {
+        let outputs = read_for_export(&self.output_directory, gaps)?;
         Ok(self.checkpoint.export_results_with_outputs(
             app,
             directory,

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 
 use super::shape::ScalarType;
 use super::table::{RowLocation, Spool, Table, check_depth};
-use super::{ExportedTable, TableKind};
+use super::{ExportedTable, LostOutput, TableKind};
 use crate::reply::split_reply;
 use crate::{ActorId, App, CodecError, Received};
 
@@ -80,7 +80,13 @@ impl<'a> Collector<'a> {
         let Some(inbox) = self.outputs.get_mut(&client) else { return Ok(()) };
         let mut rows = Vec::new();
         for number in 1..=std::mem::take(&mut inbox.builder.summary.acknowledged_count) {
-            let output = outputs.next().transpose()?.filter(|output| output.number == number);
+            let output = match outputs.next() {
+                Some(Err(error)) if error.get_ref().is_some_and(|it| it.is::<LostOutput>()) => {
+                    inbox.builder.summary.acknowledged_count += 1;
+                    continue;
+                }
+                result => result.transpose()?.filter(|output| output.number == number),
+            };
             let Received { sender, payload, .. } = output
                 .ok_or_else(|| io::Error::other(format!("stored_outputs lacks output {number}")))?;
             let (app, spool) = (self.app, &mut self.spool);

@@ -53,6 +53,17 @@ pub enum TableKind {
     Outputs,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("the output is lost")]
+struct LostOutput;
+
+impl Received {
+    /// Returns the item of `stored_outputs` that leaves one output out of an export.
+    pub fn mark_lost() -> io::Result<Self> {
+        Err(io::Error::other(LostOutput))
+    }
+}
+
 /// An export that is being written. Dropping it removes its files.
 struct PendingExport<'a> {
     output_directory: &'a Path,
@@ -109,6 +120,7 @@ impl Checkpoint {
 
     /// Like [`Checkpoint::export_results`], with the outputs that `client_name` has acknowledged.
     /// `stored_outputs` must have them in order, from number 1. Any later ones are not read.
+    /// Each [`Received::mark_lost`] counts in [`ExportedTable::acknowledged_count`].
     pub fn export_results_with_outputs(
         &self,
         app: &App,
