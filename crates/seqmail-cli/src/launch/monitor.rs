@@ -13,7 +13,7 @@ use super::Launch;
 use super::driver::Driver;
 use super::history::describe_abandoning;
 use super::latest_checkpoint::get_checkpoint_name;
-use super::records::{Outcome, Status, StopRequest};
+use super::records::{Status, StopRequest};
 use super::shared_file::read_text;
 use super::stalls::StallMonitor;
 use crate::status::{check_serving, describe_unknown_step};
@@ -147,7 +147,7 @@ fn write_checkpoints(driver: &Driver) -> Result<()> {
 fn replace_checkpoint(driver: &Driver) -> Result<()> {
     // A cut that started during the final one would take a higher number.
     let _guard = driver.lock_ending();
-    if driver.launch.directory.read::<Outcome>()?.is_some() {
+    if driver.launch.directory.has_ended()? {
         return Ok(());
     }
     let checkpoint = driver.write_checkpoint(|client, path| client.write_checkpoint(path))?;
