@@ -16,7 +16,7 @@ use crate::consensus::Consensus;
 use crate::consensus::quorum::{Quorum, Support};
 use crate::format::client::Administration;
 use crate::format::handshake::NodeHello;
-use crate::id::NodeId;
+use crate::id::{Incarnation, NodeId};
 use crate::link::Links;
 use crate::placement::gossip::TableCopy;
 use crate::placement::{Member, Table, get_generation};
@@ -27,8 +27,9 @@ pub(super) struct LostNodes {
     /// Declared or replaced, until the table shows them as lost or they return. A new disk's link
     /// may come and go before it is admitted.
     declared: BTreeSet<NodeId>,
-    /// The last new disk at the address of each replaced member.
-    new_disks: BTreeMap<String, NodeId>,
+    /// The processes that have replaced a member and are not admitted. One address can have several,
+    /// because a link outlives a process that has lost power.
+    replacing_processes: BTreeSet<(NodeId, Incarnation)>,
     /// For each replaced member, the addresses in the cluster file of its new disk.
     seed_addresses: BTreeMap<NodeId, Vec<String>>,
     /// For each declared member, the addresses in the cluster file of the operator.
@@ -63,7 +64,7 @@ impl LostNodes {
     pub fn declare_replaced(&mut self, table: &Table, hello: &NodeHello) {
         for node_id in iter_replaced_members(table, hello) {
             self.declared.insert(node_id);
-            if self.new_disks.insert(hello.address.clone(), hello.node_id) != Some(hello.node_id) {
+            if self.replacing_processes.insert((hello.node_id, hello.incarnation)) {
                 self.survey.restart();
             }
         }
@@ -78,7 +79,6 @@ impl LostNodes {
                 || table.members.get(node_id).is_none_or(|member| member.address != address)
         });
         if self.declared.len() < previous_count {
-            self.new_disks.remove(address);
             self.survey.restart();
         }
     }
@@ -141,6 +141,7 @@ impl LostNodes {
         let may_be_outdated = may_lack_voter
             || consensus.is_recovering()
             || can_commit_without(config.node_id, &quorum);
+        self.replacing_processes.retain(|(node_id, _)| table.is_lost(*node_id));
         self.seed_addresses.retain(|node_id, _| !table.is_lost(*node_id));
         // The leader decides on the others, and a follower must not apply them much later.
         self.operator_addresses.retain(|node_id, _| {
