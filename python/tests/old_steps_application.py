@@ -4,14 +4,17 @@ Each vote's value is the step that it is meant for.
 """
 
 import os
+from pathlib import Path
 from typing import Any
 
-from seqmail import Address, App, Batch, Context
+from seqmail import Address, App, Batch, Context, Run
 
 # Set by the generator, so that the readout is suspended with its message.
 FAILING_VARIABLE = "FIXTURE_IS_READOUT_FAILING"
 # Makes the sensor a voter group of the readout.
 VOTER_VARIABLE = "FIXTURE_HAS_READOUT_STEPS"
+# Adds the hook that resumes the paused cells of an earlier run.
+RESUMING_VARIABLE = "FIXTURE_IS_RESUMING"
 
 app = App("step fixture")
 
@@ -80,6 +83,32 @@ else:
     @app.actor(3)
     class Readout(ReadoutBase):  # type: ignore[no-redef]
         pass
+
+
+@app.on_start
+def start_cells(run: Run) -> None:
+    for key in 0, 1:
+        run.send(Address(Cell, key), ("start", (3, False)))
+
+
+if RESUMING_VARIABLE in os.environ:
+
+    @app.on_continue
+    def resume_cells(run: Run) -> None:
+        for key in 0, 1:
+            run.send(Address(Cell, key), ("skip", None))
+            run.send(Address(Cell, key), ("start", (8, False)))
+
+
+@app.finish_when
+def are_cells_paused(run: Run) -> bool:
+    """While the file `hold` exists, it only creates the file `held`."""
+    cells = run.client.read_many(Cell, [0, 1])
+    is_paused = all(cell and len(cell.steps) == cell.pause_step for cell in cells)
+    if is_paused and Path("hold").exists():
+        Path("held").touch()
+        return False
+    return is_paused
 
 
 if __name__ == "__main__":

@@ -5,6 +5,7 @@ run the cluster, in order.
 """
 
 import contextlib
+import json
 import os
 import subprocess
 import sys
@@ -18,6 +19,7 @@ import fixture_application as fixture
 import old_steps_application as model
 from fixture_application import wait_until
 from old_steps_application import Cell, Readout, Sensor, app
+from process_support import list_children
 from seqmail import Address, Client
 from seqmail.testing import LocalCluster
 
@@ -72,12 +74,23 @@ def read_steps(client: Client, key: int) -> list[list[int]]:
     return cell.steps
 
 
-def run_command(*arguments: str | Path, environment: dict[str, str] | None = None) -> str:
-    command = [sys.executable, model.__file__, *arguments]
+def run_command(
+    *arguments: str | Path, environment: dict[str, str] | None = None, directory: Path | None = None
+) -> str:
+    """Returns the exit status and the output."""
     result = subprocess.run(
-        command, env=environment, capture_output=True, text=True, timeout=fixture.TIMEOUT
+        [sys.executable, model.__file__, *arguments],
+        cwd=directory,
+        env=environment,
+        capture_output=True,
+        text=True,
+        timeout=120,
     )
     return f"exit {result.returncode}\n{result.stdout}{result.stderr}"
+
+
+def format_upgrade_flag(launch_directory: Path) -> str:
+    return f"--upgrade-from={json.loads((launch_directory / 'code.json').read_text())['id']}"
 
 
 @pytest.mark.parametrize("source", ["journals", "checkpoint"])
@@ -117,6 +130,37 @@ def test_vote_of_an_actor_with_an_unknown_step_is_an_error(tmp_path: Path) -> No
         client.send(Address(Cell, 0), ("start", (8, False)))
         wait_until(client.get_failures)
         assert "Call skip_to_step" in client.get_failures()[Address(Cell, 0)]
+
+
+def test_launch_fails_for_an_unknown_step_and_resumes_with_skip_to_step(tmp_path: Path) -> None:
+    extract_archive("run-1", tmp_path)
+    (tmp_path / "config.toml").write_text("launch.suspension_timeout = 1")
+    arguments = ["launch", "--run-dir=run", "--from=old"]
+    output = run_command(*arguments, "--config=config.toml", directory=tmp_path)
+    assert output.startswith("exit 1") and "has an unknown step" in output, output
+    environment = {**os.environ, model.RESUMING_VARIABLE: "1"}
+    output = run_command(*arguments, environment=environment, directory=tmp_path)
+    assert output.startswith("exit 0") and "22 messages were accepted" in output, output
+
+
+def test_killed_launch_refuses_other_voter_groups_and_keeps_its_data(tmp_path: Path) -> None:
+    (tmp_path / "hold").touch()
+    arguments = ["launch", "--run-dir=run"]
+    launcher = subprocess.Popen([sys.executable, model.__file__, *arguments], cwd=tmp_path)
+    try:
+        wait_until((tmp_path / "held").exists)
+        process_ids = list_children(launcher, "node") + list_children(launcher, "drive")
+    finally:
+        launcher.kill()
+        launcher.wait()
+    wait_until(lambda: not any(Path(f"/proc/{id}/cwd").exists() for id in process_ids))
+    (tmp_path / "hold").unlink()
+    flag = format_upgrade_flag(tmp_path / "run/launch-1")
+    output = run_command(*arguments, flag, environment=CHANGED_ENVIRONMENT, directory=tmp_path)
+    assert output.startswith("exit 1") and "group 3 with the voter groups []" in output, output
+    flag = format_upgrade_flag(tmp_path / "run/launch-2")
+    output = run_command(*arguments, flag, directory=tmp_path)
+    assert output.startswith("exit 0") and "8 messages were accepted" in output, output
 
 
 def test_journals_of_version_3_refuse_other_voter_groups(

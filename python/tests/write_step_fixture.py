@@ -1,6 +1,7 @@
 """Writes an archive for `test_old_steps.py`, under the release whose data it must have.
 
-Its arguments are a scenario, the archive's path, and optionally a checkpoint to continue.
+Its arguments are a scenario, the archive's path, and optionally a checkpoint to continue. The
+scenario `run` archives the directory of a finished launch.
 """
 
 import os
@@ -37,9 +38,20 @@ def write_archive(scenario: str, archive_path: Path, checkpoint: str | None) -> 
         (directory / "cluster-id").write_text(tomllib.loads(cluster_file.read_text())["cluster_id"])
         for path in directory.glob("cluster.toml*"):
             path.unlink()
-        options = ["--create", "--gzip", "--sort=name", "--owner=0", "--group=0", "--numeric-owner"]
-        with archive_path.open("xb") as archive:
-            subprocess.run(["tar", *options, "."], cwd=directory, stdout=archive, check=True)
+        create_archive(archive_path, directory)
+
+
+def write_run_archive(archive_path: Path) -> None:
+    with tempfile.TemporaryDirectory(dir="/tmp") as name:
+        fixture.run_command("launch", f"--run-dir={name}/old", script=model.__file__)
+        create_archive(archive_path, Path(name), "--exclude=cluster.toml", "--exclude=logs")
+
+
+def create_archive(archive_path: Path, directory: Path, *exclusions: str) -> None:
+    options = ["--create", "--gzip", "--sort=name", "--owner=0", "--group=0", "--numeric-owner"]
+    with archive_path.open("xb") as archive:
+        command = ["tar", *options, *exclusions, "."]
+        subprocess.run(command, cwd=directory, stdout=archive, check=True)
 
 
 def write_actors(scenario: str, client: Client, is_continued: bool) -> None:
@@ -64,4 +76,7 @@ def write_actors(scenario: str, client: Client, is_continued: bool) -> None:
 
 
 if __name__ == "__main__":
-    write_archive(sys.argv[1], Path(sys.argv[2]), sys.argv[3] if sys.argv[3:] else None)
+    if sys.argv[1] == "run":
+        write_run_archive(Path(sys.argv[2]))
+    else:
+        write_archive(sys.argv[1], Path(sys.argv[2]), sys.argv[3] if sys.argv[3:] else None)

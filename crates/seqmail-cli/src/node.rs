@@ -7,13 +7,18 @@ use std::{io, process, thread};
 
 use anyhow::Result;
 use nix::sys::statvfs::statvfs;
-use seqmail::{App, CodeUpgrade, Node, NodeOptions};
+use seqmail::{App, CodeUpgrade, DataDirectoryError, Node, NodeError, NodeOptions};
 
 use crate::address_list::add_default_port;
 use crate::arguments::{ClusterPath, ConfigPath};
 use crate::config::parse_size;
 use crate::launch::check_own_code;
 use crate::process::detach_stdin;
+use crate::program::report_error;
+
+/// The exit status of a launch's node whose data directory refuses the program, so that a restart
+/// cannot help: `EX_CONFIG` of `sysexits.h`.
+pub const REFUSED_PROGRAM_EXIT_STATUS: i32 = 78;
 
 const FREE_SPACE_TIMEOUT: Duration = Duration::from_secs(5);
 const FREE_SPACE_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -91,11 +96,27 @@ impl NodeArguments {
         if !self.is_supervised {
             wait_for_free_space(&options.data_directory, options.limits.journal_segment_bytes);
         }
-        let node = Node::start(app, &self.cluster.load()?, options)?;
+        let node = match Node::start(app, &self.cluster.load()?, options) {
+            Err(error) if self.is_supervised && is_program_refused(&error) => {
+                report_error(error.into());
+                process::exit(REFUSED_PROGRAM_EXIT_STATUS)
+            }
+            result => result?,
+        };
         #[cfg(feature = "mimalloc")]
         crate::allocator::start_reserve(node.watch_journal_bytes())?;
         Ok(node.wait()?)
     }
+}
+
+fn is_program_refused(error: &NodeError) -> bool {
+    use DataDirectoryError::{OtherApplication, OtherPlacement, OtherVoterGroups};
+    matches!(
+        error,
+        NodeError::DataDirectory(
+            OtherApplication { .. } | OtherPlacement { .. } | OtherVoterGroups { .. }
+        )
+    )
 }
 
 /// Limits how often a supervisor makes a node with a full disk join and fail again. The node still

@@ -159,7 +159,7 @@ pub fn parse_and_run<A: Parser>(
 
 type Hook<T> = Arc<dyn Fn(&Run) -> Result<T> + Send + Sync>;
 
-fn report_error(error: anyhow::Error) -> u8 {
+pub(crate) fn report_error(error: anyhow::Error) -> u8 {
     let _ = writeln!(io::stderr(), "error: {error:#}");
     1
 }

@@ -4,9 +4,10 @@ use std::fs::{self, DirBuilder};
 use std::io::ErrorKind;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
+use std::process::ExitStatus;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use seqmail::ClusterFile;
 
 use super::Launch;
@@ -16,6 +17,7 @@ use super::node_log::NodeLog;
 use super::rendezvous::Registration;
 use super::saved_code::RunCode;
 use super::signals::ignore_stop_signals;
+use crate::node::REFUSED_PROGRAM_EXIT_STATUS;
 use crate::process::{CRASH_LOG_LINES, ChildProcess};
 
 /// Dropping it kills the nodes.
@@ -26,6 +28,13 @@ pub struct Nodes {
     cluster_path: PathBuf,
     config_path: PathBuf,
     journal_claim: JournalClaim,
+}
+
+/// A node keeps failing. It is still restarted.
+pub struct PersistentError {
+    pub message: String,
+    /// Its data directory refuses the program.
+    pub is_permanent: bool,
 }
 
 impl Nodes {
@@ -61,20 +70,27 @@ impl Nodes {
         })
     }
 
-    /// Starts the nodes that are due. Returns the error of a node that keeps failing, which is
-    /// still restarted.
-    pub fn poll(&mut self) -> Option<String> {
+    /// Starts the nodes that are due.
+    pub fn poll(&mut self) -> Option<PersistentError> {
         let mut persistent_error = None;
         for index in 0..self.nodes.len() {
-            let Err(error) = self.poll_node(index) else { continue };
+            let (error, is_permanent) = match self.poll_node(index) {
+                Ok(None) => continue,
+                Ok(Some(status)) => (
+                    anyhow!("ended ({status})"),
+                    status.code() == Some(REFUSED_PROGRAM_EXIT_STATUS),
+                ),
+                Err(error) => (error, false),
+            };
             let node = &mut self.nodes[index];
             let delay = node.schedule_restart();
             let error = format!("node {}: {error:#}", node.address);
             tracing::warn!(log = %node.log.path.display(), "{error}; restarting in {delay:?}");
             // Also keeps the output of the next process after that of this one.
             let log = node.log.take_tail(CRASH_LOG_LINES);
-            if node.failure_count >= MAX_START_ATTEMPTS {
-                persistent_error = Some(format!("{error}. Its log ends with:\n{log}"));
+            if is_permanent || node.failure_count >= MAX_START_ATTEMPTS {
+                let message = format!("{error}. Its log ends with:\n{log}");
+                persistent_error = Some(PersistentError { message, is_permanent });
             }
         }
         persistent_error
@@ -106,12 +122,13 @@ impl Nodes {
         let _ = self.journal_claim.owner_path.as_ref().map(fs::remove_file);
     }
 
-    fn poll_node(&mut self, index: usize) -> Result<()> {
+    /// Returns the status of a process that has exited.
+    fn poll_node(&mut self, index: usize) -> Result<Option<ExitStatus>> {
         let node = &mut self.nodes[index];
         if let Some(process) = &mut node.process {
-            return process.poll_exit()?.map_or(Ok(()), |status| anyhow::bail!("ended ({status})"));
+            return Ok(process.poll_exit()?);
         } else if Instant::now() < node.start_time {
-            return Ok(());
+            return Ok(None);
         }
         // The journal holds the actors' states, and its parent may be open to every user.
         (DirBuilder::new().recursive(true).mode(0o700).create(&node.data_directory))
@@ -129,7 +146,7 @@ impl Nodes {
         let process = ChildProcess::spawn(command, node.log.open_pipe()?);
         node.process =
             Some(process.with_context(|| format!("cannot start {}", executable.display()))?);
-        Ok(())
+        Ok(None)
     }
 }
 

@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use super::Launch;
 use super::hosts::Hosts;
 use super::lease::{Lease, Terms};
-use super::nodes::Nodes;
+use super::nodes::{Nodes, PersistentError};
 use super::outage::{OUTAGE_EXIT_STATUS, report_outage};
 use super::records::{Outcome, Status, StopRequest};
 use super::saved_code::RunCode;
@@ -85,7 +85,7 @@ impl<'a> Supervisor<'a> {
     fn wait_for_outcome(
         &mut self,
         signals: &StopSignals,
-        take_node_error: impl Fn() -> Option<String>,
+        take_node_error: impl Fn() -> Option<PersistentError>,
     ) -> Outcome {
         let mut warning_time: Option<Instant> = None;
         loop {
@@ -122,16 +122,16 @@ impl<'a> Supervisor<'a> {
     fn poll(
         &mut self,
         signals: &StopSignals,
-        node_error: Option<String>,
+        node_error: Option<PersistentError>,
     ) -> Result<Option<Outcome>> {
         let (Launch { directory, plan, .. }, signal) = (self.launch, signals.poll_signal());
         if let Some(outcome) = directory.read()? {
             return Ok(Some(outcome));
         }
         if let Some(error) = node_error.filter(|_| !self.is_in_outage())
-            && !directory.is_cluster_created(plan)?
+            && (error.is_permanent || !directory.is_cluster_created(plan)?)
         {
-            return directory.abort(plan, Status::Failed, error).map(Some);
+            return directory.abort(plan, Status::Failed, error.message).map(Some);
         }
         if let Some(signal) = signal.filter(|_| !self.has_requested_stop) {
             let reason = format!("a launcher received {signal}");
