@@ -19,17 +19,25 @@ pub fn fuzz_edge_list(input: &[u8]) {
         let options = EdgeListOptions { columns, ..EdgeListOptions::default() };
         if let Ok(topology) = Topology::read(bytes, &options) {
             let rows = topology.iter_edges().map(|(source, target)| format!("{source},{target}\n"));
-            let options = EdgeListOptions { has_numeric_header: Some(false), ..Default::default() };
+            let options = EdgeListOptions {
+                columns: Some([0, 1]),
+                has_header: Some(false),
+                ..Default::default()
+            };
             let saved = Topology::read(rows.collect::<String>().as_bytes(), &options);
             assert_eq!(saved.unwrap(), topology);
         }
     }
     let names = [EdgeColumn::Name("a".to_owned()), EdgeColumn::Index(1)];
-    for (columns, has_text_header) in
-        [(None, None), (None, Some(false)), (None, Some(true)), (Some(names), None)]
-    {
-        let options =
-            RowOptions { columns, has_text_header, allows_text_ids: true, ..Default::default() };
+    for options in [
+        RowOptions::default(),
+        RowOptions { has_header: Some(false), has_comments: Some(false), ..Default::default() },
+        RowOptions { has_header: Some(true), has_text_ids: Some(true), ..Default::default() },
+        RowOptions { has_index: Some(true), delimiter: Some(b' '), ..Default::default() },
+        RowOptions { columns: Some(names), decimal_mark: Some(','), ..Default::default() },
+        RowOptions { is_adjacency_list: true, ..Default::default() },
+    ] {
+        let options = RowOptions { reads_weights: true, ..options };
         let mut rows = Rows::default();
         if Topology::read_rows(text.as_bytes(), &options, &mut rows).is_ok() {
             assert!(!rows.0.is_empty());
@@ -42,11 +50,8 @@ pub fn fuzz_edge_list(input: &[u8]) {
 struct Rows(Vec<u64>);
 
 impl EdgeSink for Rows {
-    fn choose_weight_index(
-        &mut self,
-        names: &[String],
-    ) -> Result<Option<usize>, seqmail::TopologyError> {
-        Ok(names.iter().position(|name| name == "weight"))
+    fn add_node(&mut self, id: u64) {
+        self.0.push(id);
     }
 
     fn add_row(&mut self, edge: [u64; 2], _weight: Option<f64>) -> Result<(), GraphError> {

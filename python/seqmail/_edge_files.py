@@ -2,7 +2,6 @@
 
 import ast
 import bz2
-import functools
 import gzip
 import importlib
 import io
@@ -13,16 +12,15 @@ from pathlib import Path
 from typing import IO, Any, NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from seqmail._edges import (
     Column,
     Edges,
     Orientation,
+    check_column_indexes,
     convert_attribute_weights,
     convert_edges,
     convert_matrix,
-    find_weight_index,
 )
 from seqmail._native import read_edge_list
 
@@ -35,14 +33,6 @@ _TABLE_READERS = {".feather": "read_feather", ".parquet": "read_parquet"}
 _GRAPH_SUFFIXES = (".gexf", ".gml", ".graphml")
 # A square array of at most this many columns may be a table of edges.
 _MAX_TABLE_WIDTH = 4
-# An integer, also in the formats of a float
-_INTEGER_NUMBER = re.compile(r"[-+]?(\d+(\.0*)?|[\d.,]+e[-+]?\d+)", re.IGNORECASE)
-# An integer, or what a program may have made of one: a float, grouped digits or a missing value
-_INTEGER_FIELD = re.compile(
-    r"[-+]?(\d+([.,]0*)?|[\d.,]+e[-+]?\d+|[1-9]\d{0,2}([., ]\d{3})+|inf)"
-    r"|na|nan|n/a|<na>|null|none|\\n|#n/a|#[a-z/0]+[!?]",
-    re.IGNORECASE,
-)
 
 
 class LoadOptions(NamedTuple):
@@ -52,8 +42,14 @@ class LoadOptions(NamedTuple):
     weight: Column | None
     rows: Orientation | None
     skipped_line_count: int | None
-    has_numeric_header: bool | None
-    has_text_header: bool | None
+    has_header: bool | None
+    has_repeated_header: bool | None
+    has_index: bool | None
+    has_comments: bool | None
+    has_text_ids: bool | None
+    delimiter: str | None
+    decimal_mark: str | None
+    is_adjacency_list: bool | None
 
     def check_applicable(self, description: str, *applicable_names: str) -> None:
         for name, value in self._asdict().items():
@@ -65,6 +61,8 @@ class LoadOptions(NamedTuple):
 
 
 def read_edges(path: Path, options: LoadOptions) -> Edges:
+    if path.is_dir():
+        return _load_table(_read_parquet_directory(path), options)
     decompress = _DECOMPRESSORS.get(path.suffix.lower())
     suffix = Path(path.stem if decompress else path).suffix.lower()
     # Python opens the file, so that a run keeps it as a startup file.
@@ -82,6 +80,17 @@ def read_edges(path: Path, options: LoadOptions) -> Edges:
         if suffix in (".npy", ".npz"):
             return _read_arrays(stream, options)
         return _read_text(stream, options)
+
+
+def _read_parquet_directory(directory: Path) -> Any:
+    for path in sorted(directory.rglob("*")):
+        if path.is_file():
+            # Arrow opens files natively, which a run would not keep as startup files.
+            path.open("rb").close()
+    table = _call_library("pandas", "read_parquet", directory)
+    if table.empty:
+        raise ValueError("the directory has no Parquet file with edges")
+    return table
 
 
 def _load_table(table: Any, options: LoadOptions) -> Edges:
@@ -138,51 +147,18 @@ def _read_graph(stream: IO[bytes], suffix: str) -> Any:
 
 def _read_text(stream: IO[bytes], options: LoadOptions) -> Edges:
     options.check_applicable("an edge list", *(name for name in options._fields if name != "rows"))
-    if isinstance(options.weight, int) and options.weight < 0:
-        raise ValueError(f"weight must be a name or an index from 0, not {options.weight}")
-    read_rows = functools.partial(
-        read_edge_list,
-        stream,
-        options.columns,
-        options.skipped_line_count or 0,
-        options.has_numeric_header,
-        options.has_text_header,
-        functools.partial(find_weight_index, weight=options.weight),
-    )
-    try:
-        edges, weights, text_ids, attributes = read_rows(requires_text_ids=False)
-    except ValueError as error:
-        # Text ids may resemble numbers in the lines from which the layout is detected.
-        try:
-            stream.seek(0)
-            edges, weights, text_ids, attributes = read_rows(requires_text_ids=True)
-        except ValueError as text_error:
-            raise (error if options.has_text_header is None else text_error) from None
-        if all(re.fullmatch("0|[1-9][0-9]*", text) for text in text_ids):
-            raise
-        if options.has_text_header is None and not _has_text_ids(edges, text_ids):
-            raise ValueError(f"{error}; if the ids are text, set `has_text_header`") from None
+    check_column_indexes(options.columns, options.weight)
+    edges, weights, sources, text_ids, attributes = read_edge_list(stream, options)
     if attributes:
         # The dictionaries are column 2.
         name = "weight" if options.weight in (None, 2) else options.weight
         values = {text: _parse_attribute(text, name) for text in dict.fromkeys(attributes)}
         weights = convert_attribute_weights([values[text] for text in attributes], options.weight)
-    return Edges(
-        edges[:, 0], edges[:, 1], weights, np.array(text_ids, object) if text_ids else None
-    )
-
-
-def _has_text_ids(edges: NDArray[np.uint64], ids: list[str]) -> bool:
-    """Tells text `ids` from integers of which some are damaged. `edges` has indexes into `ids`."""
-    is_integer = np.array([bool(_INTEGER_NUMBER.fullmatch(text)) for text in ids])[edges]
-    # `3,0` has a decimal comma, unless an id such as `3,1` shows it to be a cell of a grid.
-    decimals = {int(match[1]) for text in ids if (match := re.fullmatch(r"\d+,(\d{1,20})", text))}
-    return (
-        not is_integer.all(axis=0).any()
-        and decimals != {0}
-        and bool(is_integer[:, 0].mean() <= 0.5)
-        and not all(map(_INTEGER_FIELD.fullmatch, ids))
-    )
+    nodes = np.array(text_ids, object) if text_ids else None
+    if len(sources) and nodes is None:
+        nodes = np.union1d(sources, edges[:, 1])
+        edges = np.searchsorted(nodes, edges).astype(np.uint64)
+    return Edges(edges[:, 0], edges[:, 1], weights, nodes)
 
 
 def _parse_attribute(text: str, name: Column | None) -> float | None:

@@ -7,7 +7,7 @@ from typing import Any, Literal, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from seqmail._native import find_edge_columns
+from seqmail._native import find_column_index, find_edge_columns, find_weight_index
 
 # A name, or an index from 0
 Column = str | int
@@ -56,11 +56,16 @@ def convert_matrix(matrix: Any, rows: Orientation) -> Edges:
     return Edges(sources, targets, weights, nodes)
 
 
-def find_weight_index(names: Sequence[str], weight: Column | None) -> int | None:
-    if weight is not None:
-        return _find_index(names, weight)
-    lowered = [name.strip().lower() for name in names]
-    return next((lowered.index(name) for name in ("weight", "weights") if name in lowered), None)
+def check_column_indexes(columns: Sequence[Column] | None, weight: Column | None) -> None:
+    for column in [*(() if columns is None else columns), weight]:
+        if column is not None and not isinstance(column, str) and column < 0:
+            raise ValueError(f"columns and weight take names or indexes from 0, not {column}")
+
+
+def list_index_names(table: Any) -> list[Any]:
+    """Lists the named index levels of a data frame, apart from those that are columns too."""
+    names = getattr(getattr(table, "index", None), "names", ())
+    return [name for name in names if name is not None and name not in table.columns]
 
 
 def convert_attribute_weights(values: list[Any], weight: Column | None) -> NDArray[Any] | None:
@@ -141,19 +146,28 @@ def _convert_table(table: Any, columns: Sequence[Column] | None, weight: Column 
             "a dictionary whose keys are not column names may hold adjacency lists or columns; "
             "pass networkx.DiGraph(dictionary), or set columns"
         )
-    names, values = _split_columns(table)
+    check_column_indexes(columns, weight)
+    if hasattr(table, "iloc") and table.ndim == 1:
+        table = table.to_frame()
+    levels = list_index_names(table)
+    names, values = _split_columns(table.reset_index(levels) if levels else table)
     if any(isinstance(column, Mapping | Set | str) for column in values):
         raise TypeError(f"each of the columns {names} must be a sequence or an array")
     if len(set(lengths := [len(column) for column in values])) > 1:
         raise ValueError(f"the columns {names} must have one length, not {lengths}")
     if not values or not len(values[0]):
         return Edges(np.empty(0, np.uint64), np.empty(0, np.uint64))
-    weight_index = find_weight_index(names, weight)
+
+    def skip_levels(column: Any) -> Any:
+        """An index counts the columns as `iloc` does."""
+        return column if column is None or isinstance(column, str) else column + len(levels)
+
+    weight_index = find_weight_index(names, skip_levels(weight))
     if weight_index is not None and weight_index not in range(len(values)):
         raise ValueError(f"weight must be one of the {len(values)} columns, not {weight}")
     others = [index for index in range(len(values)) if index != weight_index]
     if columns is not None:
-        indexes = [_find_index(names, column) for column in columns]
+        indexes = [find_column_index(names, skip_levels(column)) for column in columns]
         if len(indexes) != 2 or len(set(indexes) & set(range(len(values)))) != 2:
             raise ValueError(f"columns must be two of the {len(values)} columns, not {columns}")
         if weight_index in indexes:
@@ -224,14 +238,6 @@ def _split_columns(table: Any) -> tuple[list[str], list[Any]]:
         labels = list(rows[0].keys())
         return list(map(str, labels)), [[row[label] for row in rows] for label in labels]
     return list(getattr(rows[0], "_fields", ())), list(zip(*rows, strict=True))
-
-
-def _find_index(names: Sequence[str], column: Column) -> int:
-    if not isinstance(column, str):
-        return column
-    if column not in names:
-        raise ValueError(f"there is no column {column!r}, only {list(names)}")
-    return names.index(column)
 
 
 def _convert_ids(column: Any) -> NDArray[Any]:

@@ -45,7 +45,9 @@ __all__ = [
     "encode_state",
     "expand_path",
     "fail_unchecked_turns",
+    "find_column_index",
     "find_edge_columns",
+    "find_weight_index",
     "get_array_extent",
     "get_streams",
     "pause_turn",
@@ -263,15 +265,13 @@ class Graph:
     def get_out_neighbors(self, key: SupportsIndex) -> NDArray[np.int64]: ...
 
 def find_edge_columns(names: Sequence[str]) -> list[int] | None: ...
+def find_column_index(names: Sequence[str], column: str | int) -> int: ...
+def find_weight_index(names: Sequence[str], column: str | int | None) -> int | None: ...
 def read_edge_list(
-    stream: IO[bytes],
-    columns: Sequence[str | int] | None,
-    skipped_line_count: int,
-    has_numeric_header: bool | None,
-    has_text_header: bool | None,
-    find_weight_index: Callable[[list[str]], int | None],
-    requires_text_ids: bool,
-) -> tuple[NDArray[np.uint64], NDArray[np.float64] | None, list[str], list[str]]: ...
+    stream: IO[bytes], options: tuple[Any, ...]
+) -> tuple[
+    NDArray[np.uint64], NDArray[np.float64] | None, NDArray[np.uint64], list[str], list[str]
+]: ...
 
 @final
 class Application:

@@ -10,7 +10,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from seqmail._edge_files import LoadOptions, read_edges
-from seqmail._edges import Column, Edges, Orientation, convert_edges, convert_matrix
+from seqmail._edges import (
+    Column,
+    Edges,
+    Orientation,
+    convert_edges,
+    convert_matrix,
+    list_index_names,
+)
 from seqmail._native import MAX_GRAPH_KEY, Graph
 
 
@@ -57,17 +64,48 @@ class Topology:
         weight: Column | None = None,
         rows: Orientation | None = None,
         skipped_line_count: int = 0,
-        has_numeric_header: bool | None = None,
-        has_text_header: bool | None = None,
+        has_header: bool | None = None,
+        has_repeated_header: bool | None = None,
+        has_index: bool | None = None,
+        has_comments: bool | None = None,
+        has_text_ids: bool | None = None,
+        delimiter: str | None = None,
+        decimal_mark: str | None = None,
+        is_adjacency_list: bool = False,
     ) -> Self:
-        """Reads an edge list, or the format that the suffix names, also if it is compressed.
+        """Reads an edge list, a Parquet directory, or the format that the suffix names.
 
-        `has_numeric_header` says whether a first row of numbers is a header, such as pandas' `0,1`.
-        `has_text_header` says the same of the first row of a file with text ids. An option that
-        does not apply to the file's format raises `TypeError`.
+        The file may be compressed. One that has two readings raises `ValueError`, which names the
+        option that selects one. An option that does not apply to the format raises `TypeError`.
+
+        Args:
+            path: The file or directory.
+            columns: The names or indexes of the source and the target.
+            weight: The column or the edge attribute with the weights, by default `weight`.
+            rows: Whether the rows of a matrix are the sources or the targets.
+            skipped_line_count: How many lines to ignore at the start.
+            has_header: Whether the first row that is not a comment is a header.
+            has_repeated_header: Whether a later copy of the header is a header too.
+            has_index: Whether each row starts with an index, which the header may not name.
+            has_comments: Whether `#`, `%` and `//` start comments, and not fields.
+            has_text_ids: Whether the ids are text even if they are numbers.
+            delimiter: The character between fields. With `" "`, two spaces enclose an empty field.
+            decimal_mark: `"."` or `","`. The other one is the thousands separator.
+            is_adjacency_list: Whether each row has a source and all its targets.
         """
         options = LoadOptions(
-            columns, weight, rows, skipped_line_count or None, has_numeric_header, has_text_header
+            columns=columns,
+            weight=weight,
+            rows=rows,
+            skipped_line_count=skipped_line_count or None,
+            has_header=has_header,
+            has_repeated_header=has_repeated_header,
+            has_index=has_index,
+            has_comments=has_comments,
+            has_text_ids=has_text_ids,
+            delimiter=delimiter,
+            decimal_mark=decimal_mark,
+            is_adjacency_list=is_adjacency_list or None,
         )
         try:
             return cls(read_edges(Path(path), options))
@@ -144,7 +182,8 @@ def build_placement_graph(edges: Any) -> Graph:
     """Placement ignores the direction, so a table of two columns needs none."""
     if not isinstance(edges, Topology):
         is_pair_table = hasattr(edges, "__array__") and np.shape(edges)[1:] == (2,)
-        edges = Topology(edges, columns=(0, 1) if is_pair_table else None)
+        has_ids_in_columns = is_pair_table and len(list_index_names(edges)) < 2
+        edges = Topology(edges, columns=(0, 1) if has_ids_in_columns else None)
     graph: Graph = edges._graph
     return graph
 

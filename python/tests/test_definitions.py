@@ -109,7 +109,7 @@ def test_topology_is_the_same_from_every_source(tmp_path: Path) -> None:
 
 
 def test_bad_topology_names_the_cause(tmp_path: Path) -> None:
-    (path := tmp_path / "edges.csv").write_text("0,1\n1,x\n")
+    (path := tmp_path / "edges.csv").write_text("0,2\n1,x\n")
     with pytest.raises(ValueError, match=r"edges\.csv: line 2"):
         Topology.load(path)
     with pytest.raises(FileNotFoundError, match="missing"):

@@ -1,7 +1,9 @@
-"""A graph that pandas, NumPy, SciPy or NetworkX saves loads unchanged, or raises an error."""
+"""A saved graph loads unchanged, at the latest with the options that the errors name."""
 
 import csv
 import itertools
+import os
+import random
 from pathlib import Path
 from typing import Any
 
@@ -14,7 +16,7 @@ import scipy.sparse
 
 from seqmail import Topology
 
-pytestmark = pytest.mark.parametrize("seed", range(6))
+pytestmark = pytest.mark.parametrize("seed", range(int(os.getenv("SEQMAIL_GRAPH_SEEDS", "6"))))
 
 NODE_COUNT = 12
 ID_LISTS: dict[str, list[Any]] = {
@@ -23,6 +25,13 @@ ID_LISTS: dict[str, list[Any]] = {
     "words": [f"AVA{key}" for key in range(NODE_COUNT)],
     "punctuated": [f"cell #{key}" if key % 3 else f"L{key}, é" for key in range(NODE_COUNT)],
 }
+WEIGHT_LISTS: list[list[float]] = [[0, 1, 2, 3], [0.5, 1, 1.125], [1.125, 2.375], [1e-9, 2500.5]]
+ODD_ID_LISTS: list[list[Any]] = [
+    [0, 1, 2],
+    [1000 * key for key in range(NODE_COUNT)],
+    ["# B", "B", "% fat", "#tag", "Room # 1", "Room", "a;b", 'a "b"', "a|b", "NA"],
+    ["007", "7", "V1", "6140.05", "0,1", "1.000"],
+]
 
 
 def build_frame(seed: int, ids: list[Any]) -> pd.DataFrame:
@@ -38,14 +47,31 @@ def build_frame(seed: int, ids: list[Any]) -> pd.DataFrame:
     return frame.assign(weight=counts if seed % 2 else counts / 16)
 
 
-def check_load(path: Path, frame: pd.DataFrame, *, must_load: bool, **options: Any) -> None:
-    """Compares the weights too, if `frame` has any."""
-    context = f"{path.read_bytes()[:200]!r} with {options}"
-    try:
-        topology = Topology.load(path, **options)
-    except ValueError as error:
-        assert not must_load, f"{context}: {error}"
-        return
+def check_load(
+    path: Path,
+    frame: pd.DataFrame,
+    *,
+    must_load: bool = False,
+    facts: dict[str, Any] | None = None,
+    **options: Any,
+) -> None:
+    """Compares the weights too, if `frame` has any.
+
+    `facts` has each option's true value. After an error, those that it names are set, and the file
+    must load in the end. With `must_load` no error is allowed, and without `facts` any is.
+    """
+    while True:
+        context = f"{path.read_bytes()[:300]!r} with {options}"
+        try:
+            topology = Topology.load(path, **options)
+            break
+        except ValueError as error:
+            assert not must_load, f"{context}: {error}"
+            if facts is None:
+                return
+            names = [name for name in facts if f"`{name}`" in str(error) and name not in options]
+            assert names, f"{context}: {error}"
+            options |= {name: facts[name] for name in names}
     rows = topology.ids[topology.edges].tolist()
     if "weight" in frame:
         assert topology.weights is not None, context
@@ -56,7 +82,7 @@ def check_load(path: Path, frame: pd.DataFrame, *, must_load: bool, **options: A
 @pytest.mark.parametrize("ids", ID_LISTS.values(), ids=ID_LISTS)
 def test_pandas_tables(tmp_path: Path, seed: int, ids: list[Any]) -> None:
     frame, path = build_frame(seed, ids), tmp_path / "edges.csv"
-    if is_shuffled := seed % 6 >= 4:
+    if seed % 6 >= 4:
         frame = frame.sample(frac=1, random_state=seed)
     orders = ["source target", "source target weight", "weight target source"]
     dialects: list[dict[str, Any]] = [
@@ -70,22 +96,23 @@ def test_pandas_tables(tmp_path: Path, seed: int, ids: list[Any]) -> None:
     for order, dialect, index in itertools.product(orders, dialects, indexes):
         table = frame[order.split()]
         expected = frame[[name for name in frame if name in table]]
-        must_load = "index_label" not in index or ("weight" in table and not is_shuffled)
+        must_load = "index_label" not in index
+        # A last field with " #" may have a comment.
+        must_load &= ids is not ID_LISTS["punctuated"]
+        facts = {"has_index": index.get("index", True), "has_comments": False}
         table.to_csv(path, **dialect, **index)
-        check_load(path, expected, must_load=must_load)
+        check_load(path, expected, must_load=must_load, facts=facts)
         table.rename(columns={"source": "j", "target": "i"}).to_csv(path, **dialect, **index)
-        check_load(path, expected, must_load=False)
-        check_load(path, expected, must_load=must_load, columns=("j", "i"))
+        check_load(path, expected)
+        check_load(path, expected, must_load=must_load, facts=facts, columns=("j", "i"))
         if order.startswith("source"):
             pairs = frame[["source", "target"]]
             table.to_csv(path, header=False, **dialect, **index)
-            check_load(path, pairs, must_load=False)
-            check_load(path, pairs, must_load=False, has_text_header=False)
+            check_load(path, pairs)
+            check_load(path, pairs, has_header=False)
             table.set_axis(range(table.shape[1]), axis=1).to_csv(path, **dialect, **index)
-            check_load(path, pairs, must_load=False, has_numeric_header=True)
-            # With the key 0 or 1, that header has the bytes of an ordinary first edge.
-            if not (path.read_bytes().startswith(b"0 1\n") and pairs.isin([0, 1]).any(axis=None)):
-                check_load(path, pairs, must_load=False)
+            check_load(path, pairs, has_header=True)
+            check_load(path, pairs)
 
 
 def test_numpy_tables(tmp_path: Path, seed: int) -> None:
@@ -99,17 +126,19 @@ def test_numpy_tables(tmp_path: Path, seed: int) -> None:
             "comments": comments,
         }
         np.savetxt(path, frame, **options)
-        check_load(path, frame[["source", "target"]], must_load=False)
+        check_load(path, frame[["source", "target"]])
         check_load(path, frame, must_load=True, weight=2)
         np.savetxt(path, frame[["weight", "source", "target"]], **options)
         check_load(path, frame, must_load=True, weight=0)
         for separator in (delimiter, " ", ", "):
             table = frame[["target", "source", "weight"]]
             np.savetxt(path, table, header=separator.join(["post", "pre", "weight"]), **options)
-            check_load(path, frame, must_load=True)
+            # Only a commented header may have another delimiter than the rows.
+            must_load = bool(comments) or separator == delimiter
+            check_load(path, frame, must_load=must_load)
             np.savetxt(path, table, header=separator.join("ijw"), **options)
-            check_load(path, frame, must_load=False)
-            check_load(path, frame, must_load=True, columns=("j", "i"), weight="w")
+            check_load(path, frame)
+            check_load(path, frame, must_load=must_load, columns=("j", "i"), weight="w")
     np.save(path := tmp_path / "edges.npy", frame)
     check_load(path, frame, must_load=True, weight=2)
 
@@ -135,10 +164,10 @@ def test_matrices(tmp_path: Path, seed: int, size: int) -> None:
         check_load(path, frame, must_load=size > 4 and absent != np.inf)
         check_load(path, frame, must_load=absent != np.inf, rows="source")
     np.savetxt(path := tmp_path / "matrix.txt", dense)
-    check_load(path, frame, must_load=False)
+    check_load(path, frame)
     for has_header, has_index in itertools.product([False, True], repeat=2):
         pd.DataFrame(dense).to_csv(path, header=has_header, index=has_index)
-        check_load(path, frame, must_load=False)
+        check_load(path, frame)
 
 
 @pytest.mark.parametrize("id_type", ID_LISTS)
@@ -156,15 +185,94 @@ def test_networkx_graphs(tmp_path: Path, seed: int, id_type: str) -> None:
         # NetworkX does not quote ids, and cannot read such an edge list itself.
         return
     path = tmp_path / "graph.edgelist"
-    options = {"has_text_header" if id_type == "words" else "has_numeric_header": False}
+    options: dict[str, Any] = {"has_header": False}
     for delimiter in " ,\t":
         nx.write_edgelist(graph, path, delimiter=delimiter)
         check_load(path, frame, must_load=True)
         nx.write_edgelist(graph, path, delimiter=delimiter, data=False)
-        check_load(path, pairs, must_load=False)
+        check_load(path, pairs)
         check_load(path, pairs, must_load=True, **options)
         nx.write_weighted_edgelist(graph, path, delimiter=delimiter)
-        check_load(path, pairs, must_load=False)
+        check_load(path, pairs)
         check_load(path, frame, must_load=True, weight=2, **options)
         nx.write_adjlist(graph, path, delimiter=delimiter)
-        check_load(path, pairs, must_load=False)
+        facts = {"is_adjacency_list": True, "has_comments": True, **options}
+        check_load(path, pairs, facts=facts)
+
+
+def test_random_files(tmp_path: Path, seed: int) -> None:
+    generator, path = random.Random(seed), tmp_path / "edges.txt"
+    for _ in range(300):
+        ids = generator.choice([*ID_LISTS.values(), *ODD_ID_LISTS])
+        pairs = list(itertools.product(ids, repeat=2))
+        pairs = generator.sample(pairs, generator.choice([1, 2, 3, 4, 9]))
+        if generator.random() < 0.5:
+            pairs.sort()
+        values = generator.choice(WEIGHT_LISTS)
+        frame = pd.DataFrame(pairs, columns=["source", "target"])
+        if generator.random() < 0.5:
+            frame["weight"] = generator.choices(values, k=len(frame))
+        facts = write_random_file(generator, frame, path)
+        # Numbers are text ids only on request, and weights have no default without their name.
+        is_numeric_text = ids is ODD_ID_LISTS[-1]
+        required = {"has_text_ids": is_numeric_text, "weight": "weight" in frame}
+        # Between spaces, an unquoted comma in an id is like a delimiter, and a short row that
+        # starts with a marker is like any comment.
+        required["delimiter"] = ids in ODD_ID_LISTS[2:] and facts["delimiter"] == " "
+        options = {name: facts[name] for name in facts if required.get(name)}
+        check_load(path, frame, facts=facts, **options)
+
+
+def write_random_file(generator: random.Random, frame: pd.DataFrame, path: Path) -> dict[str, Any]:
+    """Writes `frame` with pandas or `csv`, and returns each option's true value."""
+    header = generator.choice(["named", "named", "unknown", "numbered", None])
+    table = frame.copy()
+    if generator.random() < 0.3:
+        table["note"] = generator.choices(["gap", "", "a, b", "contact #3"], k=len(table))
+    labels = list(table.columns)
+    if header in ("named", "unknown"):
+        generator.shuffle(labels)
+    names: list[Any] = list(range(len(labels))) if header == "numbered" else labels
+    if header == "unknown":
+        names = [{"source": "child", "target": "parent"}.get(label, label) for label in labels]
+    table = table[labels].set_axis(names, axis=1)
+    table.index = generator.choice([table.index, table.index % 2, table.index[::-1] * 3])
+    delimiter = generator.choice(",;\t |")
+    quoting: Any = generator.choice([csv.QUOTE_MINIMAL, csv.QUOTE_MINIMAL, csv.QUOTE_NONNUMERIC])
+    uses_pandas = generator.random() < 0.7
+    has_index = uses_pandas and generator.random() < 0.5
+    decimal_mark = "," if uses_pandas and generator.random() < 0.2 else "."
+    index_label: Any = generator.choice([None, None, False, "id"]) if has_index else None
+    titles = generator.choice([[], [], ["Run 7"], ["Votes from V1 to V2", ""]]) if header else []
+    # No option can tell a second header `0,1` from an edge `0,1` in the same file.
+    may_split = len(table) > 1 and not (header == "numbered" and (frame["target"] == 1).any())
+    parts = [table[:1], table[1:]] if may_split and generator.random() < 0.2 else [table]
+    with path.open("w", encoding="utf-8", newline="") as file:
+        file.writelines(f"{title}\n" for title in titles)
+        for part in parts:
+            if uses_pandas:
+                part.to_csv(
+                    file,
+                    sep=delimiter,
+                    header=bool(header),
+                    index=has_index,
+                    index_label=index_label,
+                    decimal=decimal_mark,
+                    quoting=quoting,
+                )
+            else:
+                writer = csv.writer(file, delimiter=delimiter, quoting=quoting)
+                writer.writerows([names] * bool(header) + list(part.itertuples(index=False)))
+    indexes = {label: index + has_index for index, label in enumerate(labels)}
+    return {
+        "columns": (indexes["source"], indexes["target"]),
+        "weight": indexes.get("weight"),
+        "skipped_line_count": len(titles),
+        "has_header": bool(header),
+        "has_repeated_header": len(parts) > 1,
+        "has_index": has_index,
+        "has_comments": False,
+        "has_text_ids": isinstance(frame["source"][0], str),
+        "delimiter": delimiter,
+        "decimal_mark": decimal_mark,
+    }

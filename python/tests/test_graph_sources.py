@@ -24,7 +24,7 @@ EXPECTED_EDGES, EXPECTED_WEIGHTS = [[0, 2], [2, 1], [3, 0], [4, 2]], [1.0, 2.0, 
 ID_LISTS: dict[str, list[Any]] = {
     "keys": list(range(6)),
     "64-bit": [720575940600000001 + key for key in range(6)],
-    "text": ["007", "AVAL", "LM 1", "NA", "nan", "é"],
+    "text": ["7SK", "AVAL", "LM 1", "NA", "nan", "é"],
 }
 MATRIX = scipy.sparse.coo_array((WEIGHTS, (SOURCES, TARGETS)), shape=(6, 6))
 
@@ -110,7 +110,10 @@ def test_undirected_graph_has_both_directions(tmp_path: Path) -> None:
     assert (tmp_path / "ring.edgelist").read_text().startswith("0 1\n")
     assert Topology(graph).edges.tolist() == expected
     assert Topology.load(tmp_path / "ring.mtx").edges.tolist() == expected
-    assert Topology.load(tmp_path / "ring.edgelist").to_symmetric().edges.tolist() == expected
+    assert (
+        Topology.load(tmp_path / "ring.edgelist", has_header=False).to_symmetric().edges.tolist()
+        == expected
+    )
     grid = Topology(nx.grid_2d_graph(2, 2))
     assert grid.ids[grid.get_in_neighbors(grid.get_key((0, 0)))].tolist() == [(0, 1), (1, 0)]
 
@@ -126,9 +129,9 @@ def test_graph_file_keeps_ids_and_weights_when_made_symmetric(tmp_path: Path) ->
 @pytest.mark.parametrize(
     ("text", "cause"),
     [
-        ("a b\nb c\n", "the first line must name the columns"),
+        ("a b\nb c\n", "may be an edge or a header"),
         ("source,target\nAVAL,\nAVAR,AVAL\n", "line 2: the target is missing"),
-        ("source,target\nNA,NA\n1,2\n2,3\n", "line 2"),
+        ("source,target\nNA,NA\n1,2\n2,3\n", "line 3"),
         ("source,target\n1,2\n2,x\n", "line 3"),
         ("source,target\n720575940600000001.0,2\n", "has lost its last digits"),
     ],
@@ -143,7 +146,7 @@ def test_doubtful_table_is_refused() -> None:
     frame = build_frame(ID_LISTS["64-bit"])
     with pytest.raises(ValueError, match="must not have been converted to a float"):
         Topology(frame.astype(float))
-    with pytest.raises(ValueError, match="there is no column 'size'"):
+    with pytest.raises(ValueError, match='there is no column "size"'):
         Topology(frame, weight="size")
     with pytest.raises(TypeError, match="edge 1 has the id None"):
         Topology([("a", "b"), (None, "a")])

@@ -67,7 +67,9 @@ mod _native {
         StreamMethod, StreamScope, call_with_streams, clear_streams, get_streams,
     };
     #[pymodule_export]
-    use crate::topology::{Graph, find_edge_columns, read_edge_list};
+    use crate::topology::{
+        Graph, find_column_index, find_edge_columns, find_weight_index, read_edge_list,
+    };
     #[pymodule_export]
     use crate::turn_lock::pause_turn;
 

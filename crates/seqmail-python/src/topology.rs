@@ -53,12 +53,26 @@ pub fn find_edge_columns(names: Vec<String>) -> Option<[usize; 2]> {
     Topology::find_columns(&names)
 }
 
-/// One `(source, target)` row for each edge, the weights, the text ids that the rows index, and the
-/// attribute dictionary of each row.
+/// Returns the index of the column `column` among `names`.
+#[pyfunction]
+pub fn find_column_index(names: Vec<String>, column: Column) -> PyResult<usize> {
+    EdgeColumn::from(column).find_index(&names).map_err(PyValueError::new_err)
+}
+
+/// Like `find_column_index`, by default for the column `weight`, if there is one.
+#[pyfunction]
+pub fn find_weight_index(names: Vec<String>, column: Option<Column>) -> PyResult<Option<usize>> {
+    EdgeColumn::find_weight_index(column.map(Into::into).as_ref(), &names)
+        .map_err(PyValueError::new_err)
+}
+
+/// One `(source, target)` row for each edge, the weights, the sources of an adjacency list, the text
+/// ids that the rows index, and the attribute dictionary of each row.
 #[derive(IntoPyObject)]
 pub struct EdgeList<'py>(
     Bound<'py, PyArray2<u64>>,
     Option<Bound<'py, PyArray1<f64>>>,
+    Bound<'py, PyArray1<u64>>,
     Vec<String>,
     Vec<String>,
 );
@@ -69,61 +83,76 @@ pub enum Column {
     Name(String),
 }
 
-/// `find_weight_index` takes the names in the header.
-#[pyfunction]
-pub fn read_edge_list<'py>(
-    stream: Bound<'py, PyAny>,
+impl From<Column> for EdgeColumn {
+    fn from(column: Column) -> Self {
+        match column {
+            Column::Index(index) => Self::Index(index),
+            Column::Name(name) => Self::Name(name),
+        }
+    }
+}
+
+/// A `LoadOptions` of `seqmail/_edge_files.py`.
+#[derive(FromPyObject)]
+pub struct LoadOptions {
     columns: Option<[Column; 2]>,
-    skipped_line_count: u64,
-    has_numeric_header: Option<bool>,
-    has_text_header: Option<bool>,
-    find_weight_index: Bound<'py, PyAny>,
-    requires_text_ids: bool,
-) -> PyResult<EdgeList<'py>> {
+    weight: Option<Column>,
+    skipped_line_count: Option<u64>,
+    has_header: Option<bool>,
+    has_repeated_header: Option<bool>,
+    has_index: Option<bool>,
+    has_comments: Option<bool>,
+    has_text_ids: Option<bool>,
+    delimiter: Option<char>,
+    decimal_mark: Option<char>,
+    is_adjacency_list: Option<bool>,
+}
+
+#[pyfunction]
+pub fn read_edge_list(stream: Bound<'_, PyAny>, options: LoadOptions) -> PyResult<EdgeList<'_>> {
     let py = stream.py();
-    let convert_column = |column| match column {
-        Column::Index(index) => EdgeColumn::Index(index),
-        Column::Name(name) => EdgeColumn::Name(name),
-    };
     let options = RowOptions {
-        columns: columns.map(|columns| columns.map(convert_column)),
-        skipped_line_count,
-        has_numeric_header,
-        allows_text_ids: true,
-        requires_text_ids,
-        has_text_header,
+        columns: options.columns.map(|columns| columns.map(Into::into)),
+        skipped_line_count: options.skipped_line_count.unwrap_or(0),
+        has_header: options.has_header,
+        has_repeated_header: options.has_repeated_header,
+        has_index: options.has_index,
+        has_comments: options.has_comments,
+        delimiter: options.delimiter.map(|delimiter| u8::try_from(delimiter).unwrap_or(u8::MAX)),
+        decimal_mark: options.decimal_mark,
+        is_adjacency_list: options.is_adjacency_list.unwrap_or(false),
+        reads_weights: true,
+        weight: options.weight.map(Into::into),
+        has_text_ids: options.has_text_ids,
     };
-    let (ids, weights, text_ids, attributes) = Default::default();
-    let mut rows = Rows { find_weight_index, ids, weights, text_ids, attributes };
+    let mut rows = Rows::default();
     Topology::read_rows(Stream(stream), &options, &mut rows).map_err(convert_error)?;
     let shape = [rows.ids.len() / 2, 2];
     let edges = PyArray1::from_vec(py, rows.ids).reshape(shape)?;
     let weights = (!rows.weights.is_empty()).then(|| PyArray1::from_vec(py, rows.weights));
-    Ok(EdgeList(edges, weights, rows.text_ids, rows.attributes))
+    let nodes = PyArray1::from_vec(py, rows.nodes);
+    Ok(EdgeList(edges, weights, nodes, rows.text_ids, rows.attributes))
 }
 
-struct Rows<'py> {
-    find_weight_index: Bound<'py, PyAny>,
+#[derive(Default)]
+struct Rows {
     ids: Vec<u64>,
     weights: Vec<f64>,
+    nodes: Vec<u64>,
     text_ids: Vec<String>,
     attributes: Vec<String>,
 }
 
-impl EdgeSink for Rows<'_> {
-    fn choose_weight_index(&mut self, names: &[String]) -> Result<Option<usize>, TopologyError> {
-        Ok(self
-            .find_weight_index
-            .call1((names,))
-            .and_then(|index| index.extract())
-            .map_err(io::Error::from)?)
-    }
-
+impl EdgeSink for Rows {
     #[inline]
     fn add_row(&mut self, edge: [u64; 2], weight: Option<f64>) -> Result<(), GraphError> {
         self.ids.extend(edge);
         self.weights.extend(weight);
         Ok(())
+    }
+
+    fn add_node(&mut self, id: u64) {
+        self.nodes.push(id);
     }
 
     fn add_attributes(&mut self, attributes: &[u8]) {

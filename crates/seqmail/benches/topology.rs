@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use rustix::time::{ClockId, clock_gettime};
 use seqmail::testing::TestCluster;
-use seqmail::{Actor, ActorId, App, Context, Placement, Topology};
+use seqmail::{Actor, ActorId, App, Context, EdgeListOptions, Placement, Topology};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
@@ -44,6 +44,7 @@ fn main() {
         ("CSV", |source, target| format!("{source},{target}")),
         ("floats", |source, target| format!("{:.18e} {:.18e}", source as f64, target as f64)),
     ];
+    let options = EdgeListOptions { has_header: Some(false), ..Default::default() };
     for (name, format_row) in formats {
         let mut writer = BufWriter::new(NamedTempFile::new().unwrap());
         edges.clone().for_each(|(source, target)| {
@@ -51,7 +52,10 @@ fn main() {
         });
         let file = writer.into_inner().unwrap();
         let label = format!("{name}, {} MB", fs::metadata(&file).unwrap().len() / 1_000_000);
-        assert_eq!(measure(&label, || Topology::load(&file).unwrap()), expected);
+        assert_eq!(
+            measure(&label, || Topology::load_with_options(&file, &options).unwrap()),
+            expected
+        );
     }
     let symmetric = measure("to_symmetric", || expected.to_symmetric().unwrap());
     assert_eq!(symmetric.get_edge_count(), 2 * expected.get_edge_count());

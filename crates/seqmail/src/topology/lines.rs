@@ -6,8 +6,7 @@ use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
 
 use super::TopologyError;
 
-/// Far above any row of an edge list.
-const MAX_LINE_BYTES: usize = 64 << 10;
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 #[derive(Clone, Default)]
 pub struct Line {
@@ -19,34 +18,53 @@ pub struct Line {
 
 pub struct LineReader<R> {
     reader: BufReader<DecodeReaderBytes<R, Vec<u8>>>,
+    max_line_bytes: usize,
+    skipped_line_count: u64,
     line_count: u64,
     is_after_carriage_return: bool,
 }
 
 impl<R: Read> LineReader<R> {
-    pub fn new(reader: R) -> Self {
+    pub fn new(reader: R, max_line_bytes: usize, skipped_line_count: u64) -> Self {
         let decoder =
             DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(reader);
         let reader = BufReader::with_capacity(256 << 10, decoder);
-        Self { reader, line_count: 0, is_after_carriage_return: false }
+        Self {
+            reader,
+            max_line_bytes,
+            skipped_line_count,
+            line_count: 0,
+            is_after_carriage_return: false,
+        }
     }
 
-    /// Reads a line, with those on which its quoted field continues. Returns false at the end.
+    /// Reads the next line that is not blank, with those on which its quoted field continues.
+    /// Returns false at the end.
     pub fn read_row(&mut self, row: &mut Line) -> Result<bool, TopologyError> {
-        let has_row = self.read_line(row)?;
+        loop {
+            if !self.read_line(row)? {
+                return Ok(false);
+            } else if row.text.starts_with(BYTE_ORDER_MARK) {
+                // Each of several concatenated files has one.
+                row.text.drain(..BYTE_ORDER_MARK.len());
+            }
+            if row.number > self.skipped_line_count && !row.is_blank() {
+                break;
+            }
+        }
         let mut next = Line::default();
         while row.has_open_quote() {
             // A stray quote must not hide the edges that follow it.
             if !self.read_line(&mut next)?
                 || next.may_be_edge_after(row)
-                || row.text.len() > MAX_LINE_BYTES
+                || row.text.len() > self.max_line_bytes
             {
                 return Err(row.build_quote_error());
             }
             row.text.push(b' ');
             row.text.extend(&next.text);
         }
-        Ok(has_row)
+        Ok(true)
     }
 
     fn read_line(&mut self, line: &mut Line) -> Result<bool, TopologyError> {
@@ -69,9 +87,11 @@ impl<R: Read> LineReader<R> {
             if line.number == 1 {
                 check_signature(&line.text)?;
             }
-            if line.text.len() > MAX_LINE_BYTES {
-                let reason =
-                    format!("it exceeds {MAX_LINE_BYTES} bytes; expected one edge on each line");
+            if line.text.len() > self.max_line_bytes {
+                let reason = format!(
+                    "it exceeds {} bytes; only with `is_adjacency_list` may a line have several edges",
+                    self.max_line_bytes
+                );
                 return Err(line.build_error(reason));
             } else if end.is_some() {
                 return Ok(true);
@@ -82,7 +102,7 @@ impl<R: Read> LineReader<R> {
 
 impl Line {
     /// Spreadsheets save an empty row as its delimiters.
-    pub fn is_blank(&self) -> bool {
+    fn is_blank(&self) -> bool {
         self.text.iter().all(|byte| b" \t,;|\"".contains(byte))
     }
 
@@ -102,11 +122,20 @@ impl Line {
         }
     }
 
+    /// Returns the offset of the first `#` that follows a space or a tab, outside quotes.
+    pub fn find_trailing_comment(&self) -> Option<usize> {
+        let mut is_quoted = false;
+        memchr::memchr2_iter(b'#', b'"', &self.text).find(|&offset| {
+            is_quoted ^= self.text[offset] == b'"';
+            !is_quoted && matches!(self.text[..=offset], [.., b' ' | b'\t', b'#'])
+        })
+    }
+
     pub fn build_error(&self, reason: String) -> TopologyError {
         TopologyError::Line { line_number: self.number, reason }
     }
 
-    pub fn build_quote_error(&self) -> TopologyError {
+    fn build_quote_error(&self) -> TopologyError {
         self.build_error(format!("a quote is not closed, in {}", quote_text(&self.text)))
     }
 

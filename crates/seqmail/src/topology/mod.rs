@@ -1,23 +1,24 @@
 //! A directed graph of actor keys, from code or from an edge list.
 
-mod ambiguous_comments;
 mod columns;
 mod direction;
 mod edge_list;
 mod fields;
-mod key_widths;
+mod header;
+mod ids;
 mod layout;
 mod lines;
-mod numeric_header;
+mod numbers;
+mod options;
+mod shape;
 #[cfg(test)]
 mod tests;
-mod text_ids;
-mod weights;
 
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
+pub use self::options::{EdgeColumn, EdgeListOptions, RowOptions};
 use crate::GraphError;
 use crate::client::{MAX_EDGE_COUNT, MAX_KEY};
 
@@ -30,50 +31,13 @@ pub struct Topology {
     sources: Neighbors,
 }
 
-/// Settles what an edge list leaves ambiguous.
-#[derive(Clone, Debug, Default)]
-pub struct EdgeListOptions {
-    /// The indexes, from 0, of the source column and the target column.
-    pub columns: Option<[usize; 2]>,
-    /// How many lines to ignore at the start.
-    pub skipped_line_count: u64,
-    /// Whether a first row of numbers is a header, such as pandas' `0,1`, and not an edge. With
-    /// `None`, a file that allows both readings is an error.
-    pub has_numeric_header: Option<bool>,
-}
-
-/// A column of an edge list.
-#[derive(Clone, Debug)]
-pub enum EdgeColumn {
-    /// From 0.
-    Index(usize),
-    Name(String),
-}
-
-/// Like [`EdgeListOptions`], for [`Topology::read_rows`].
-#[derive(Clone, Debug, Default)]
-pub struct RowOptions {
-    /// The source and the target.
-    pub columns: Option<[EdgeColumn; 2]>,
-    pub skipped_line_count: u64,
-    pub has_numeric_header: Option<bool>,
-    /// Whether the sink implements [`EdgeSink::set_text_ids`].
-    pub allows_text_ids: bool,
-    /// With `allows_text_ids`: whether ids are text even if they are numbers.
-    pub requires_text_ids: bool,
-    /// Whether the first row of a file with text ids is a header, and not an edge.
-    pub has_text_header: Option<bool>,
-}
-
 /// Takes the rows of an edge list.
 pub trait EdgeSink {
-    /// Returns the index of the column with the weights. `names` is empty without a header.
-    fn choose_weight_index(&mut self, _names: &[String]) -> Result<Option<usize>, TopologyError> {
-        Ok(None)
-    }
-
     /// `edge` is the source and the target. A missing weight is NaN.
     fn add_row(&mut self, edge: [u64; 2], weight: Option<f64>) -> Result<(), GraphError>;
+
+    /// Takes the source of a row of an adjacency list, which may have no edge.
+    fn add_node(&mut self, _id: u64) {}
 
     /// Takes the next row's dictionary, in a file from `networkx.write_edgelist`.
     fn add_attributes(&mut self, _attributes: &[u8]) {}
@@ -91,9 +55,8 @@ pub enum TopologyError {
     Read(#[from] io::Error),
     #[error("line {line_number}: {reason}")]
     Line { line_number: u64, reason: String },
-    /// The file may have text ids.
-    #[error("line {line_number}: {reason}")]
-    NoIntegerEdge { line_number: u64, reason: String },
+    #[error("the file has no edges; if its rows start with a comment marker, set `has_comments`")]
+    NoEdges,
     #[error("{0}")]
     Format(String),
     #[error("there are {source_count} sources and {target_count} targets")]
@@ -137,13 +100,7 @@ impl Topology {
     /// Like [`Topology::load_with_options`], for any stream, such as a decompressor.
     pub fn read(reader: impl Read, options: &EdgeListOptions) -> Result<Self, TopologyError> {
         let mut builder = Builder::default();
-        let options = RowOptions {
-            columns: options.columns.map(|columns| columns.map(EdgeColumn::Index)),
-            skipped_line_count: options.skipped_line_count,
-            has_numeric_header: options.has_numeric_header,
-            ..RowOptions::default()
-        };
-        Self::read_rows(reader, &options, &mut builder).map(|()| builder.build())
+        Self::read_rows(reader, &options.into(), &mut builder).map(|()| builder.build())
     }
 
     /// Like [`Topology::read`], for the rows as they are: with their weights and 64-bit or text ids.

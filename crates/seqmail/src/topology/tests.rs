@@ -38,7 +38,9 @@ fn every_form_gives_the_same_edges_in_every_encoding() {
         ("", "{s} | {t}"),
         ("", "{s}, {t}, 0.5"),
         ("", "{s};{t};0,5"),
-        ("", "{s} {t} 7"),
+        ("", "{s} {t} 7.0"),
+        ("", "{s},{t},gap"),
+        ("Edges from layer 1 to layer 2\nfrom to\n", "{s} {t}"),
         ("", "{s}.0,{t}.0"),
         ("", "\"{s}\", \"{t}\""),
         ("", "{s},{t} # a note, with a comma"),
@@ -52,14 +54,12 @@ fn every_form_gives_the_same_edges_in_every_encoding() {
         ("source,target\n", "{s},{t}\nsource,target"),
         ("sep=;\nVotes of run 7;;\n;;\nsource;target;weight\n", "{s};{t};1"),
         ("2027 results\nAuthor,Zoë\nsource,target\n", "{s},{t}"),
-        ("Edges from layer 1 to layer 2\n\n", "{s} {t}"),
-        (",,\n,My graph,\n,,\n,a,b\n", ",{s},{t}"),
+        (",,\n,My graph,\n,,\n,from,to\n", ",{s},{t}"),
         ("", ",{s},{t},,"),
-        ("% asym unweighted\n% 4 3 3\n", "{s} {t} 1 1700000000"),
         ("# Directed graph\n# Nodes: 4 Edges: 4\n# FromNodeId\tToNodeId\n", "{s}\t{t}"),
         ("# target,source\n", "{t},{s}"),
         ("# post,pre\n", "{t} {s}"),
-        ("# post pre\n# seed 3\n", "{t},{s}"),
+        ("# seed 3\n# post pre\n", "{t},{s}"),
         ("# Converted to CSV from MATLAB\n# Nodes: 5\n", "{s} {t}"),
         ("# Converted to CSV, from MATLAB\n", "{s},{t}"),
         ("% asym unweighted\n", "{s} {t}"),
@@ -69,14 +69,13 @@ fn every_form_gives_the_same_edges_in_every_encoding() {
         (",source,target\n", "{i},{s},{t}"),
         (",a,b\n", "{i},{s},{t}"),
         (",0,1\n", "{i},{s},{t}"),
+        ("\t0\t1\n", "{i}\t{s}\t{t}"),
         (",Unnamed: 0,a,b,weight\n", "{i},{i},{s},{t},2"),
         (" target source\n", "{i} {t} {s}"),
         ("Target neuron #,Source neuron #\n", "{t},{s}"),
         ("# columns: post,pre,weight\n", "{t},{s},0.5"),
         ("label,source,target\n", "contact #{i},{s},{t}"),
-        ("source,target,delay\n", "{i},{s},{t},0.5"),
         // R
-        ("from to weight\n", "{i} {s} {t} 0.5"),
         ("\"\",\"from\",\"to\"\n", "\"{i}\",{s},{t}"),
         ("\"V1\" \"V2\"\n", "\"{i}\" {s} {t}"),
     ] {
@@ -117,7 +116,7 @@ fn header_gives_the_direction_or_an_error_that_names_the_setting() {
     for (preamble, row) in [
         ("{1},{0}\n", "{t},{s}"),
         ("{1},{0},weight\n", "{t},{s},3"),
-        ("Run 7\n{1}\t{0}\n", "{t}\t{s}"),
+        ("{1}\t{0}\n", "{t}\t{s}"),
         ("# {1} {0}\n", "{t} {s}"),
         ("# Run 7\n# {1},{0}\n", "{t},{s}"),
     ] {
@@ -141,9 +140,9 @@ fn header_gives_the_direction_or_an_error_that_names_the_setting() {
 
 #[test]
 fn floats_are_keys_only_if_exact() {
-    let text = "0.000000000000000000e+00 1.234567000000000000e+06\n1e+05 2.0\n";
+    let text = "0.000000000000000000e+00 1.234567000000000000e+06\n1e+05 2.0\n0 1234567\n";
     assert_eq!(parse(text), Ok(vec![(0, 1_234_567), (100_000, 2)]));
-    assert_eq!(parse(b"R\xe9seau\n0,2\n"), Ok(vec![(0, 2)]), "a title in Latin-1");
+    assert_eq!(parse(b"R\xe9seau\nfrom,to\n0,2\n"), Ok(vec![(0, 2)]), "a title in Latin-1");
 }
 
 #[test]
@@ -152,52 +151,59 @@ fn errors_name_the_line_and_the_cause() {
     for (text, expected) in [
         ("", "no edges"),
         ("# only a comment\n\n", "no edges"),
-        ("source,target\n", "line 1: expected a source and a target"),
-        ("source,target\nv1,v2\nv2,v3\n", "line 2: expected a source and a target"),
+        ("source,target\n", "no edges"),
+        ("source,target\nv1,v2\nv2,v3\n", "line 2: the source \"v1\" is not a number"),
         ("source,target\nv1,v2\n2,3\n", "line 2: the source \"v1\" is not a number"),
-        ("a,b\nc,d\n2,3\n", "line 1: \"a,b\" is not an edge"),
-        ("O,1\n1,2\n", "line 1: \"O,1\" is not an edge"),
-        ("4\n0 1\n", "line 1: \"4\" is not an edge"),
-        (",1\n1,2\n", "line 1: \",1\" is not an edge"),
-        ("0,1\r\n\r\n2,x\r\n", "line 3: the target \"x\" is not a number"),
-        ("0,1\n2\n", "line 2: the target is missing"),
-        ("0\t1\n\t2\n", "line 2: the source is missing"),
-        ("0,1\n-2,1\n", "line 2: the source \"-2\" is negative"),
+        ("a,b\nc,d\n2,3\n", "line 1: \"a,b\" may be an edge or a header"),
+        ("O,1\n1,2\n", "line 1: \"O,1\" may be an edge or a header"),
+        ("4\n0 1\n", "line 1: expected 2 or 3 columns"),
+        (",1\n1,2\n", "line 1: expected 2 or 3 columns"),
+        (",5,7\n1,2,3\n", "line 2: the first row leaves one of these fields empty"),
+        ("0,2\r\n\r\n2,x\r\n", "line 3: the target \"x\" is not a number"),
+        ("0,2\n2,\n", "line 2: the target is missing"),
+        ("0\t2\n\t2\n", "line 2: the source is missing"),
+        ("0,2\n-2,1\n", "line 2: the source \"-2\" is negative"),
         ("0.5,1\n", "line 1: the source \"0.5\" is not a 64-bit integer"),
-        ("0,1\n0,nan\n", "line 2: the target \"nan\" is not a number"),
-        ("0,1\n#N/A,2\n", "line 2: the source \"#N/A\" is not a number"),
+        ("0,2\n0,nan\n", "line 2: the target \"nan\" is not a number"),
+        ("0,2\n#N/A,2\n", "line 2: the source \"#N/A\" is not a number"),
         ("0,1.23457e+06\n", "has lost its last digits"),
-        ("0,1\n4194304,1\n", "line 2: graph key 4194304 exceeds the limit"),
-        ("0,1\n1;2\n", "line 2: expected the delimiter ','"),
-        ("0,1\n1,000,2\n", "line 2: expected 2 fields like the first edge, not 3"),
+        ("0,2\n4194304,1\n", "line 2: graph key 4194304 exceeds the limit"),
+        ("0,2\n1;2\n", "line 2: expected 2 fields like the first row, not 1"),
+        ("0,2\n1,000,2\n", "line 2: expected 2 fields like the first row, not 3"),
         ("1 2 0\n1 3\n2 1 2\n2 0 1\n", "line 2: expected 3 fields"),
         ("0,1,a\n1,2,\"b\n2,3,c\"\n", "line 2: a quote is not closed"),
-        ("0,5,6\n1,5,7\n2,6,7\n", "line 1: no value repeats"),
-        ("source,target\n0,5,6\n1,5,7\n", "line 1: no value repeats"),
-        ("0,5,6\n1,5,x\n2,6,7\n", "line 1: no value repeats"),
-        ("a,b,w\n,5,7\n1,2,0.5\n", "line 2: the source is missing"),
-        ("a,b,start,end\n1,2,3,4\n1,3,3,4\n", "cannot tell the source and the target"),
-        ("Receiver ID Sender ID\n1 2\n", "line 1: it names the target before the source"),
-        ("2,5,6\n0,5,7\n1,6,7\n", "line 1: no value repeats"),
+        ("0,5,6\n1,5,7\n2,6,7\n3,6,8\n", "line 1: three columns may hold ids"),
+        ("source,target\n0,5,6\n1,5,7\n", "line 1: the header has 2 names for 3 fields"),
+        ("0,5,6\n1,5,x\n2,6,7\n3,6,8\n", "line 1: three columns may hold ids"),
+        ("source,target,w\n,5,7\n1,2,0.5\n", "line 2: the source is missing"),
+        ("1,2\nsource,target\n3,4\n", "line 1: \"1,2\" is above the header"),
+        ("a,b,c\n1,2,3\nsource,target\n3,4\n", "line 2: \"1,2,3\" is above the header"),
+        ("a,b,start,end\n1,2,3,4\n1,3,3,4\n", "not 4 columns"),
+        ("# post pre\n# seed 3\n1,2\n", "line 1: it names the target before the source"),
+        ("Receiver ID Sender ID\n1 2\n", "line 2: expected 4 fields"),
         ("layer,a,b\n1,5,6\n1,5,7\n", "cannot tell the source and the target"),
         ("target,node\n1,5\n", "cannot tell the source and the target"),
         ("row,col,data\n1,5,2\n1,5,3\n", "cannot tell the source and the target"),
-        ("to_layer,from_layer,kind,a,b\n1,5,x,2,3\n1,5,x,2,4\n", "cannot tell the source"),
+        ("to_layer,from_layer,kind,a,b\n1,5,x,2,3\n1,5,x,2,4\n", "not 5 columns"),
         ("0,1,1\n1,0,0\n1,1,0\n", "may be a matrix"),
-        ("0 0 1 2 2\n1 2 2 0 1\n", "transposed edge list"),
+        ("0 5\n3 0\n", "may be a matrix"),
+        ("0 0 1 2 2\n1 2 2 0 1\n", "not 5 columns"),
         (&long_line, "line 1: it exceeds 65536 bytes"),
         ("PK\x03\x04", ".xlsx"),
         ("0\0,\x001\0", "UTF-16 without a byte order mark"),
         (" %MatrixMarket matrix\n3 3 1\n1 2 0.5\n", "Matrix Market"),
         ("0 0 0.5\n0 0 0.25\n0 0 0\n", "may be a matrix"),
-        ("color,from,to\nred,1,5\n#00ff00,2,5\n", "may be an edge or a comment"),
-        ("from,to,weight\n0,1,3\n1,2,3,note\n2,0,3\n", "3 names for 4 fields"),
+        (
+            "color,from,to\nred,1,5\n#00ff00,2,5\n",
+            "line 3: the comment marker may be part of a field",
+        ),
+        ("from,to,weight\n0,1,3\n1,2,3,note\n2,0,3\n", "line 3: expected 3 fields"),
         ("%%MatrixMarket matrix\n3 3 1\n1 2 1\n", "Matrix Market"),
     ] {
         let error = parse(text).expect_err(text);
         assert!(error.contains(expected), "{text:.60?}: {error}");
     }
-    let error = parse("0,1\n".repeat(5000) + "1,x\n").unwrap_err();
+    let error = parse("0,2\n".repeat(5000) + "1,x\n").unwrap_err();
     assert!(error.starts_with("line 5001: "), "{error}");
     let error = Topology::load("missing.csv").unwrap_err().to_string();
     assert!(error.starts_with("edge list missing.csv: "), "{error}");
@@ -209,6 +215,46 @@ fn options_settle_an_ambiguous_file() {
         EdgeListOptions { columns: Some([2, 1]), skipped_line_count: 1, ..Default::default() };
     let text = format_file("0,1,2\n", "{i},{t},{s}");
     assert_eq!(parse_with_options(text, &options), Ok(EDGES.to_vec()));
+}
+
+#[test]
+fn ambiguous_file_loads_with_the_option_that_its_error_names() {
+    type Setter = fn(&mut EdgeListOptions);
+    let cases: [(&str, &str, &str, Setter); 10] = [
+        ("", "{s} {t} 7", "columns", |options| options.columns = Some([0, 1])),
+        ("", "7,{s},{t}", "columns", |options| options.columns = Some([1, 2])),
+        ("% asym\n", "{s} {t} 1 1700000000", "columns", |options| options.columns = Some([0, 1])),
+        ("Run 7 of 9\n", "{s} {t}", "skipped_line_count", |options| options.skipped_line_count = 1),
+        ("from to weight\n", "{i} {s} {t} 0.5", "has_index", |options| {
+            options.has_index = Some(true)
+        }),
+        ("from,to\n", "{s},{t},", "has_index", |options| options.has_index = Some(false)),
+        ("kind,from,to\n", "# {i},{s},{t}", "has_comments", |options| {
+            options.has_comments = Some(false)
+        }),
+        ("kind,from,to\n# a,8,9\n", "a,{s},{t}", "has_comments", |options| {
+            options.has_comments = Some(true)
+        }),
+        ("from note to\n", "{s}  {t}", "delimiter", |options| options.delimiter = Some(b' ')),
+        ("0,2,3\n7\n", "{s},{t}", "is_adjacency_list", |options| options.is_adjacency_list = true),
+    ];
+    for (preamble, row, name, set_option) in cases {
+        let (text, mut options) = (format_file(preamble, row), EdgeListOptions::default());
+        let error = parse(&text).expect_err(&text);
+        assert!(error.contains(&format!("`{name}`")), "{text:?}: {error}");
+        set_option(&mut options);
+        assert_eq!(parse_with_options(&text, &options), Ok(EDGES.to_vec()), "{text:?}");
+    }
+}
+
+#[test]
+fn grouped_key_needs_the_decimal_mark() {
+    let text = "from;to\n2;1.000\n";
+    assert!(parse(text).unwrap_err().contains("`decimal_mark`"));
+    for (mark, target) in [('.', 1), (',', 1000)] {
+        let options = EdgeListOptions { decimal_mark: Some(mark), ..Default::default() };
+        assert_eq!(parse_with_options(text, &options), Ok(vec![(2, target)]));
+    }
 }
 
 #[test]
@@ -225,15 +271,20 @@ fn first_row_that_may_be_a_header_needs_a_setting() {
         ("0;1\n", "0;2\n0;3\n1;2\n1;3\n2;3\n", "pandas"),
         ("0,1\n", "0,2\n1,0\n1,2\n2,0\n2,1\n3,0\n3,1\n", "pandas"),
         ("0,1,2\n", "4,5,0.5\n4,6,0.5\n", "pandas"),
+        ("0 1\n", "0 2\n1 2\n", "pandas"),
+        ("0,1\n", "0,2\n1,2\n", "pandas"),
         ("4 3\n", "0 1\n1 2\n2 3\n", "the numbers of keys and edges"),
     ] {
         let text = format!("{header}{rows}");
         let error = parse(&text).expect_err(&text);
         assert!(error.starts_with("line 1: ") && error.contains(cause), "{error}");
-        assert!(error.contains("has_numeric_header"), "{error}");
+        assert!(error.contains("has_header"), "{error}");
         let count_edges = |has_header| {
-            let options =
-                EdgeListOptions { has_numeric_header: Some(has_header), ..Default::default() };
+            let options = EdgeListOptions {
+                has_header: Some(has_header),
+                columns: Some([0, 1]),
+                ..Default::default()
+            };
             parse_with_options(&text, &options).unwrap().len()
         };
         let row_count = rows.lines().count();
@@ -242,22 +293,20 @@ fn first_row_that_may_be_a_header_needs_a_setting() {
 }
 
 #[test]
-fn first_row_of_a_networkx_edge_list_is_an_edge() {
-    assert_eq!(parse("0 1\n0 2\n1 2\n"), Ok(vec![(0, 1), (0, 2), (1, 2)]));
-}
-
-#[test]
 fn pandas_header_of_an_empty_or_concatenated_file_is_not_an_edge() {
-    for text in ["0,1\n", "0,1\n2,3\n0,1\n3,4\n"] {
+    for text in ["0,1\n", "0,1\n2,3\n0,1\n3,4\n", "0,1\n0,1\n1,2\n", "# run 7\n0,1\n2,3\n"] {
         assert!(parse(text).expect_err(text).contains("pandas"));
     }
 }
 
 #[test]
-fn first_row_is_an_edge_if_no_header_would_give_another_graph() {
-    for text in
-        ["0,1\n0,1\n1,2\n", "0.0,1.0\n1,2\n", "0,1,0.5\n1,2,0.5\n", "# source,target\n0,1\n1,2\n"]
-    {
+fn first_row_is_an_edge_if_it_cannot_be_a_header() {
+    for text in [
+        "0 1 {}\n1 2 {}\n",
+        "0.0,1.0\n1,2\n2,3\n",
+        "0,1,0.5\n1,2,0.5\n",
+        "# source,target\n0,1\n1,2\n",
+    ] {
         assert_eq!(parse(text).map(|edges| edges[0]), Ok((0, 1)), "{text:?}");
     }
 }
