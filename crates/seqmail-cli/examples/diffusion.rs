@@ -101,7 +101,7 @@ impl Actor for Tally {
 }
 
 /// The `[application]` section of the configuration file.
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct Parameters {
     edge_list: PathBuf,
     step_count: u64,

@@ -1,5 +1,6 @@
 //! The configuration file: limits, timeouts, launch settings and the application's parameters.
 
+mod parameters;
 #[cfg(test)]
 mod tests;
 mod values;
@@ -14,9 +15,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use seqmail::NodeOptions;
-use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
+use self::parameters::parse_parameters;
 pub(crate) use self::values::parse_size;
 use self::values::{Interval, PortRange, Size};
 
@@ -45,24 +47,13 @@ impl Config {
         Ok(config)
     }
 
-    /// Returns the `[application]` section as a `T`. A key that `T` does not read is an error.
-    pub fn parse_parameters<T: DeserializeOwned>(&self) -> Result<T> {
-        let mut unknown_keys = Vec::new();
-        let mut record_key = |path: serde_ignored::Path| unknown_keys.push(path.to_string());
-        let table = self.document.application.clone();
-        let result = T::deserialize(serde_ignored::Deserializer::new(table, &mut record_key));
-        // In a flattened field or an enum, a `toml::Table` presents a date as a string. Only the
-        // text deserializer can produce a `Datetime` there.
-        let result = result.or_else(|error| {
-            toml::Deserializer::parse(&self.document.application.to_string())
-                .and_then(|deserializer| serde_ignored::deserialize(deserializer, record_key))
-                .map_err(|_| error)
-        });
-        // A misspelled key also causes a missing one, which is the less helpful error.
-        ensure!(unknown_keys.is_empty(), "unknown key `{}` in [application]", unknown_keys[0]);
-        let advice = if self.text.is_empty() { "; pass a file with --config" } else { "" };
-        result.map_err(|error| {
-            anyhow::anyhow!("invalid [application]: {}{advice}", error.to_string().trim())
+    /// Returns the `[application]` section as a `T`. A key that `T` does not read is an error: each
+    /// must be in the result when it is serialized. For a type with an `alias` or `skip_serializing`,
+    /// use [`Config::get_parameter_table`].
+    pub fn parse_parameters<T: Serialize + DeserializeOwned>(&self) -> Result<T> {
+        parse_parameters(&self.document.application).map_err(|error| {
+            let advice = if self.text.is_empty() { "; pass a file with --config" } else { "" };
+            anyhow::anyhow!("{error}{advice}")
         })
     }
 

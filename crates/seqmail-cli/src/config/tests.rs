@@ -2,13 +2,13 @@ use toml::value::Datetime;
 
 use super::*;
 
-#[derive(Debug, PartialEq, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 struct Parameters {
     step_count: u64,
     model: Option<Model>,
 }
 
-#[derive(Debug, PartialEq, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 struct Model {
     rate: f64,
 }
@@ -68,41 +68,40 @@ fn application_errors_name_the_key() {
 
 const BUFFERED_PARAMETERS: &str = "label = 'a'\ndate = 2027-01-01\njson.a = [{b = 1}]\nrate = 0.5\n\
     optimizers = [{kind = 'Sgd', momentum = 1}]\nbounds = {low = 1, high = 2}\n\
-    extras = {a = 1, b.c = 2027-01-01}\nseed = 'ff'\ndevice = 'gpu0'\n";
+    extras = {a = 1, b.c = 2027-01-01}\nseed = 'ffffffffffffffff'\ndevice = 'gpu0'\n";
 
-#[expect(dead_code, reason = "only the keys that the types read matter")]
 fn find_buffered_error(text: &str) -> Option<String> {
     fn parse_seed<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
         let text = String::deserialize(deserializer).expect("seed must be a string");
         u64::from_str_radix(&text, 16).map_err(serde::de::Error::custom)
     }
-    #[derive(Deserialize)]
+    #[derive(Serialize, Deserialize)]
     struct DeviceName(std::ffi::CString);
-    #[derive(Deserialize)]
+    #[derive(Serialize, Deserialize)]
     #[serde(tag = "kind")]
     enum Optimizer {
         Sgd { momentum: Option<f64> },
     }
-    #[derive(Deserialize)]
+    #[derive(Serialize, Deserialize)]
     #[serde(untagged)]
     enum Bounds {
         Closed { low: u64, high: u64 },
         Open { low: u64 },
     }
-    #[derive(Deserialize)]
+    #[derive(Serialize, Deserialize)]
     struct Label(String);
-    #[derive(Deserialize)]
+    #[derive(Serialize, Deserialize)]
     struct Extras {
         #[serde(flatten)]
         values: toml::Table,
     }
-    #[derive(Deserialize)]
+    #[derive(Serialize, Deserialize)]
     struct Inner {
         label: Option<Label>,
         date: Option<Datetime>,
         json: Option<serde_json::Value>,
     }
-    #[derive(Deserialize)]
+    #[derive(Serialize, Deserialize)]
     struct Outer {
         #[serde(flatten)]
         inner: Inner,
@@ -124,31 +123,29 @@ fn valid_parameters_of_buffered_and_custom_types_are_accepted() {
     assert_eq!(find_buffered_error(BUFFERED_PARAMETERS), None);
 }
 
-/// Expected failure: the flattened `Option` discards the error of a date that it gets as a string.
 #[test]
-#[should_panic(expected = "left: None")]
 fn date_gets_the_type_of_its_buffered_field() {
-    #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+    #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
     struct Name(String);
-    #[derive(Debug, PartialEq, Deserialize)]
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
     enum Rule {
         Oja,
         Hebb { rate: f64 },
     }
-    #[derive(Debug, PartialEq, Deserialize)]
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
     #[serde(untagged)]
     enum Limit {
         Count(u64),
         Date(Datetime),
         Text(String),
     }
-    #[derive(Debug, PartialEq, Deserialize)]
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
     struct Treatment {
         end: Datetime,
         label: String,
         start: Option<Datetime>,
     }
-    #[derive(Debug, Deserialize)]
+    #[derive(Debug, Serialize, Deserialize)]
     struct Study {
         dates: Vec<Datetime>,
         limits: Vec<Limit>,
@@ -159,8 +156,8 @@ fn date_gets_the_type_of_its_buffered_field() {
     }
     let date: Datetime = "2027-01-01".parse().unwrap();
     let text = format!(
-        "[application]\ndates = [{}]\nlimits = [1, {date}, '{date}']\nname = {date}\n\
-         rules = {{a = 'Oja', b.Hebb.rate = 1}}\nend = {date}\nlabel = {date}\nstart = {date}",
+        "[application]\ndates = [{}]\nlimits = [1, {date}, '{date}']\nname = '{date}'\n\
+         rules = {{a = 'Oja', b.Hebb.rate = 1}}\nend = {date}\nlabel = '{date}'\nstart = {date}",
         format!("{date},").repeat(200)
     );
     let study: Study = Config::parse(&text).unwrap().parse_parameters().unwrap();
@@ -169,17 +166,22 @@ fn date_gets_the_type_of_its_buffered_field() {
     assert_eq!(study.limits, [Limit::Count(1), Limit::Date(date), Limit::Text(date.to_string())]);
     assert_eq!((study.dates, study.name), (vec![date; 200], date.to_string()));
     assert!(study.rules.into_values().eq([Rule::Oja, Rule::Hebb { rate: 1.0 }]));
+
+    // A flattened `Option` discards the error of a date in its text field.
+    for (key, expected) in [("name", "`name`"), ("label", "unknown key `end`")] {
+        let text = text.replace(&format!("{key} = '{date}'"), &format!("{key} = {date}"));
+        let error = Config::parse(&text).unwrap().parse_parameters::<Study>().unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+    }
 }
 
-/// Expected failure, with the same cause.
 #[test]
-#[should_panic(expected = "left: None")]
 fn flattened_option_keeps_a_long_list_of_dates() {
-    #[derive(Deserialize)]
+    #[derive(Serialize, Deserialize)]
     struct Schedule {
         dates: Vec<Datetime>,
     }
-    #[derive(Deserialize)]
+    #[derive(Serialize, Deserialize)]
     struct Study {
         #[serde(flatten)]
         schedule: Option<Schedule>,
@@ -189,27 +191,47 @@ fn flattened_option_keeps_a_long_list_of_dates() {
     assert_eq!(study.schedule.map(|schedule| schedule.dates.len()), Some(1000));
 }
 
-/// Its callers are expected failures: serde buffers these tables, so `serde_ignored` sees every key as read.
 fn assert_misspelled_key_is_refused(key: &str, path: &str) {
     let error = find_buffered_error(&BUFFERED_PARAMETERS.replace(key, "typo"));
     let expected = format!("unknown key `{path}typo` in [application]");
-    assert_eq!(error.expect("the unknown key is accepted"), expected);
+    let error = error.expect("the unknown key is accepted");
+    assert!(error.starts_with(&expected), "{error}");
 }
 
 #[test]
-#[should_panic(expected = "the unknown key is accepted")]
 fn unknown_key_in_a_buffered_table_is_refused() {
     assert_misspelled_key_is_refused("label", "");
 }
 
 #[test]
-#[should_panic(expected = "the unknown key is accepted")]
 fn unknown_key_in_a_tagged_enum_is_refused() {
     assert_misspelled_key_is_refused("momentum", "optimizers.0.");
 }
 
 #[test]
-#[should_panic(expected = "the unknown key is accepted")]
 fn unknown_key_in_an_untagged_enum_is_refused() {
     assert_misspelled_key_is_refused("high", "bounds.");
+}
+
+#[test]
+fn input_that_the_serialized_value_lacks_is_refused() {
+    #[derive(Debug, Serialize, Deserialize)]
+    struct Study {
+        #[serde(alias = "lr")]
+        rate: Option<f64>,
+        shape: Option<(u8, u8)>,
+        #[serde(flatten)]
+        model: Option<Schedule>,
+    }
+    #[derive(Debug, Serialize, Deserialize)]
+    struct Schedule {
+        step_count: u64,
+    }
+    for (text, key) in
+        [("lr = 1.0", "lr"), ("shape = [1, 2, 3]", "shape"), ("step_count = -1", "step_count")]
+    {
+        let config = Config::parse(&format!("[application]\n{text}")).unwrap();
+        let error = config.parse_parameters::<Study>().unwrap_err().to_string();
+        assert!(error.contains(&format!("`{key}")), "{text}: {error}");
+    }
 }
