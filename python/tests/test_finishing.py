@@ -191,6 +191,14 @@ def test_endless_messages_fail_at_the_timeout(tmp_path: Path, scenario: str, exp
     assert TIMEOUT_ERROR in message and expected in message
 
 
+@pytest.mark.parametrize("stop_step_count", [None, 1])
+def test_stray_contribution_fails_the_launch(tmp_path: Path, stop_step_count: int | None) -> None:
+    status, log = Launcher(tmp_path, "stray_contributor").launch_run(
+        stop_step_count=stop_step_count
+    )
+    assert status == 1 and "is not a contributor in `start_reduction`" in log, log
+
+
 def test_run_that_only_needs_more_time_resumes(tmp_path: Path) -> None:
     launcher = Launcher(tmp_path, "paced_ring input long")
     assert "Raise that if it only needs more time" in launcher.fail_run(

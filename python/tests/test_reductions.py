@@ -3,6 +3,7 @@
 import dataclasses
 import functools
 import operator
+from typing import Any
 
 import numpy as np
 import pytest
@@ -63,6 +64,16 @@ class Column:
             context.contribute(COUNT, 7)
 
 
+@app.actor(6)
+class Sensor:
+    def __init__(self, key: int) -> None:
+        pass
+
+    def handle(self, context: Context, sender: Address, spike_count: int) -> None:
+        context.contribute(SPIKES, spike_count)
+
+
+SPIKES = app.add_reduction(7, Sensor, Monitor, combine=np.add, value=seqmail.Array(np.int8))
 COUNT = app.add_reduction(5, Column, combine=operator.add)
 VOTES = app.add_reduction(3, Module, Monitor, combine=operator.add)
 
@@ -96,7 +107,7 @@ def test_invalid_declaration_is_rejected() -> None:
 @pytest.mark.parametrize(
     ("combine", "values"),
     [
-        (np.add, np.full((3, 2), 2**31, np.uint32)),
+        (np.add, np.full((3, 2), 2**30, np.uint32)),
         (np.multiply, np.array([[True, True], [True, False]])),
         (np.matmul, np.arange(12.0).reshape(3, 2, 2)),
         (np.logical_or, np.array([[0.0, 0.5], [0.0, 0.0]])),
@@ -105,6 +116,41 @@ def test_invalid_declaration_is_rejected() -> None:
 def test_ufunc_combines_like_any_other_function(combine: np.ufunc, values: np.ndarray) -> None:
     result = dataclasses.replace(VOTES, combine=combine)._combine_all(values)
     np.testing.assert_array_equal(result, functools.reduce(combine, values), strict=True)
+
+
+@pytest.mark.parametrize(
+    "combine",
+    [np.add, np.multiply, operator.add, operator.iadd, lambda left, right: (left + right) // 1],
+)
+@pytest.mark.parametrize("shape", [(), (2,)])
+@pytest.mark.parametrize("dtype", [np.uint8, np.int16, np.int64, np.uint64, np.float16])
+def test_overflow_is_an_error(combine: Any, shape: tuple[int, ...], dtype: Any) -> None:
+    reduction = dataclasses.replace(VOTES, combine=combine)
+    limit = (np.finfo if dtype is np.float16 else np.iinfo)(dtype).max
+    neutral = int(combine is np.multiply)
+    for convert in (np.asarray, list):
+        values = np.array([np.full(shape, value, dtype) for value in (limit, neutral)])
+        result = reduction._combine_all(convert(values))
+        assert type(result) is type(values[0])
+        np.testing.assert_array_equal(result, np.full(shape, limit, dtype), strict=True)
+        values = np.array([np.full(shape, value, dtype) for value in (limit, 100)])
+        with pytest.raises((OverflowError, FloatingPointError)):
+            reduction._combine_all(convert(values))
+
+
+@pytest.mark.parametrize(
+    ("members", "expected_error"),
+    [([0, 1, 2], "does not fit int8"), ([0], "is not a contributor")],
+)
+def test_invalid_sum_suspends_its_reducer(members: list[int], expected_error: str) -> None:
+    with LocalCluster(app, 2) as cluster:
+        client = cluster.connect()
+        client.start_reduction(SPIKES, members, [0], delay=0)
+        for key in range(3):
+            client.send(Address(Sensor, key), 100)
+        cluster.wait_until(
+            lambda: expected_error in str(client.get_failures()), allow_failures=True
+        )
 
 
 def test_reduction_may_start_before_the_graph_of_its_recipients_is_placed() -> None:

@@ -26,6 +26,9 @@ pub trait Reduction: 'static {
 
     /// Must be deterministic, and associative apart from rounding. The default is for a *broadcast*,
     /// in which at most one contributor has a value in each step.
+    ///
+    /// Add integers with `checked_add`, since `+` wraps around in a release build. A panic suspends
+    /// the reducer.
     fn combine(left: Self::Value, right: Self::Value) -> Self::Value {
         let _ = (left, right);
         panic!("{} got two values in one step, and has no combine function", type_name::<Self>())
@@ -79,7 +82,7 @@ impl crate::Client {
 
 impl Context<'_> {
     /// Sends `R` the running actor's value for this step, or `None` to abstain. Each contributor
-    /// calls it once in every step. An actor without steps contributes to steps 0, 1, 2 and so on.
+    /// calls it once in every step, and no other actor may. An actor without steps contributes to steps 0, 1, 2 and so on.
     #[inline]
     pub fn contribute<R: Reduction>(&mut self, value: Option<&R::Value>) -> Result<(), SendError> {
         let Some(value) = value else { return self.contribute_to(R::GROUP, None) };

@@ -255,3 +255,20 @@ fn each_misuse_suspends_an_actor_with_its_cause() {
     [1, 2].into_iter().for_each(|delay| start_sum(&client, delay));
     check_suspended(&client, "has already been started");
 }
+
+#[test]
+fn contribution_of_an_actor_that_is_not_a_member_suspends_the_reducer() {
+    for is_late in [false, true] {
+        let cluster = TestCluster::start(build_app());
+        let client = cluster.connect("driver");
+        // Only `SENSOR` contributes to `Gain`, and its block has another member.
+        let plan = ReductionPlan::new::<Gain>([1], KEYS, 0).unwrap();
+        if is_late {
+            client.start_reduction(&plan).unwrap();
+        }
+        send_frames(&client, 0..1);
+        client.start_reduction(&plan).unwrap();
+        client.send(Address::<Sensor>::new(1), &Some(0)).unwrap();
+        check_suspended(&client, "is not a contributor in start_reduction");
+    }
+}

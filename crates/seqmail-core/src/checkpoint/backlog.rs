@@ -20,6 +20,8 @@ pub struct Backlog {
     pub messages: Vec<Queue>,
     /// The votes that a finished run must not have, unless it has stopped its steps.
     pub required_votes: Vec<Queue>,
+    /// Contributions of actors that no reduction has as members. No finished run may have any.
+    pub stray_contributions: Vec<Queue>,
     /// All votes for steps that have not run.
     pub vote_count: u64,
     /// Each actor whose next step has all its votes, with the number of that step.
@@ -131,6 +133,7 @@ impl<'a> BacklogCounter<'a> {
         Backlog {
             handled_count: report.handled_count,
             required_votes: graph.list_required_votes(application),
+            stray_contributions: graph.list_stray_contributions(application),
             ready_steps: graph.list_ready_steps(),
             next_steps: graph.find_next_steps(),
             ..backlog

@@ -153,6 +153,20 @@ impl VoteGraph {
         self.queues.iter().filter_map(find_required_votes).collect()
     }
 
+    /// Returns the votes for reducers that do not name their voter. A reducer that has members fails
+    /// on such a vote. One without any cannot tell it from a vote that precedes `start_reduction`.
+    pub fn list_stray_contributions(&self, application: &Application) -> Vec<Queue> {
+        let find_stray_votes = |queue: &VoteQueue| {
+            let [voter, recipient] =
+                [queue.voter, queue.recipient].map(|index| &self.vertices[index as usize]);
+            let count = queue.steps.end - queue.steps.start;
+            (application.is_reduction(recipient.id.group)
+                && recipient.voters.binary_search(&queue.voter).is_err())
+            .then_some(Queue { sender: voter.id, recipient: recipient.id, count })
+        };
+        self.queues.iter().filter_map(find_stray_votes).collect()
+    }
+
     /// Returns, by index, the most steps that a connected actor has run which has a voter without
     /// steps. Voters and queued votes connect actors.
     fn compute_input_lengths(&self) -> Vec<Option<u64>> {

@@ -82,6 +82,8 @@ impl ShardHost {
         };
         let mut pairs = vec![PairScan::default(); actor.inbound.get_length()];
         actor.voters.iter().for_each(|index| pairs[*index as usize].is_voter = true);
+        let has_fixed_voters =
+            self.application.is_reduction(actor.id.group) && !actor.voters.is_empty();
         let base_counts = &actor.get_vote_history().base_counts;
         let (next_step, mut stale_indexes, mut has_irregular_vote) =
             (progress.next_step, Vec::new(), false);
@@ -95,6 +97,12 @@ impl ShardHost {
             let vote = Vote::decode(payload)
                 .map_err(|error| format!("invalid vote from {voter}: {error}"))?;
             let pair = &mut pairs[envelope.pair_index as usize];
+            if !pair.is_voter && has_fixed_voters {
+                return Err(format!(
+                    "actor {voter} has contributed, but is not a contributor in start_reduction. A \
+                     reduction's members are fixed at its start"
+                ));
+            }
             let sequence = actor.inbound.get_count(envelope.pair_index as usize)
                 + u64::from(pair.stale_count + pair.kept_count + 1);
             let expected = next_step.saturating_add(pair.kept_count.into());

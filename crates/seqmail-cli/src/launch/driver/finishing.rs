@@ -30,7 +30,7 @@ struct Finish<'a> {
 
 /// Each has a description with the remedy.
 pub(super) enum FinishError {
-    /// No actor can run, and a vote that may not stay is queued.
+    /// No actor can take a vote that may not stay.
     MissingVotes(String),
     Timeout(String),
 }
@@ -49,6 +49,11 @@ impl Driver {
         let mut finish =
             Finish { driver: self, poller: BacklogPoller::new(self), has_warned: false };
         let result = if should_stop_steps { finish.stop_steps()? } else { finish.drain_steps()? };
+        let result =
+            result.and_then(|cut| match describe_stray_contribution(&cut.backlog, &self.app) {
+                Some(text) => Err(FinishError::MissingVotes(text)),
+                None => Ok(cut),
+            });
         // An actor can be suspended without a backlog. The monitor fails the launch meanwhile.
         poll_until(|| Ok(describe_faults(&self.client.get_status()?, &self.app).is_empty()))?;
         Ok(result)
@@ -165,6 +170,9 @@ fn describe_backlog(backlog: &Backlog, limits: &RunLimits, app: &App) -> String 
         Some((count, format!("such as one from {sender} to {recipient}")))
     };
     let (mut text, is_draining) = (String::new(), limits.step_limits.is_none());
+    if let Some(reason) = describe_stray_contribution(backlog, app) {
+        text += &format!("\n- The {reason}.");
+    }
     if let Some((count, example)) = describe_queues(&backlog.required_votes).filter(|_| is_draining)
     {
         text += &format!(
@@ -194,4 +202,13 @@ fn describe_backlog(backlog: &Backlog, limits: &RunLimits, app: &App) -> String 
         );
     }
     text
+}
+
+fn describe_stray_contribution(backlog: &Backlog, app: &App) -> Option<String> {
+    let Queue { sender, recipient, .. } = backlog.stray_contributions.first()?;
+    let [sender, recipient] = [*sender, *recipient].map(|id| app.format_address(id));
+    Some(format!(
+        "actor {sender} has contributed to {recipient}, but is not a contributor in \
+         `start_reduction`, so the results lack its values"
+    ))
 }

@@ -1,0 +1,24 @@
+# Reductions: overflows and contributors that are not members
+
+## Overflow
+
+400 contributions of 100 in `int16` gave -25,536, because the sum was computed in the format's dtype.
+
+| Option | Result |
+|-|-|
+| `np.errstate(over="raise")` | Covers floats and scalar operators, but not integer arrays or ufunc calls. Kept for those. |
+| Widen the values to 64 bits | Misses 64-bit overflows, and changes what `~` or `<<` give in the user's function. |
+| Repeat each arithmetic ufunc in `float64` | Chosen. A wrapped result differs by a multiple of 2^bits, far more than the rounding. An `ndarray` subclass carries the check through any function. |
+
+In Rust, `combine` is compiled with the application's profile, and the runtime sees only its result. The documentation says `checked_add`.
+
+## Contributors that are not members
+
+Steps discard the votes of actors that they do not name, and a reducer is a step actor. A reducer now fails on such a vote. That misses a block of
+keys without any member: its reducer never gets a setup, and cannot tell that from a late `start_reduction`.
+
+| Option | Result |
+|-|-|
+| A timeout | A guess: contributions may precede `start_reduction` by any time. |
+| A roster actor that each contributor joins | One actor with a pair for every contributor. |
+| Check the final cut | Chosen. By then `start_reduction` has run or never will. The error is late, but certain. |
