@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from seqmail._native import find_column_index, find_edge_columns, find_weight_index
+from seqmail._plain_numbers import check_plain_numbers
 
 # A name, or an index from 0
 Column = str | int
@@ -36,6 +37,7 @@ def convert_edges(source: Any, columns: Sequence[Column] | None, weight: Column 
 def convert_matrix(matrix: Any, rows: Orientation) -> Edges:
     if rows not in ("source", "target"):
         raise ValueError(f"rows must be 'source' or 'target', not {rows!r}")
+    check_plain_numbers("matrix", matrix)
     if len(shape := np.shape(matrix)) != 2 or shape[0] != shape[1]:
         raise ValueError(f"an adjacency matrix must be square, not of the shape {shape}")
     nodes = np.arange(shape[0])
@@ -70,6 +72,7 @@ def list_index_names(table: Any) -> list[Any]:
 
 def convert_attribute_weights(values: list[Any], weight: Column | None) -> NDArray[Any] | None:
     """`values` has `None` for an edge without the attribute, which NetworkX gives the weight 1."""
+    check_plain_numbers("weights", values)
     if any(value is not None for value in values):
         return np.array([1 if value is None else value for value in values])
     if weight is not None:
@@ -201,6 +204,7 @@ def _convert_table(table: Any, columns: Sequence[Column] | None, weight: Column 
     if weight_index is None:
         return Edges(sources, targets)
     column = values[weight_index]
+    check_plain_numbers("weights", column)
     if _has_masked_values(column):
         column = column.astype(float).filled(np.nan)
     return Edges(sources, targets, np.asarray(column))
@@ -222,6 +226,7 @@ def _split_columns(table: Any) -> tuple[list[str], list[Any]]:
     if labels:
         return list(map(str, labels)), [table[label] for label in labels]
     if hasattr(table, "__array__"):
+        check_plain_numbers("edges", table)
         array = np.asarray(table)
         if isinstance(table, np.ma.MaskedArray):
             # The columns of a masked `numpy.matrix` would have two dimensions.

@@ -14,6 +14,7 @@ import scipy.sparse
 
 from seqmail import Topology
 from seqmail._topology import build_placement_graph
+from unit_application import Quantity, Seconds, UnitArray
 
 BY_NAME = {"columns": ("i", "j")}
 INDEXED, UNINDEXED = {"has_index": True}, {"has_index": False}
@@ -356,6 +357,21 @@ def test_partitioned_parquet_directory(tmp_path: Path, partition_column: str) ->
     frame.to_parquet(directory := tmp_path / "edges.parquet", partition_cols=[partition_column])
     (directory / "_SUCCESS").touch()
     assert list_edges(Topology.load(directory, weight="syn_count")) == [(1, 5, 3), (2, 5, 4)]
+
+
+def test_weights_with_a_unit_are_refused() -> None:
+    sources: list[Any] = [
+        {"source": [1], "target": [5], "weight": np.ones(1).view(UnitArray)},
+        pd.DataFrame({"source": [1], "target": [5], "weight": [Quantity(0.5)]}),
+        nx.DiGraph([(1, 5, {"weight": Seconds(0.5)})]),
+    ]
+    for source in sources:
+        with pytest.raises(TypeError, match="has the unit"):
+            Topology(source)
+    with pytest.raises(TypeError, match="has the unit"):
+        Topology(Quantity(WEIGHTED_EDGES), weight=2)
+    with pytest.raises(TypeError, match="has the unit"):
+        Topology.from_matrix(Quantity(np.eye(2)))
 
 
 def test_missing_weight_is_nan(tmp_path: Path) -> None:
