@@ -23,6 +23,9 @@ The missing epoch check had earlier needed 1,624 and 2,138 seeds. Existing scena
 The scenarios that were tried missed three: the missing epoch check, the ack of an old lane, and a standby that is ahead of the commit.
 Unit tests catch those. The test of the epoch check covers a primary's reports only, and not the check of the sender's role that the bug also removes.
 
+`AbsentActorBlocksCreator` and `HeldInputDeadlock` are still left to seeds, and needed 1,317 and 1,815 of them, or 8 and 11 minutes of one core.
+Before a change of the step models they had needed 291 and 27. They should get scenarios.
+
 ## The pinned seeds
 
 Two of the three fixes became planted bugs, which shows that their new scenarios reach the situation. The third fix, which took

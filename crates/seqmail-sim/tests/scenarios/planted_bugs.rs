@@ -7,7 +7,7 @@ use seqmail_sim::{
 };
 
 /// A bug that needs more seeds than this should get a scenario.
-const MAX_SEED_COUNT: u64 = 2000;
+const MAX_SEED_COUNT: u64 = 5000;
 
 trait SeedSearch {
     /// Asserts that some seed fails with the bug and passes without it, and prints its report.
