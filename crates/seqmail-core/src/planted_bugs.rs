@@ -104,6 +104,8 @@ pub enum PlantedBug {
     StaleVoteTaken,
     /// A standby gets a delta before its end has committed.
     StandbyAheadOfCommit,
+    /// A step that began before a step limit is recorded after the cut that follows it.
+    StepSurvivesFreeze,
     /// A standby's delta or a journal checkpoint omits an outbox chunk that is not released.
     TransferOmitsUnreleasedChunk,
     /// No cycle of waits makes a queue of votes grow.

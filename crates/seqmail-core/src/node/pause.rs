@@ -54,7 +54,9 @@ pub(super) fn allows_turns(table: Option<&Table>, batch: &mut TurnBatch, log: &S
         Some(timer) => limits.value.allows_timer(timer.pacing),
         None => {
             let actor = &log.image.actors[turn.owner.slot as usize];
-            !turn.is_step || limits.value.allows_step(actor.id.group, || actor.estimate_next_step())
+            !turn.is_step
+                || planted_bug!(StepSurvivesFreeze)
+                || limits.value.allows_step(actor.id.group, || actor.estimate_next_step())
         }
     };
     run.is_running() && (limits.value.is_unlimited() || batch.get_turns().iter().all(allows_turn))

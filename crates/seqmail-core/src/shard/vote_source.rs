@@ -12,7 +12,7 @@ impl ShardHost {
                 summary.source = Some(match turn.timer {
                     Some(_) => VoteSource::Timer,
                     None if turn.is_step => VoteSource::Step,
-                    None => VoteSource::Mixed,
+                    None => VoteSource::Messages,
                 });
                 summary.vote_end = summary.vote_end.max(if turn.is_step { 0 } else { vote_end });
             });

@@ -13,7 +13,7 @@ pub type SendSources = SmallVec<[SendSource; 1]>;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SendSource {
     pub recipient_group: GroupId,
-    /// `VoteSource::Mixed` stands for all turns of a step actor other than its steps.
+    /// `VoteSource::Messages` stands for all turns of a step actor other than its steps.
     pub source: VoteSource,
     /// For `VoteSource::ActorMessages`, a sender in the last such turn. Otherwise 0.
     pub sender_key: u64,
@@ -22,7 +22,7 @@ pub struct SendSource {
     /// The sends to `recipient_group` are votes, which another version of the code may not know.
     pub is_vote: bool,
     /// Counts each turn's most sends to one recipient, and saturates. For `VoteSource::ActorMessages`,
-    /// their highest ratio to the turn's messages of that kind. For `VoteSource::Mixed`, their sum.
+    /// their highest ratio to the turn's messages of that kind. For `VoteSource::Messages`, their sum.
     pub send_count: u32,
 }
 

@@ -41,12 +41,11 @@ pub struct VoteSummary {
 pub enum VoteSource {
     Step,
     Timer,
-    /// Messages from clients.
+    /// Only in format version 3, which distinguished the senders of the messages.
     ClientMessages,
-    /// With the senders' group. The votes can be replies to what a step has sent.
+    /// Likewise, with the senders' group.
     ActorMessages(GroupId),
-    /// Messages from several groups, of which any may be the cause.
-    Mixed,
+    Messages,
 }
 
 /// A step actor's votes before its first step, by group and key. A vote without recipients has no key.

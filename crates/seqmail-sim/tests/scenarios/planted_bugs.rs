@@ -90,6 +90,7 @@ define_tests! {
     restarted_replica_continues_alone: RestartedReplicaContinuesAlone => assert_caught_by(super::absent_machines::old_disk_whose_partners_all_boot_late_waits_for_them),
     reused_pair_starts_at_one: ReusedPairStartsAtOne => assert_caught_by_seeds(run_seed),
     stale_vote_taken: StaleVoteTaken => assert_caught_by_seeds(run_seed),
+    step_survives_freeze: StepSurvivesFreeze => assert_caught_by(super::steps::actors_stop_at_their_highest_step_through_failovers),
     transfer_omits_unreleased_chunk: TransferOmitsUnreleasedChunk => assert_caught_by_seeds(run_seed),
     votes_ahead_deadlock: VotesAheadDeadlock => assert_caught_by_seeds(run_step_model_seed),
     votes_unsorted: VotesUnsorted => assert_caught_by_seeds(run_seed),

@@ -178,33 +178,34 @@ fn delayed_votes_and_reduction_with_the_smallest_buffers_match_their_reference_t
 }
 
 #[test]
-fn actors_stop_at_their_highest_step_through_failovers() {
+pub fn actors_stop_at_their_highest_step_through_failovers() {
     let build_config = |seed| {
         let mut config = build_five_machines(seed);
-        // In this ring the slow actor is the last to reach a step, and is in one at the freeze.
-        config.workload.step_graph = build_graph(&[&[3], &[0], &[1], &[2]], 100);
-        config.workload.step_graph.vertices[0].step_time = millis(300);
+        // In this ring the slow actor is the last to reach a step, and is in one from the freeze
+        // until after the cut.
+        config.workload.step_graph = build_graph(&[&[3], &[0], &[1], &[2]], 12);
+        config.workload.step_graph.vertices[0].step_time = seconds(3);
         config
     };
     assert_scenario(build_config, |world| {
         world.create_cluster()?;
         world.start_steps();
-        world.run_for(seconds(2))?;
+        world.run_for(seconds(4))?;
         world.set_run_limits(RunLimits::FROZEN)?;
         let frozen_steps = world.measure_backlog()?.next_steps;
-        world.run_for(seconds(2))?;
+        world.run_for(seconds(4))?;
         let backlog = world.measure_backlog()?;
         assert_eq!(backlog.next_steps, frozen_steps);
         let (group, limits) = (get_vertex(world, 0).group, backlog.get_highest_steps());
         let limit = limits[&group];
-        assert!(*frozen_steps[&group].start() < limit && limit < 100, "{frozen_steps:?}");
+        assert!(*frozen_steps[&group].start() < limit && limit < 12, "{frozen_steps:?}");
         let limits = RunLimits { step_limits: Some(limits), are_timers_held: true };
         world.set_run_limits(limits.clone())?;
         for index in 0..4 {
             world.restart_machine(world.get_primary(get_vertex(world, index)))?;
             world.wait_until_redundant()?;
         }
-        world.run_for(seconds(3))?;
+        world.run_for(seconds(12))?;
         let backlog = world.measure_backlog()?;
         assert_eq!(backlog.next_steps[&group], limit..=limit);
         assert!(backlog.is_idle(&limits) && !backlog.is_drained());

@@ -1,6 +1,6 @@
 //! Sets the run's limits, and measures its backlog until `launch.finish_timeout`.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -64,26 +64,30 @@ impl<'a> BacklogPoller<'a> {
         else {
             return Ok(false);
         };
-        let actors = backlog.iter_actors_with_messages();
-        let actors: BTreeSet<_> = actors.chain(backlog.iter_actors_with_steps(limits)).collect();
-        for actor in actors {
-            if !self.is_waiting_for_room(actor, backlog)? {
+        let actors =
+            backlog.iter_actors_with_messages().chain(backlog.iter_actors_with_steps(limits));
+        let mut senders: BTreeMap<_, _> = actors.map(|actor| (actor, Vec::new())).collect();
+        for queue in &backlog.messages {
+            senders.entry(queue.recipient).or_default().push(queue.sender);
+        }
+        for (actor, senders) in senders {
+            if !self.is_waiting_for_room(actor, &senders)? {
                 return Ok(false);
             }
         }
         Ok(true)
     }
 
-    /// A held step or timer also counts as waiting, so a message for the actor must have arrived.
-    fn is_waiting_for_room(&self, actor: ActorId, backlog: &Backlog) -> Result<bool> {
+    /// A held step or timer also counts as waiting. So if `senders` have messages for the actor,
+    /// one of those must have arrived.
+    fn is_waiting_for_room(&self, actor: ActorId, senders: &[ActorId]) -> Result<bool> {
         let Some(inspection) = self.driver.client.inspect(actor)? else { return Ok(false) };
-        let mut queues =
-            backlog.messages.iter().filter(|queue| queue.recipient == actor).peekable();
-        let has_message = |sender| {
-            inspection.senders.iter().any(|pair| pair.sender == sender && pair.mailbox_count > 0)
+        let has_message = |sender: &ActorId| {
+            let index = inspection.senders.binary_search_by_key(sender, |pair| pair.sender);
+            index.is_ok_and(|index| inspection.senders[index].mailbox_count > 0)
         };
         Ok(inspection.activity == Activity::WaitingForRoom
-            && (queues.peek().is_none() || queues.any(|queue| has_message(queue.sender))))
+            && (senders.is_empty() || senders.iter().any(has_message)))
     }
 }
 
