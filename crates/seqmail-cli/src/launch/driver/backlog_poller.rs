@@ -9,7 +9,6 @@ use seqmail::{Activity, ActorId, Backlog, CheckpointError, Client, RunLimits};
 
 use super::Driver;
 use crate::launch::outage::retry_storage_errors;
-use crate::launch::records::Outcome;
 use crate::launch::run::poll_until;
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -109,7 +108,7 @@ impl Driver {
         poll_until(|| self.wait_for_foreign_stop())?;
         let _guard = self.lock_ending();
         retry_storage_errors(|| self.launch.directory.check_storage())?;
-        ensure!(self.launch.directory.read::<Outcome>()?.is_none(), "the launch has ended");
+        ensure!(!self.launch.directory.has_ended()?, "the launch has ended");
         change(&self.client)?;
         self.clear_own_stop()
     }
