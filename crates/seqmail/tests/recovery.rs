@@ -273,6 +273,34 @@ fn declaration_to_a_running_member_of_two_waits_for_a_listed_machine() {
 }
 
 #[test]
+fn further_declaration_replaces_the_pending_one() {
+    let mut cluster = start_cluster(2);
+    let (peer_id, peer_address) =
+        (get_node_id(&cluster, 1), cluster.file.get_addresses()[1].clone());
+    cluster.stop_node(1);
+    let added_addresses = [append_listed_address(&mut cluster)];
+    let client = connect_anonymously(&cluster);
+    let wait_for_survey = |awaited: &String, declared: &String| {
+        wait_until("the survey waits for one address", || {
+            let status = client.get_status().ok()?;
+            let survey = status.nodes[0].status.as_ref()?;
+            (survey.awaited_addresses == [awaited.clone()]
+                && status.list_declared_addresses() == [declared.clone()].into())
+            .then_some(())
+        })
+    };
+    client.declare_lost(&[peer_id]).unwrap();
+    wait_for_survey(&added_addresses[0], &peer_address);
+    client.declare_addresses_lost(&added_addresses).unwrap();
+    wait_for_survey(&peer_address, &added_addresses[0]);
+    // This call repeats the addresses of the previous one.
+    client.declare_lost(&[peer_id]).unwrap();
+    wait_until("the declaration is recorded", || {
+        client.get_status().ok()?.table?.is_lost(peer_id).then_some(())
+    });
+}
+
+#[test]
 fn machine_that_was_wrongly_declared_lost_keeps_its_commits_and_fails_the_audit() {
     let mut cluster = start_cluster(3);
     let (old, peer, third) = (0, 1, 2);

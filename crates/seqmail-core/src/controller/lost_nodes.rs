@@ -187,3 +187,31 @@ fn iter_replaced_members(table: &Table, hello: &NodeHello) -> impl Iterator<Item
 pub(super) fn is_replaced_by(member: &Member, new_disk: &NodeHello) -> bool {
     member.address == new_disk.address && member.machine == new_disk.machine
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::placement::build_genesis_table;
+
+    fn build_hello(id: u64, machine: &str) -> NodeHello {
+        NodeHello {
+            node_id: NodeId(id),
+            incarnation: Incarnation(0),
+            address: format!("{machine}:1"),
+            machine: machine.to_owned(),
+            table_version: 0,
+        }
+    }
+
+    /// A link to an empty disk can outlive its process, beside the link to the next disk.
+    #[test]
+    fn each_new_disk_at_an_address_restarts_the_survey_once() {
+        let table = build_genesis_table(&[build_hello(1, "a"), build_hello(2, "b")]).unwrap();
+        let (mut lost_nodes, addresses) = (LostNodes::default(), ["c:1".to_owned()].into());
+        for (id, is_restarted) in [(3, true), (4, true), (3, false), (4, false)] {
+            lost_nodes.survey.declare_addresses(&addresses);
+            lost_nodes.declare_replaced(&table, &build_hello(id, "b"));
+            assert_eq!(lost_nodes.survey.get_declared_addresses().is_empty(), is_restarted);
+        }
+    }
+}

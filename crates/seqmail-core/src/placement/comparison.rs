@@ -90,3 +90,77 @@ impl Table {
                 .any(|(group, graph)| self.shard_map.graphs.get(group) != Some(graph))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::controller::generation::start_generation;
+    use crate::format::client::ConflictReport;
+    use crate::format::handshake::NodeHello;
+    use crate::id::{Epoch, Incarnation};
+    use crate::placement::build_genesis_table;
+
+    const NODE_ID: NodeId = NodeId(1);
+    const SHARD: ShardId = ShardId(0);
+
+    fn build_table() -> Table {
+        let hellos = [1, 2].map(|id| NodeHello {
+            node_id: NodeId(id),
+            incarnation: Incarnation(0),
+            address: format!("node{id}:1"),
+            machine: id.to_string(),
+            table_version: 0,
+        });
+        let mut table = build_genesis_table(&hellos).unwrap();
+        table.assignments.truncate(1);
+        record_pair(table)
+    }
+
+    fn record_pair(mut table: Table) -> Table {
+        let assignment = &mut table.assignments[0];
+        let epoch = Epoch(assignment.epoch.0 + 1);
+        (assignment.epoch, assignment.complete_epoch) = (epoch, epoch);
+        assignment.floor = Position { epoch, index: 1 };
+        table.version += 1;
+        table
+    }
+
+    fn build_disk(copy_end: Position) -> DiskPositions {
+        DiskPositions { node_id: NODE_ID, floors: Vec::new(), copies: vec![(SHARD, copy_end)] }
+    }
+
+    /// The node's takeover record has a later epoch than the other history's commits, and its base
+    /// may be an old copy.
+    #[test]
+    fn uncommitted_record_of_another_generation_is_not_adopted_into_a_history() {
+        let own = start_generation(&build_table(), 5, Vec::new());
+        let end = Position { epoch: own.assignments[0].epoch, index: 2 };
+        let mut other = start_generation(&record_pair(build_table()), 9, Vec::new());
+        let records = vec![LostRecords { shard: SHARD, end, is_committed: true }];
+        let conflict = Comparison::Conflict(records.clone());
+        assert_eq!(own.compare_with(&other, &build_disk(end)), conflict);
+        let successor = start_generation(&own, 9, Vec::new());
+        assert_eq!(own.compare_with(&successor, &build_disk(end)), Comparison::Adopt);
+
+        let (generation, rejected_generation, machine) = (5, 9, "1".to_owned());
+        let report =
+            ConflictReport { node_id: NODE_ID, generation, rejected_generation, machine, records };
+        other.record_conflict(&report);
+        assert_eq!(own.compare_with(&other, &build_disk(end)), conflict);
+        assert!(!other.is_excluded(NODE_ID));
+        other.discard_generation(5);
+        assert_eq!(own.compare_with(&other, &build_disk(end)), Comparison::Adopt);
+        assert!(other.is_excluded(NODE_ID));
+    }
+
+    /// Format 3 has this index in the fork of a generation that has accepted no send.
+    #[test]
+    fn stored_idle_fork_is_an_ordinary_one() {
+        let own = record_pair(build_table());
+        let mut idle = record_pair(start_generation(&build_table(), 5, Vec::new()));
+        idle.assignments[0].forks[0].position.index = u64::MAX - 1;
+        let disk = build_disk(Position::default());
+        assert!(matches!(own.compare_with(&idle, &disk), Comparison::Conflict(_)));
+        assert_eq!(build_table().compare_with(&idle, &disk), Comparison::Adopt);
+    }
+}
