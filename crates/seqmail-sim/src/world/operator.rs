@@ -23,7 +23,7 @@ pub(super) struct Operator {
     awaited_since: BTreeMap<NodeId, Instant>,
     declarations: BTreeMap<NodeId, OperationId>,
     addresses_awaited_since: BTreeMap<String, Instant>,
-    /// The addresses that are declared without their nodes, until no address is awaited.
+    /// The addresses that are declared without their nodes, until none is left to declare.
     declared_addresses: BTreeSet<String>,
     /// Declares those and the addresses of the outstanding `declarations`, as one command does.
     address_declaration: Option<OperationId>,
@@ -60,7 +60,7 @@ impl World {
         }
     }
 
-    /// Declares the node's address lost, rightly or not, for as long as a controller member waits for any.
+    /// Declares the node's address lost, rightly or not, for as long as a controller member waits for it.
     pub fn declare_address_lost(&mut self, node_index: usize) {
         let address = self.nodes[node_index].address.clone();
         if self.operator.declared_addresses.insert(address.clone()) {
@@ -168,8 +168,14 @@ impl World {
         let is_awaited =
             |address: &String| awaited.iter().any(|node| self.nodes[*node].address == *address);
         self.operator.addresses_awaited_since.retain(|address, _| is_awaited(address));
+        // A member that is cut off also waits for running nodes, which no declaration settles.
+        let declared = &self.operator.declared_addresses;
+        let needs_declaration = |node: &usize| {
+            declared.contains(&self.nodes[*node].address)
+                || self.destroyed_machines.contains(&self.get_machine(*node))
+        };
         let is_pending = !self.list_declared_nodes().is_empty()
-            || (!awaited.is_empty() && !self.operator.declared_addresses.is_empty());
+            || (!declared.is_empty() && awaited.iter().any(needs_declaration));
         if let Some(operation) = self.operator.address_declaration.take_if(|_| !is_pending) {
             self.administrator.cancel_operation(operation);
             self.operator.declared_addresses.clear();
