@@ -13,7 +13,7 @@ from launch_support import Workspace, build_launch_arguments
 from process_support import wait_until
 
 HANDLER_LINE = "        kind, value = message\n"
-HOOK_LINE = "        self.sent_counts = [0] * CELL_COUNT\n"
+HOOK_LINE = "        self.sent_counts, self.pool_count = [0] * CELL_COUNT, 0\n"
 CHILD_CODE = """
         assert os.readlink("/proc/self/fd/0") == "/dev/null"
         if (child_id := os.fork()) == 0:

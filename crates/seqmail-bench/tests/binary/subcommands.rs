@@ -140,7 +140,7 @@ fn init_accepts_a_list_as_typed_and_never_overwrites() {
     shell.expect_error_without_change("init --nodes 127.0.0.1,127.0.0.1:7640", "more than once");
     shell.expect_error_without_change("init --nodes 127.0.0.1,127.0.0.2:99999", "1 to 65535");
     shell.expect_error_without_change("init --nodes node1:4 node2:4", "MPICH");
-    shell.expect_success("init --nodes 127.0.0.1, localhost:9 ::1,");
+    shell.expect_success("init --nodes 127.0.0.1, tcp://localhost:9 ::1,");
     let file = ClusterFile::load(&shell.get_path("cluster.toml")).unwrap();
     assert_eq!(file.get_addresses(), ["127.0.0.1:7640", "localhost:9", "[::1]:7640"]);
     shell.expect_error_without_change("init --nodes 127.0.0.1,127.0.0.2", "already exists");
