@@ -11,3 +11,5 @@ therefore serializes the result, and refuses an input key or element that it lac
 | Serialize to TOML | Fails for valid values: a `u64` above `i64::MAX`, or `None` in a list. JSON holds both. |
 | Drop `serde_ignored` | A misspelled required key would be reported as a missing one, and a `skip_deserializing` field would pass. It stays. |
 | Parse the `toml::Table`, and its text if that fails | The table presents a date as a string, so a flattened `Option` silently became `None`. Only the text is parsed now, and a date for a `String` is an error. |
+| Compare the values of leaves too, to find a `skip_deserializing` field in a flattened struct | Not built. It would refuse every conversion, such as degrees to radians or `60s` to `1m`. |
+| Pair an array's elements with a struct's fields | The JSON object is sorted by key. Only the length is compared, and a nested array is refused. |

@@ -46,6 +46,22 @@ fn check_value(input: &Input, output: Option<&Output>, path: &[&str]) -> Result<
             .try_for_each(|(index, value)| {
                 check_item(&index.to_string(), value, outputs.get(index))
             }),
+        // serde fills a struct from an array and drops the rest. JSON does not keep the fields' order.
+        (Input::Array(values), Some(Output::Object(object)))
+            if values.len() > object.len()
+                || values.iter().any(|value| value.is_array() || value.is_table()) =>
+        {
+            bail!(
+                "the array `{}` in [application] is too long or nested for its struct; write a \
+                 table with the keys {:?}",
+                path.join("."),
+                Vec::from_iter(object.keys())
+            )
+        }
+        // JSON has null for infinity.
+        (Input::Float(number), Some(Output::Null)) if number.is_finite() => {
+            bail!("the number `{}` in [application] does not fit its type", path.join("."))
+        }
         (Input::Datetime(_), Some(Output::String(_))) => {
             bail!(
                 "the date `{}` in [application] is read as text; put it in quotes",

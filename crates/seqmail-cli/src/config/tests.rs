@@ -214,6 +214,30 @@ fn unknown_key_in_an_untagged_enum_is_refused() {
 }
 
 #[test]
+fn array_must_fit_its_struct_and_a_number_its_type() {
+    use std::ops::Range;
+    #[derive(Debug, Serialize, Deserialize)]
+    struct Study {
+        steps: Option<Range<u32>>,
+        area: Option<Range<Range<u32>>>,
+        rate: Option<f32>,
+    }
+    let parse = |text: &str| {
+        Config::parse(&format!("[application]\n{text}")).unwrap().parse_parameters::<Study>()
+    };
+    let study = parse("steps = [0, 100]\nrate = inf").unwrap();
+    assert_eq!((study.steps, study.rate), (Some(0..100), Some(f32::INFINITY)));
+    for (text, expected) in [
+        ("steps = [0, 100, 5]", "the array `steps`"),
+        ("area = [[0, 1], [0, 100, 5]]", "the array `area`"),
+        ("rate = 1e40", "the number `rate`"),
+    ] {
+        let error = parse(text).unwrap_err().to_string();
+        assert!(error.contains(expected), "{text}: {error}");
+    }
+}
+
+#[test]
 fn input_that_the_serialized_value_lacks_is_refused() {
     #[derive(Debug, Serialize, Deserialize)]
     struct Study {
