@@ -9,6 +9,10 @@
 | `np.errstate(over="raise")` | Covers floats and scalar operators, but not integer arrays or ufunc calls. Kept for those. |
 | Widen the values to 64 bits | Misses 64-bit overflows, and changes what `~` or `<<` give in the user's function. |
 | Repeat each arithmetic ufunc in `float64` | Chosen. A wrapped result differs by a multiple of 2^bits, far more than the rounding. An `ndarray` subclass carries the check through any function. |
+| Also repeat the whole `combine` with wider values | Added after a tester passed the subclass by scalars, `np.dot`, `np.where` and masked arrays. It cannot replace the subclass: `a * b % m` is off by less than 2^bits. |
+| Close the subclass with `__array_function__` and 0-d arrays | Not built. Indexing and methods such as `a.dot` still leave it. |
+
+The two results are not required to be equal, only to differ by less than 2^bits. A sum that saturates at `np.iinfo(a.dtype).max` would otherwise be an error.
 
 In Rust, `combine` is compiled with the application's profile, and the runtime sees only its result. The documentation says `checked_add`.
 

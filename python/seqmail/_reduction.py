@@ -1,5 +1,6 @@
 """A value that is combined over many actors in each step."""
 
+import contextlib
 import dataclasses
 import functools
 from collections.abc import Callable
@@ -30,25 +31,30 @@ class Reduction:
         with np.errstate(over="raise"):
             if isinstance(self.combine, np.ufunc):
                 return _reduce_with_ufunc(self.combine, values)
-            result = functools.reduce(self.combine, map(_wrap_integers, values))
-        return np.asarray(result) if isinstance(result, _CheckedArray) else result
+            combine = functools.partial(_call_with_checked_arrays, self.combine)
+            return functools.reduce(functools.partial(_call_with_checked_result, combine), values)
 
 
 class _CheckedArray(np.ndarray[Any, Any]):
-    """Integers that raise on an overflow. `np.errstate` covers only floats and scalars."""
+    """Integers that raise on an intermediate overflow, which a result such as `a * b % m` hides."""
 
     def __array_ufunc__(self, ufunc: np.ufunc, method: str, *inputs: Any, **options: Any) -> Any:
-        def unwrap(value: Any) -> Any:
-            return np.asarray(value) if isinstance(value, _CheckedArray) else value
-
         if "out" in options:
-            options["out"] = tuple(map(unwrap, options["out"]))
-        return _wrap_integers(_call_ufunc(ufunc, method, *map(unwrap, inputs), **options))
+            options["out"] = tuple(map(_unwrap, options["out"]))
+        return _wrap_integers(_call_ufunc(ufunc, method, *map(_unwrap, inputs), **options))
 
 
 def _wrap_integers(value: Any) -> Any:
     is_integer_array = type(value) is np.ndarray and value.dtype.kind in "iu"
     return value.view(_CheckedArray) if is_integer_array else value
+
+
+def _unwrap(value: Any) -> Any:
+    return np.asarray(value) if isinstance(value, _CheckedArray) else value
+
+
+def _call_with_checked_arrays(function: Callable[..., Any], *inputs: Any) -> Any:
+    return _unwrap(function(*map(_wrap_integers, inputs)))
 
 
 def _reduce_with_ufunc(ufunc: np.ufunc, values: Any) -> Any:
@@ -57,8 +63,57 @@ def _reduce_with_ufunc(ufunc: np.ufunc, values: Any) -> Any:
         if f"{code}{code}->{code}" in ufunc.types:
             # Unlike `reduce`, it is defined to combine from left to right. Without `dtype` it
             # would widen small integers and booleans.
-            return _call_ufunc(ufunc, "accumulate", values, dtype=values.dtype.type)[-1]
-    return functools.reduce(functools.partial(_call_ufunc, ufunc, "__call__"), values)
+            return _call_with_checked_result(
+                lambda array: ufunc.accumulate(array, dtype=array.dtype.type), values
+            )[-1]
+    return functools.reduce(functools.partial(_call_with_checked_result, ufunc), values)
+
+
+def _call_with_checked_result(function: Callable[..., Any], *inputs: Any) -> Any:
+    """Also calls `function` with wider copies of integer `inputs`, and compares the results."""
+    dtypes: list[Any] = [getattr(value, "dtype", None) for value in inputs]
+    estimate = None
+    if all(isinstance(dtype, np.dtype) and _widen_dtype(dtype) != dtype for dtype in dtypes):
+        # A function that needs the original dtype, such as `np.unpackbits`, gives no estimate.
+        with contextlib.suppress(Exception), np.errstate(all="ignore"):
+            estimate = function(*(value.astype(_widen_dtype(value.dtype)) for value in inputs))
+    result = function(*inputs)
+    if estimate is not None:
+        _check_result(result, estimate)
+    return result
+
+
+@functools.cache
+def _widen_dtype(dtype: np.dtype[Any]) -> np.dtype[Any]:
+    if dtype.names:
+        fields = [(name, _widen_dtype(dtype[name].base), dtype[name].shape) for name in dtype.names]
+        return np.dtype(fields)
+    return np.dtype(np.int64 if dtype.itemsize < 8 else np.float64) if dtype.kind in "iu" else dtype
+
+
+def _check_result(result: Any, estimate: Any) -> None:
+    """Raises `OverflowError` if an integer in `result` has wrapped around."""
+    parts, estimates = _list_parts(result), _list_parts(estimate)
+    for part, wide_part in zip(parts, estimates, strict=False):
+        is_comparable = part.shape == wide_part.shape and wide_part.dtype.kind in "iuf"
+        if part.dtype.kind not in "iu" or not is_comparable:
+            continue
+        # It is then off by a multiple of 2 ** bits, apart from the estimate's rounding.
+        difference = np.subtract(wide_part, part, dtype=np.float64)
+        if not (abs(difference) < 2.0 ** (8 * part.dtype.itemsize) * (1 - 2.0**-40)).all():
+            raise OverflowError(
+                f"a result in combine does not fit {part.dtype}; give the reduction's values a "
+                "wider dtype"
+            )
+
+
+def _list_parts(value: Any) -> list[Any]:
+    """Lists the arrays of a result, which may be a record or a sequence."""
+    if names := getattr(getattr(value, "dtype", None), "names", None):
+        value = [value[name] for name in names]
+    if isinstance(value, tuple | list):
+        return [part for item in value for part in _list_parts(item)]
+    return [np.asarray(value)]
 
 
 def _call_ufunc(ufunc: np.ufunc, method: str, *inputs: Any, **options: Any) -> Any:
@@ -73,11 +128,5 @@ def _call_ufunc(ufunc: np.ufunc, method: str, *inputs: Any, **options: Any) -> A
     with np.errstate(over="ignore", invalid="ignore"):
         estimate = call(*arrays, **{**options, "dtype": np.float64, "out": None})
     result = call(*inputs, **options)
-    dtype = np.asarray(result).dtype
-    # A wrapped value is off by a multiple of 2 ** bits, far more than the estimate's rounding.
-    if dtype.kind in "iu" and not np.all(abs(estimate - result) < 2.0 ** (8 * dtype.itemsize - 1)):
-        raise OverflowError(
-            f"the result of {ufunc.__name__} does not fit {dtype}; give the reduction's values a "
-            "wider dtype"
-        )
+    _check_result(result, estimate)
     return result

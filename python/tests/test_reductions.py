@@ -138,6 +138,48 @@ def test_overflow_is_an_error(combine: Any, shape: tuple[int, ...], dtype: Any) 
             reduction._combine_all(convert(values))
 
 
+RECORD = np.dtype([("counts", np.int16, 2), ("rate", float)])
+
+
+@pytest.mark.parametrize(
+    ("combine", "create_value"),
+    [
+        (lambda left, right: np.add(left, right), np.int16),
+        (lambda left, right: np.add(left, right), lambda count: np.int64(count << 48)),
+        (np.lcm, np.int16),
+        (np.dot, lambda count: np.full((2, 2), count, np.int16)),
+        (lambda left, right: np.where(left > 0, left, 0) + np.where(right > 0, right, 0), np.int16),
+        (operator.add, lambda count: np.ma.masked_array([count], dtype=np.int16)),
+        (lambda left, right: left * right % 251, lambda count: np.full(2, count, np.int16)),
+        (
+            lambda left, right: (left["counts"] + right["counts"], left["rate"]),
+            lambda count: np.array((count, 0.5), RECORD)[()],
+        ),
+    ],
+)
+def test_overflow_in_any_function_is_an_error(combine: Any, create_value: Any) -> None:
+    reduction = dataclasses.replace(VOTES, combine=combine)
+    values = [create_value(3), create_value(4)]
+    np.testing.assert_equal(reduction._combine_all(values), combine(*values))
+    with pytest.raises(OverflowError, match="does not fit int"):
+        reduction._combine_all([create_value(30_000), create_value(30_001)])
+
+
+@pytest.mark.parametrize(
+    "combine",
+    [
+        np.bitwise_xor,
+        lambda left, right: left | (right & ~left),
+        lambda left, right: np.packbits(np.unpackbits(left) | np.unpackbits(right)),
+        lambda left, right: left + np.minimum(right, np.iinfo(left.dtype).max - left),
+    ],
+)
+def test_function_that_depends_on_the_dtype_is_no_overflow(combine: Any) -> None:
+    values = np.array([[255, 3], [255, 200], [129, 9]], np.uint8)
+    result = dataclasses.replace(VOTES, combine=combine)._combine_all(values)
+    np.testing.assert_array_equal(result, functools.reduce(combine, values), strict=True)
+
+
 @pytest.mark.parametrize(
     ("members", "expected_error"),
     [([0, 1, 2], "does not fit int8"), ([0], "is not a contributor")],
