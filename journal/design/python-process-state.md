@@ -36,6 +36,10 @@ the standard library, and every test module, found these:
 
 A subclass of `sqlite3.Connection` was a false negative, because only its attributes were compared.
 
+A `defaultdict`'s new key with the default value was accepted, since every process gets that value. They do not get the same set of keys,
+so `len` and `in` differed after a restart. The exception is deleted. A generator's position says nothing about its locals, so all are followed.
+A `decimal.Context` stays unchecked: each inexact operation sets its flags, and excluding those would be a special case for a library.
+
 ## Messages
 
 The sender creates a copy of each class's first instance, without its state, and compares the types. A full load would run the user's `__setstate__` in the sender.

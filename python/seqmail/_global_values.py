@@ -304,7 +304,7 @@ def _list_tensor_parts(tensor: Any) -> list[Any]:
 
 def _list_table_parts(table: Any) -> list[Any]:
     """The public accessors create views. An extension array wraps NumPy or Arrow arrays."""
-    parts = list(table.axes)
+    parts = [*table.axes, *_list_table_names(table)]
     for block in table._mgr.blocks:
         values = block.values
         parts += values, getattr(values, "_ndarray", None), *_list_attribute_values(values)
@@ -338,7 +338,19 @@ def _list_thread_values(local: threading.local) -> Any:
 
 def _hash_table(table: Any) -> Any:
     frame = table.to_frame() if table.ndim == 1 else table
-    return list(map(_hash_column, (*frame.axes, *(column for _, column in frame.items()))))
+    columns = *frame.axes, *(column for _, column in frame.items())
+    dtypes = [_hash_dtype(column.dtype) for column in columns]
+    return repr(_list_table_names(table)), dtypes, list(map(_hash_column, columns))
+
+
+def _list_table_names(table: Any) -> list[Any]:
+    names = [name for axis in table.axes for name in axis.names]
+    return [table.name, *names] if table.ndim == 1 else names
+
+
+def _hash_dtype(dtype: Any) -> Any:
+    """The equality of unordered categories ignores their order, which gives the codes."""
+    return (dtype, _hash_column(dtype.categories)) if hasattr(dtype, "categories") else dtype
 
 
 def _hash_column(column: Any) -> Any:
@@ -369,14 +381,21 @@ def _describe_iterator(value: Any) -> Description | None:
     read = _read_generator_position if value_type is GeneratorType else _read_fields
     # The first read of a generator creates its frame object, to which it then refers.
     read(value)
-    # A generator also refers to its module's globals.
-    sources = [
-        source
-        for source in gc.get_referents(value)
-        if hasattr(type(source), "__next__") or is_generator(source) or type(source) is np.ndarray
-    ]
+    sources = [item for item in gc.get_referents(value) if _is_iterator_state(value, item)]
     children = ((UNORDERED_LABEL, source) for source in sources)
     return Description(children, None, True, functools.partial(read, value))
+
+
+def _is_iterator_state(iterator: Any, referent: Any) -> bool:
+    """Whether `next(iterator)` may change `referent`. Any local of a generator may change."""
+    if type(iterator) is GeneratorType and (frame := iterator.gi_frame):
+        others = frame, frame.f_code, frame.f_globals, frame.f_builtins
+        return not any(referent is other for other in others)
+    return (
+        hasattr(type(referent), "__next__")
+        or is_generator(referent)
+        or type(referent) is np.ndarray
+    )
 
 
 def _read_generator_position(generator: Any) -> Any:

@@ -38,7 +38,6 @@ from seqmail._native import (
     watch_every_turn,
 )
 from seqmail._object_graph import (
-    CONTAINER_TYPES,
     DEFINITION_TYPES,
     UNORDERED_LABEL,
     format_item_label,
@@ -92,17 +91,14 @@ class _ContainerWatch:
                 self._ignored_names = {*self._ignored_names, key}
                 continue
             label = f".{key}" if is_namespace else format_item_label(key, index)
-            if not self._is_lazy_value(key, before, after, is_namespace):
+            if not (is_namespace and self._is_lazy_attribute(key, before, after)):
                 changed_path = changed_path or (*path, label)
             scan.add_globals([Global((*path, label), after)])
         return changed_path
 
-    def _is_lazy_value(self, key: Any, before: Any, after: Any, is_namespace: bool) -> bool:
+    def _is_lazy_attribute(self, key: Any, before: Any, after: Any) -> bool:
         """Whether every process gets `after` when it first needs it."""
         owner = self._owner.value
-        if not is_namespace:
-            factory = owner.default_factory if isinstance(owner, defaultdict) else None
-            return before is _ABSENT and factory is not None and _is_default(after, factory())
         if before is _ABSENT and type(getattr(type(owner), key, None)) is functools.cached_property:
             return True
         # A library's object notes something for itself, as a scikit-learn vectorizer does.
@@ -368,11 +364,6 @@ def _iterate_containers(owner: Global, description: Description) -> Iterator[Any
         yield owner.value
 
 
-def _is_default(value: Any, default: Any) -> bool:
-    is_container = type(value) is type(default) and isinstance(value, CONTAINER_TYPES)
-    return _is_equivalent(default, value) or (is_container and not (value or default))
-
-
 def are_equivalent(old: list[Any], new: list[Any]) -> bool:
     return len(old) == len(new) and all(map(_is_equivalent, old, new))
 
@@ -402,6 +393,8 @@ def _describe_change(path: Path) -> str:
         remedy += ", or call requires_grad_(False) if only its grad changes"
     if is_instance_of_library(value, "scipy.sparse", "spmatrix", "sparray"):
         remedy += ", or call its sum_duplicates() where it is created if a read has sorted it"
+    if isinstance(scan.find_value(path[:-1]), defaultdict):
+        remedy += ", or use get() if a read has added the key to the defaultdict"
     if is_generator(value):
         remedy = "Draw from context.random, or from a generator in an attribute of the actor"
     return (

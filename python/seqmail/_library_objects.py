@@ -173,7 +173,7 @@ def hash_array(value: Any) -> Any:
     plain = _remove_broadcast(np.asarray(value))
     is_bytes = plain.flags.c_contiguous and not plain.dtype.hasobject and plain.size > 1000
     memory: Any = plain.ravel().view(np.uint8) if is_bytes else plain.tobytes()
-    return value.shape, zlib.crc32(memory)
+    return value.shape, plain.dtype.str, zlib.crc32(memory)
 
 
 def read_file_position(file: Any) -> Any:

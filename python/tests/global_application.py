@@ -93,6 +93,13 @@ def count_uses(uses: list[int] = []) -> Iterator[None]:  # noqa: B006
     yield
 
 
+def iterate_batches() -> Iterator[int]:
+    positions = [0]
+    while True:
+        positions[0] += 1
+        yield positions[0]
+
+
 def iterate_phases() -> Iterator[str]:
     while True:
         yield "encode"
@@ -177,10 +184,8 @@ MASKED, READ_ONLY = np.ma.masked_array(np.ones(3), False), pd.Series([1.0]).to_n
 ORDER, RANKS, FLAGS = dict.fromkeys("ab"), collections.OrderedDict(a=1, b=2), {"waiting": True}
 CYCLE, PHASES = itertools.cycle("ab"), iterate_phases()
 list(itertools.islice(zip(CYCLE, PHASES, strict=False), 3))
-RATES, PAIRS = (
-    collections.defaultdict[int, float](lambda: 0.5),
-    collections.defaultdict[int, Any](tuple),
-)
+LAYERS, BATCHES = pd.DataFrame({"name": pd.Categorical(["L2", "L4"])}), iterate_batches()
+next(BATCHES)
 SPLINE = scipy.interpolate.CubicSpline([0, 1, 2], [0, 1, 4])
 TREE, MESH = scipy.spatial.KDTree(np.eye(3)), scipy.spatial.Delaunay([[0, 0], [0, 1], [1, 0]])
 TEXT, SOURCE = io.StringIO("a\nb"), Path(__file__).open()  # noqa: SIM115

@@ -4,7 +4,6 @@ import dataclasses
 import decimal
 import functools
 import uuid
-from collections import defaultdict
 from typing import Any
 
 import numpy as np
@@ -49,7 +48,6 @@ HOLDERS = {
     ".mean()": Holder(create_series().ewm(2)),
     ".max()": Holder(create_series().resample("2D")),
     "(POINTS[0])": Holder(np.vectorize(abs, otypes=[float])),
-    "[0]['absent']": Holder((defaultdict(list), np.poly1d([1, 2]))),
     "[0].divide(1, 3)": Holder((decimal.Context(), np.poly1d([1, 2]))),
     "(x0=[0.5, 0.5])": Holder(
         functools.partial(optimize.minimize, optimize.rosen, bounds=optimize.Bounds(0, 1))
