@@ -28,6 +28,18 @@ The generator in `python/tests/test_graph_round_trips.py` writes files with pand
 that the error names, and requires the right graph in the end. On the first version, 12 of 4,500 files loaded wrongly and 162 ended in an error without a remedy.
 `SEQMAIL_GRAPH_SEEDS` sets the number of seeds.
 
+## After an independent test
+
+| Misread | Options | Choice |
+|-|-|-|
+| `columns=(0, 1)` selected the row index | Count as `iloc` does; always refuse indexes beside a row index; refuse where both counts fit | The last. `iloc` would silently shift released programs, and Rust has only indexes. `has_index` confirms the count. |
+| The names `1,0` or `0,2` were taken as ordered | Keep ascending numbers; only the listed ordinals | Only `0,1` and `1,2`. A partition or a misplaced `weight` leaves the others. |
+| `# pre -> post` was a header of three columns | Reject it as a header; refuse the file | Refuse. Without a header, `# source weight target` would lose its order. |
+| The first edge `source sink 3` was a header | | A row with attributes is no header, and one with a number needs numeric ids below it. |
+| `source,delay,partner` with the delays `1.0` | | The third column may hold ids if it has the notation of either other one. |
+| `NA` became a node | Accept it in quotes; refuse it | Refuse it until `has_text_ids`. Only some writers quote, and others quote everything. |
+| Arrow casts a directory to its first file's schema | | Unify the schemas. |
+
 ## What remains
 
 `docs/limits.md` lists the rare readings that are not considered.

@@ -62,7 +62,7 @@ class LoadOptions(NamedTuple):
 
 def read_edges(path: Path, options: LoadOptions) -> Edges:
     if path.is_dir():
-        return _load_table(_read_parquet_directory(path), options)
+        return _load_table(_read_parquet_directory(path, options), options)
     decompress = _DECOMPRESSORS.get(path.suffix.lower())
     suffix = Path(path.stem if decompress else path).suffix.lower()
     # Python opens the file, so that a run keeps it as a startup file.
@@ -82,12 +82,28 @@ def read_edges(path: Path, options: LoadOptions) -> Edges:
         return _read_text(stream, options)
 
 
-def _read_parquet_directory(directory: Path) -> Any:
+def _read_parquet_directory(directory: Path, options: LoadOptions) -> Any:
     for path in sorted(directory.rglob("*")):
         if path.is_file():
             # Arrow opens files natively, which a run would not keep as startup files.
             path.open("rb").close()
-    table = _call_library("pandas", "read_parquet", directory)
+    dataset = _call_library("pyarrow.dataset", "dataset", directory, partitioning="hive")
+    schemas = [fragment.physical_schema for fragment in dataset.get_fragments()]
+    is_partitioned = any(set(dataset.schema.names) - set(schema.names) for schema in schemas[:1])
+    columns = *(() if options.columns is None else options.columns), options.weight
+    if is_partitioned and not all(isinstance(column, str | None) for column in columns):
+        raise ValueError(
+            "partitioning has changed the order of the columns; pass names among "
+            f"{dataset.schema.names} as columns and weight"
+        )
+    try:
+        # Arrow would cast every file to the schema of the first.
+        schema = _call_library(
+            "pyarrow", "unify_schemas", [dataset.schema, *schemas], promote_options="permissive"
+        )
+    except TypeError as error:
+        raise ValueError(f"each column must have one type in all files: {error}") from None
+    table = _call_library("pandas", "read_parquet", directory, schema=schema)
     if table.empty:
         raise ValueError("the directory has no Parquet file with edges")
     return table
@@ -180,5 +196,5 @@ def _parse_attribute(text: str, name: Column | None) -> float | None:
     return None
 
 
-def _call_library(module_name: str, name: str, *arguments: Any) -> Any:
-    return getattr(importlib.import_module(module_name), name)(*arguments)
+def _call_library(module_name: str, name: str, *arguments: Any, **options: Any) -> Any:
+    return getattr(importlib.import_module(module_name), name)(*arguments, **options)

@@ -98,6 +98,7 @@ def _find_sparse_entries(matrix: Any) -> tuple[tuple[Any, ...], NDArray[Any]]:
 def _find_dense_entries(matrix: Any) -> tuple[tuple[Any, ...], NDArray[Any]]:
     dense = np.asarray(matrix)
     if dense.dtype.kind not in "biufc":
+        check_plain_numbers("matrix", dense)
         dense = dense.astype(float)
     is_visible = ~matrix.mask if np.ma.isMaskedArray(matrix) else np.True_
     markers = {"0": dense == 0, "NaN": np.isnan(dense), "infinity": np.isinf(dense)}
@@ -240,8 +241,10 @@ def _split_columns(table: Any) -> tuple[list[str], list[Any]]:
         raise TypeError(f"edge 0 must be a row with a source and a target, not {rows[0]!r}")
     # Dictionaries, the series of `DataFrame.iterrows`, or the named tuples of `itertuples`
     if hasattr(rows[0], "keys"):
-        labels = list(rows[0].keys())
-        return list(map(str, labels)), [[row[label] for row in rows] for label in labels]
+        rows = [row if type(row) is dict else dict(row) for row in rows]
+        labels = list(dict.fromkeys(label for row in rows for label in row))
+        columns = [[row.get(label, np.nan) for row in rows] for label in labels]
+        return list(map(str, labels)), columns
     return list(getattr(rows[0], "_fields", ())), list(zip(*rows, strict=True))
 
 

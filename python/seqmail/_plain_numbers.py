@@ -14,11 +14,11 @@ _FLAT_SEQUENCE_TYPES = str, bytes, bytearray, memoryview, array.array
 
 def check_plain_numbers(name: str, values: Any) -> None:
     """Raises `TypeError` if `np.asarray` or `float` would drop a part of the argument `name`."""
-    if description := describe_dropped_part(values):
+    if description := describe_dropped_part(values, keeps_times=False):
         raise TypeError(f"{name} must not have a value {description}")
 
 
-def describe_dropped_part(values: Any) -> str | None:
+def describe_dropped_part(values: Any, *, keeps_times: bool = True) -> str | None:
     """The result follows "a value". `values` may be nested sequences."""
     pending, visited = [values], dict[int, Any]()
     while pending:
@@ -29,6 +29,8 @@ def describe_dropped_part(values: Any) -> str | None:
         # The columns of a data frame have their units in their dtypes.
         dtypes: Any = value.dtypes if hasattr(type(value), "dtypes") else None
         for holder in value, *(dtypes if hasattr(dtypes, "iloc") else [dtypes]):
+            if not keeps_times and _is_time(holder):
+                return "that is a date or a duration; pass a number in the expected unit"
             if (unit := get_unit(holder)) is not None:
                 return f"that has the unit {unit}; pass its magnitude in the expected unit"
         if isinstance(value, np.ndarray) and (names := list(get_subclass_attributes(value))):
@@ -44,7 +46,9 @@ def describe_dropped_part(values: Any) -> str | None:
 
 
 def is_plain_type(value_type: type) -> bool:
-    return value_type in ATOM_TYPES or issubclass(value_type, np.generic)
+    return value_type in ATOM_TYPES or (
+        issubclass(value_type, np.generic) and value_type not in (np.timedelta64, np.datetime64)
+    )
 
 
 def get_unit(value: Any) -> Any:

@@ -19,6 +19,7 @@ from seqmail._edges import (
     list_index_names,
 )
 from seqmail._native import MAX_GRAPH_KEY, Graph
+from seqmail._plain_numbers import check_plain_numbers
 
 
 class Topology:
@@ -42,6 +43,8 @@ class Topology:
         self._graph = Graph(sources, targets)
         self._weights: NDArray[Any] | None = None
         if converted.weights is not None:
+            # An Arrow or categorical column shows a time only as an array.
+            check_plain_numbers("weights", converted.weights)
             if converted.weights.dtype.kind == "c":
                 raise TypeError("weights must be real numbers, not complex ones")
             _, indexes = np.unique(_encode_edges(sources, targets), return_inverse=True)
@@ -80,7 +83,8 @@ class Topology:
 
         Args:
             path: The file or directory.
-            columns: The names or indexes of the source and the target.
+            columns: The names or indexes of the source and the target. In an edge list, a row index
+                is column 0.
             weight: The column or the edge attribute with the weights, by default `weight`.
             rows: Whether the rows of a matrix are the sources or the targets.
             skipped_line_count: How many lines to ignore at the start.
@@ -88,7 +92,7 @@ class Topology:
             has_repeated_header: Whether a later copy of the header is a header too.
             has_index: Whether each row starts with an index, which the header may not name.
             has_comments: Whether `#`, `%` and `//` start comments, and not fields.
-            has_text_ids: Whether the ids are text even if they are numbers.
+            has_text_ids: Whether the ids are text even if they are numbers or `NA`.
             delimiter: The character between fields. With `" "`, two spaces enclose an empty field.
             decimal_mark: `"."` or `","`. The other one is the thousands separator.
             is_adjacency_list: Whether each row has a source and all its targets.

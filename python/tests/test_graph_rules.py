@@ -13,6 +13,7 @@ import scipy.io
 import scipy.sparse
 
 from seqmail import Topology
+from seqmail._plain_numbers import check_plain_numbers
 from seqmail._topology import build_placement_graph
 from unit_application import Quantity, Seconds, UnitArray
 
@@ -48,6 +49,16 @@ def load_text(directory: Path, text: str, **options: Any) -> Topology:
         ("from,to\n7,A,B\n7,B,C\n", INDEXED, TEXT_EDGES),
         ("from,to\n2,10,0.5\n10,3,0.5\n", UNINDEXED, EDGES),
         ("from,to\n2,10,4\n10,3,4\n", {"columns": (0, 1), **UNINDEXED}, EDGES),
+        (",i,j\n0,2,10\n1,10,3\n", {"columns": (1, 2)}, EDGES),
+        (",i,j,k\n0,2,10,4\n1,10,3,4\n", {"columns": (1, 2), **INDEXED}, EDGES),
+        (",j\n2,10\n10,3\n", {"columns": (0, 1), **HEADED}, EDGES),
+        # Direction words
+        ("source sink {'weight': 3}\n", {}, [("source", "sink", 3)]),
+        ("a sink {}\nsource sink {}\n", {}, [("a", "sink"), ("source", "sink")]),
+        ("kind,source,target,0\ngap,2,10,4\ngap,10,3,4\n", {}, EDGES),
+        ("# pre -> post\n2 10 4\n10 3 4\n", {"columns": (0, 1)}, EDGES),
+        ("# pre weight post\n1 0.5 5\n2 0.25 5\n", {}, WEIGHTED_EDGES),
+        ("from,to\nEU,NA\n", TEXT, [("EU", "NA")]),
         # Columns by name
         ("# i j count\n2 10 4\n10 3 7\n", BY_NAME, EDGES),
         ("i,j,w\n2.0,1e+01,0.5\n10.0,3.0,0.5\n", BY_NAME, EDGES),
@@ -161,6 +172,23 @@ def test_edge_list_loads_as_written(
         ("i,j\n7.20576E+17,7.20575E+17\n", BY_NAME, "has lost its last digits"),
         ("i;j\n7,20576E+17;7,20575E+17\n", BY_NAME, "line 2"),
         ("i,j\n0,1\n2,NA\nNA,10\n10,3\n", BY_NAME, 'line 3: the target "NA"'),
+        (",i,j\n0,2,10\n", {"columns": (0, 1), **HEADED}, "row index is column 0.*`has_index`"),
+        (",k,i,j\n0,4,2,10\n", {"columns": (1, 2)}, "row index is column 0.*`has_index`"),
+        (",0,1,2\n0,2,10,4\n", {"weight": 2}, "row index is column 0.*`has_index`"),
+        ('"i" "j"\n"1" 2 10\n', {"columns": (0, 1)}, "row index is column 0.*`has_index`"),
+        ("i j\n1 2 10\n", {"columns": (0, 1), **INDEXED, **HEADED}, "other columns from 1"),
+        ("1,0\n2,10\n", HEADED, "cannot tell the source and the target"),
+        ("# pre -> post\n5 7 2\n", {}, '"->" may name a column'),
+        ("pre -> post\n5 7 2\n", {}, '"->" may name a column'),
+        ("# pre onto post\n5 7 2\n", {}, '"onto" may name a column'),
+        ("source sink 3\nsource a 2\n", {}, "line 1: .*`has_header`"),
+        ("source,delay_ms,target_cell\n5,1,7.0\n", {}, "cannot tell the source and the target"),
+        ("source,delay_ms,partner\n5,1.0,7\n", {}, "three columns may hold ids"),
+        *(
+            (f"from,to\nA,B\n{marker},B\n", {}, "line 3: .* a missing value.*`has_text_ids`")
+            for marker in ("NA", "#N/A", "#REF!", "\\N", "nan")
+        ),
+        ("A B NULL\n", {"is_adjacency_list": True}, "may be an id or a missing value"),
         ("a,b\n1,2\n", BY_NAME, 'there is no column "i"'),
         ("A B\nB C\n", {}, "has_header"),
         ("A pp B\nB pp C\n", {"has_header": False}, "`columns`"),
@@ -357,6 +385,41 @@ def test_partitioned_parquet_directory(tmp_path: Path, partition_column: str) ->
     frame.to_parquet(directory := tmp_path / "edges.parquet", partition_cols=[partition_column])
     (directory / "_SUCCESS").touch()
     assert list_edges(Topology.load(directory, weight="syn_count")) == [(1, 5, 3), (2, 5, 4)]
+
+
+def test_partitioning_does_not_reverse_the_edges(tmp_path: Path) -> None:
+    pd.DataFrame(EDGES, columns=["0", "1"]).to_parquet(tmp_path, partition_cols=["0"])
+    with pytest.raises(ValueError, match="cannot tell the source and the target"):
+        Topology.load(tmp_path)
+    with pytest.raises(ValueError, match="partitioning has changed the order"):
+        Topology.load(tmp_path, columns=(0, 1))
+    assert list_edges(Topology.load(tmp_path, columns=("0", "1"))) == EDGES
+
+
+def test_every_file_or_row_contributes_its_columns(tmp_path: Path) -> None:
+    first_row, second_row = {"source": 1, "target": 5}, {"source": 2, "target": 5, "weight": 0.5}
+    pd.DataFrame([second_row]).to_parquet(tmp_path / "part-1.parquet")
+    for fields, expected in [({}, [np.nan, 0.5]), ({"weight": 3}, [3, 0.5])]:
+        pd.DataFrame([first_row | fields]).to_parquet(tmp_path / "part-0.parquet")
+        for topology in Topology.load(tmp_path), Topology([first_row | fields, second_row]):
+            np.testing.assert_equal(topology.weights, expected)
+    pd.DataFrame([first_row | {"weight": True}]).to_parquet(tmp_path / "part-0.parquet")
+    with pytest.raises(ValueError, match="one type in all files"):
+        Topology.load(tmp_path)
+
+
+def test_time_is_not_a_plain_number() -> None:
+    delay = np.timedelta64(2, "ns")
+    column = pd.Series([delay])
+    for weights in ([delay], column, column.astype("category"), column + pd.Timestamp(0)):
+        with pytest.raises(TypeError, match="a date or a duration"):
+            Topology({"source": [1], "target": [5], "weight": weights})
+    with pytest.raises(TypeError, match="a date or a duration"):
+        Topology(nx.DiGraph([(1, 5, {"weight": delay})]))
+    with pytest.raises(TypeError, match="a date or a duration"):
+        Topology.from_matrix([[delay]])
+    with pytest.raises(TypeError, match="a date or a duration"):
+        check_plain_numbers("delay", delay)
 
 
 def test_weights_with_a_unit_are_refused() -> None:

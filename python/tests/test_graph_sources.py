@@ -80,8 +80,13 @@ def test_tables_and_graphs(ids: list[Any]) -> None:
 )
 def test_table_files(tmp_path: Path, ids: list[Any], name: str, write: Callable[..., None]) -> None:
     write(build_frame(ids), path := tmp_path / name)
-    assert_expected(Topology.load(path), ids[:5])
-    named = Topology.load(path, columns=("post_root_id", "pre_root_id"), weight="count")
+    options: dict[str, Any] = {}
+    if "NA" in ids and path.suffix not in (".parquet", ".feather"):
+        with pytest.raises(ValueError, match=r"may be an id or a missing value.*`has_text_ids`"):
+            Topology.load(path)
+        options["has_text_ids"] = True
+    assert_expected(Topology.load(path, **options), ids[:5])
+    named = Topology.load(path, columns=("post_root_id", "pre_root_id"), weight="count", **options)
     assert named.get_in_neighbors(4).tolist() == [2]
     assert named.get_in_weights(4).tolist() == [14]
 
@@ -131,7 +136,8 @@ def test_graph_file_keeps_ids_and_weights_when_made_symmetric(tmp_path: Path) ->
     [
         ("a b\nb c\n", "may be an edge or a header"),
         ("source,target\nAVAL,\nAVAR,AVAL\n", "line 2: the target is missing"),
-        ("source,target\nNA,NA\n1,2\n2,3\n", "line 3"),
+        ("source,target\nNA,NA\n1,2\n2,3\n", "line 2"),
+        ("source,target\nA,B\n1,2\n2,3\n", "line 3"),
         ("source,target\n1,2\n2,x\n", "line 3"),
         ("source,target\n720575940600000001.0,2\n", "has lost its last digits"),
     ],

@@ -1,7 +1,7 @@
 //! Chooses the source, the target and the weight among a table's columns.
 
-use super::direction::{find_direction, find_named_columns, normalize_name};
-use super::fields::parse_number;
+use super::direction::{find_direction, find_named_columns, has_direction_word, normalize_name};
+use super::fields::{is_attributes, parse_number};
 use super::{EdgeColumn, RowOptions};
 
 /// Columns that never hold ids. `unnamed0` is pandas' index after one more round trip.
@@ -53,12 +53,35 @@ impl RowOptions {
         Ok(Some([source.find_index(names)?, target.find_index(names)?]))
     }
 
+    pub(super) fn has_column_names(&self) -> bool {
+        self.columns.is_some() && self.get_column_indexes().is_none()
+    }
+
     /// Whether `fields` has the names in `columns`, or else names a source and a target.
     pub(super) fn has_id_names(&self, fields: &[String]) -> bool {
-        match self.columns.is_some() && self.get_column_indexes().is_none() {
+        match self.has_column_names() {
             true => self.resolve_columns(fields).is_ok(),
-            false => find_named_columns(fields).is_some(),
+            false => {
+                find_named_columns(fields).is_some()
+                    && !fields.iter().any(|field| is_attributes(field.as_bytes()))
+            }
         }
+    }
+
+    /// An index in `columns` or `weight` counts a row index, which a data frame's `iloc` does not.
+    pub(super) fn check_column_indexes(&self, names: &[String]) -> Result<(), String> {
+        let columns = self.columns.iter().flatten().chain(&self.weight);
+        let mut indexes = columns.filter_map(|column| column.find_index(&[]).ok());
+        let remedy = match self.has_index {
+            Some(true) if indexes.any(|index| index == 0) => "count the other columns from 1",
+            None if names.first().is_some_and(String::is_empty)
+                && indexes.max().is_some_and(|index| index + 1 < names.len()) =>
+            {
+                "check that they count it, and set `has_index`"
+            }
+            _ => return Ok(()),
+        };
+        Err(format!("for indexes in `columns` and `weight`, the row index is column 0; {remedy}"))
     }
 
     /// Lists the columns that may hold ids. `names` is empty without a header.
@@ -84,7 +107,10 @@ pub fn choose_columns(names: &[String], candidates: &[usize]) -> Result<[usize; 
         ));
     };
     let pair = [first, second];
-    find_direction(pair.map(|index| names.get(index).map_or("", String::as_str)))
+    let get_name = |index: usize| names.get(index).map_or("", String::as_str);
+    let is_directed = |index: &usize| has_direction_word(get_name(*index));
+    find_direction(pair.map(get_name))
+        .filter(|_| pair.iter().all(is_directed) || !candidates[2..].iter().any(is_directed))
         .map(|order| order.map(|index| pair[index]))
         .ok_or_else(|| {
             format!(

@@ -1,7 +1,5 @@
 //! What the names of columns say about the direction of edges, in files and data frames alike.
 
-use super::fields::parse_number;
-
 /// The words that give a column's direction, as in `FromNodeId` or `sender_id`.
 const SOURCE_WORDS: &[&str] =
     &["source", "src", "from", "sender", "sending", "pre", "presynaptic", "origin"];
@@ -30,17 +28,12 @@ const ORDINALS: [[&str; 2]; 4] = [["0", "1"], ["1", "2"], ["a", "b"], ["u", "v"]
 /// `None` if the direction is not certain.
 pub fn find_direction(names: [&str; 2]) -> Option<[usize; 2]> {
     let [first, second] = names;
-    let has_direction = |name| {
-        split_words(name)
-            .iter()
-            .any(|word| is_among(word, SOURCE_WORDS) || is_among(word, TARGET_WORDS))
-    };
-    let is_ordinal = names.iter().all(|name| name.is_empty() || parse_number(name).is_some())
+    let is_ordinal = names == ["", ""]
         || find_differing_words(first, second)
             .is_some_and(|words| ORDINALS.iter().any(|ordinals| words == *ordinals));
-    let is_in_order = (is_ordinal && !has_direction(first))
-        || (is_key_name(first, SOURCE_WORDS) && !has_direction(second))
-        || (is_key_name(second, TARGET_WORDS) && !has_direction(first));
+    let is_in_order = (is_ordinal && !has_direction_word(first))
+        || (is_key_name(first, SOURCE_WORDS) && !has_direction_word(second))
+        || (is_key_name(second, TARGET_WORDS) && !has_direction_word(first));
     find_directed_columns(&names).or(is_in_order.then_some([0, 1]))
 }
 
@@ -79,6 +72,12 @@ pub fn has_reversed_direction(text: &str) -> bool {
     };
     find(TARGET_WORDS).zip(find(SOURCE_WORDS)).is_some_and(|(target, source)| target < source)
         || words.windows(2).any(|pair| pair == ["to", "from"])
+}
+
+pub fn has_direction_word(name: &str) -> bool {
+    split_words(name)
+        .iter()
+        .any(|word| is_among(word, SOURCE_WORDS) || is_among(word, TARGET_WORDS))
 }
 
 pub fn normalize_name(name: &str) -> String {

@@ -8,7 +8,7 @@ use super::header::{Head, starts_with_numbers};
 use super::ids::{IdInterner, KeyWidths};
 use super::layout::{LAYOUT_ADVICE, Layout, describe_field_count};
 use super::lines::{Line, LineReader, quote_text};
-use super::numbers::{NumberFormat, may_be_number};
+use super::numbers::NumberFormat;
 use super::shape::Shape;
 use super::{EdgeSink, RowOptions, TopologyError};
 
@@ -222,7 +222,7 @@ impl<S: EdgeSink> RowParser<'_, S> {
         let result = if field.is_empty() {
             return Err(format!("the {name} is missing"));
         } else if self.layout.has_text_ids {
-            self.text_ids.intern_id(field, |id| !(allows_text_ids && may_be_number(id)))
+            self.text_ids.intern_id(field, !allows_text_ids)
         } else {
             let key = self.numbers.parse_key(field, line_number);
             key.and_then(|key| self.key_widths.check_key(key, field).map(|()| key))

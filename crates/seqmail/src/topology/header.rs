@@ -1,7 +1,7 @@
 //! Finds the header of an edge list. `journal/design/edge-lists.md` has the reasons for the rules.
 
 use super::columns::may_be_pandas_header;
-use super::direction::{find_directed_columns, has_reversed_direction};
+use super::direction::{find_directed_columns, find_named_columns, has_reversed_direction};
 use super::fields::{DELIMITERS, Splitter, WHITESPACE, has_delimiter, is_attributes, parse_number};
 use super::lines::{Line, quote_text};
 use super::numbers::{is_missing_value, may_be_number};
@@ -135,8 +135,15 @@ impl Head<'_> {
             }
         };
         let has_numeric_ids = columns.iter().all(|index| has_number(fields, *index));
-        if is_header || (self.options.has_id_names(fields) && !has_other_header) {
+        if is_header {
             Some(true)
+        } else if self.options.has_id_names(fields) && !has_other_header {
+            // `source sink 3` is also an edge of a flow network with text ids.
+            let may_be_edge = !self.options.has_column_names()
+                && fields.iter().any(|field| may_be_number(field))
+                && find_named_columns(fields)
+                    .is_some_and(|columns| !columns.iter().all(is_name_of_number));
+            (!may_be_edge).then_some(true)
         } else {
             (has_other_header || fields.iter().any(is_value) || (has_numeric_ids && !is_numbered))
                 .then_some(false)

@@ -5,6 +5,8 @@ use std::collections::HashMap;
 use rustc_hash::FxHashMap;
 
 use super::Topology;
+use super::lines::CELL_ERRORS;
+use super::numbers::{is_missing_value, may_be_number};
 
 /// The digit count with which each key was written, or 0.
 #[derive(Default)]
@@ -42,17 +44,15 @@ impl KeyWidths {
 pub struct IdInterner(HashMap<String, u64>);
 
 impl IdInterner {
-    /// `is_text` checks each new id. The error follows the field's value.
-    pub fn intern_id(
-        &mut self,
-        field: &[u8],
-        is_text: impl Fn(&str) -> bool,
-    ) -> Result<u64, String> {
+    /// Unless `is_declared_text`, an id must have no other reading. The error follows the field's value.
+    pub fn intern_id(&mut self, field: &[u8], is_declared_text: bool) -> Result<u64, String> {
         let id = str::from_utf8(field).map_err(|_| "is not UTF-8; save the file as UTF-8")?;
         if let Some(index) = self.0.get(id) {
             return Ok(*index);
-        } else if !is_text(id) {
+        } else if !is_declared_text && may_be_number(id) {
             return Err("is a number, and the first row's ids are not".to_owned());
+        } else if !is_declared_text && (is_missing_value(id) || CELL_ERRORS.contains(&id)) {
+            return Err("may be an id or a missing value".to_owned());
         }
         let index = self.0.len() as u64;
         self.0.insert(id.to_owned(), index);

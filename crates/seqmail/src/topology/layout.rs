@@ -1,7 +1,7 @@
 //! What the header and the first edge say about the rows of an edge list.
 
-use super::columns::choose_columns;
-use super::direction::find_named_columns;
+use super::columns::{choose_columns, is_other_name};
+use super::direction::{find_named_columns, normalize_name};
 use super::fields::{WHITESPACE, is_attributes};
 use super::header::{Head, Row};
 use super::numbers::may_be_number;
@@ -80,9 +80,11 @@ impl Layout {
 
     fn assign_columns(&mut self, first_row: &[String], options: &RowOptions) -> Result<(), String> {
         let (names, count) = (&self.names, self.field_count);
-        let columns = match options.resolve_columns(names)?.or(find_named_columns(names)) {
-            Some(columns) => columns,
-            None => {
+        options.check_column_indexes(names)?;
+        let columns = match (options.resolve_columns(names)?, find_named_columns(names)) {
+            (Some(columns), _) => columns,
+            (None, Some(columns)) => self.check_names_between(columns).map(|()| columns)?,
+            (None, None) => {
                 self.id_candidates = options.list_id_candidates(names, first_row);
                 let columns = choose_columns(names, &self.id_candidates)?;
                 let is_empty = |index: &usize| names.is_empty() && first_row[*index].is_empty();
@@ -104,6 +106,18 @@ impl Layout {
             )),
             _ => Ok(()),
         }
+    }
+
+    /// In `pre -> post` or the comment `pre onto post`, the middle word names no column.
+    fn check_names_between(&self, [source, target]: [usize; 2]) -> Result<(), String> {
+        let may_be_prose = |name: &&String| match normalize_name(name).is_empty() {
+            true => !name.is_empty(),
+            false => self.header_index.is_none() && !is_other_name(name),
+        };
+        let names = &self.names[source.min(target) + 1..source.max(target)];
+        names.iter().find(may_be_prose).map_or(Ok(()), |name| {
+            Err(format!("{name:?} may name a column or be part of a title; set `columns`"))
+        })
     }
 }
 

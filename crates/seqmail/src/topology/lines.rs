@@ -7,6 +7,9 @@ use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
 use super::TopologyError;
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+/// A cell with a failed formula is a bad id, and skipping it as a comment would lose an edge.
+pub const CELL_ERRORS: [&str; 7] =
+    ["#N/A", "#REF!", "#VALUE!", "#DIV/0!", "#NAME?", "#NUM!", "#NULL!"];
 
 #[derive(Clone, Default)]
 pub struct Line {
@@ -108,9 +111,6 @@ impl Line {
 
     /// Returns the text after the marker, if the line is a comment.
     pub fn get_comment(&self) -> Option<&[u8]> {
-        /// A cell with a failed formula is a bad key, and skipping it would lose an edge.
-        const CELL_ERRORS: [&str; 7] =
-            ["#N/A", "#REF!", "#VALUE!", "#DIV/0!", "#NAME?", "#NUM!", "#NULL!"];
         match self.text.trim_ascii_start() {
             text @ [b'#', ..]
                 if CELL_ERRORS.iter().any(|name| text.starts_with(name.as_bytes())) =>

@@ -6,7 +6,7 @@ use super::TopologyError;
 /// readings is an error that names it.
 #[derive(Clone, Debug, Default)]
 pub struct EdgeListOptions {
-    /// The indexes, from 0, of the source column and the target column.
+    /// The indexes, from 0, of the source column and the target column. A row index is column 0.
     pub columns: Option<[usize; 2]>,
     /// How many lines to ignore at the start.
     pub skipped_line_count: u64,
@@ -50,7 +50,8 @@ pub struct RowOptions {
     pub reads_weights: bool,
     /// By default, the column named `weight`.
     pub weight: Option<EdgeColumn>,
-    /// Whether the ids are text even if they are numbers. With `None`, they are all numbers or all text.
+    /// Whether the ids are text even if they are numbers or `NA`. With `None`, they are all numbers
+    /// or all other text.
     pub has_text_ids: Option<bool>,
 }
 

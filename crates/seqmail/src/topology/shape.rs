@@ -40,20 +40,21 @@ impl Shape {
             self.max_id = self.max_id.max(edge[0]).max(edge[1]);
         }
         self.row_count += 1;
-        let [_, second, ref others @ ..] = layout.id_candidates[..] else { return Ok(()) };
+        let [first, second, ref others @ ..] = layout.id_candidates[..] else { return Ok(()) };
         if layout.empty_columns.iter().any(|index| !row.get_field(*index).is_empty()) {
             return Err("the first row leaves one of these fields empty; set `columns`".to_owned());
         }
         if let Some(index) =
             others.first().filter(|_| !self.has_third_weight && !layout.has_attributes)
         {
-            let (id, field) = (row.get_field(second), row.get_field(*index));
+            let (ids, field) =
+                ([first, second].map(|index| row.get_field(index)), row.get_field(*index));
             let is_digits = |field: &[u8]| field.iter().all(u8::is_ascii_digit);
             let is_number = may_be_number(&String::from_utf8_lossy(field));
             // One program writes both ids in one notation.
             let may_be_id = match layout.has_text_ids {
                 true => !field.is_empty() && (!is_number || self.has_numeric_text_ids),
-                false => parse_key(field).is_ok() && is_digits(field) == is_digits(id),
+                false => parse_key(field).is_ok() && ids.map(is_digits).contains(&is_digits(field)),
             };
             self.has_third_id |= may_be_id;
             self.has_third_weight |= is_number && !may_be_id;
