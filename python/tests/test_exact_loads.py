@@ -321,11 +321,15 @@ class Layer:
     pass
 
 
+class LateCell(Cell):
+    """A process checks a class in its first set, so no other test may use this one."""
+
+
 def test_set_whose_hashes_depend_on_an_address_is_refused_in_a_later_save() -> None:
     layer = Layer()
-    recorder = record([Cell((layer, 0)), set()])
-    recorder.actor.value[1].update(Cell((layer, index)) for index in range(2))
-    with pytest.raises(seqmail.StateError, match=r"the set self.value\[1\] holds .* Cell"):
+    recorder = record([LateCell((layer, 0)), set()])
+    recorder.actor.value[1].update(LateCell((layer, index)) for index in range(2))
+    with pytest.raises(seqmail.StateError, match=r"the set self.value\[1\] holds .* LateCell"):
         recorder.save()
 
 
