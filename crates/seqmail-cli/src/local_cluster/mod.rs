@@ -102,6 +102,14 @@ impl LocalCluster {
         self.command_hooks.push(hook);
     }
 
+    /// Writes a new cluster file with the same addresses, as another creation requires.
+    pub fn replace_cluster_file(&mut self) -> Result<()> {
+        let path = self.get_cluster_file_path();
+        fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
+        self.cluster_file = ClusterFile::generate(self.cluster_file.get_addresses().to_vec())?;
+        Ok(self.cluster_file.save_new(&path)?)
+    }
+
     pub fn get_cluster_file(&self) -> &ClusterFile {
         &self.cluster_file
     }

@@ -28,6 +28,7 @@ pub fn restore_run(testbed: &mut Testbed, random: &mut Rng, machine: usize) -> R
     let mut listed_machines = 0..testbed.cluster.get_machine_count() - SPARE_MACHINE_COUNT;
     testbed.faulty_machines.extend(&machines);
     machines.into_iter().try_for_each(|machine| wipe_machine(testbed, machine))?;
+    testbed.cluster.replace_cluster_file()?;
     testbed.connect_again()?;
     let is_listed = listed_machines.contains(&machine);
     listed_machines.try_for_each(|machine| testbed.cluster.restart(machine))?;
