@@ -61,3 +61,12 @@ Three equal forks of a checkpoint with 500 modules applied a new learning rate a
 - **The checkpoint may lack some of the earlier input,** whose hook then needs steps. Releasing them for good would bring the race back
   without an error, and an error would refuse every fork of a run that streams its input. So those steps run to their end, and are held
   again for `on_continue`.
+
+## Counterexamples from an independent test
+
+- **A paused actor.** Rule 2 took every actor without voters for a removed one, so an actor that pauses and sets a timer ran 20 of 100 steps, with status 0.
+  A recipient with a timer now keeps its votes required. Counting any timer of the cluster was rejected: a clock voter's timer would then defeat the remedy `set_voters({})`.
+- **A long lead or a higher step rate.** With inputs of 100 and 60 frames and a lead of 50, the recipient ran 110 steps, so its 40 queued votes were "beyond the input".
+  The model of rule 3 had only leads of up to 3, and did not count such votes as stuck. A vote is now required while its recipient waits, directly or through other actors,
+  only for a shorter input. Failing whenever connected inputs differ was rejected, because it fails correct models with mixed rates.
+  Treating a layer that votes faster than it steps as a sensor was not built: the stored history cannot tell it from explicit steps with a lead.

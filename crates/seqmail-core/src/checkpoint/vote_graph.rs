@@ -1,15 +1,16 @@
 //! The voters and queued votes of a cut, and the rule for the votes that a finished run may have.
 //!
-//! A vote may stay if its recipient has removed its voters, or if it is from a step and is for a
-//! step beyond the input. `docs/launching.md` states the rule for users.
+//! A vote may stay if its recipient has removed its voters and has no timer, or if it is from a step
+//! and its recipient has had the whole input. `docs/launching.md` states the rule for users.
 
 #[cfg(test)]
 mod tests;
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{ActorRecord, Queue};
 use crate::id::{ActorId, GroupId};
@@ -43,6 +44,7 @@ struct Vertex {
     /// The step after the last one that it has run. Below its next step if it has skipped steps.
     end_step: u64,
     summary: VoteSummary,
+    has_timers: bool,
 }
 
 /// A pair's votes for its recipient's next step and later ones.
@@ -89,6 +91,7 @@ impl VoteGraph {
             progress,
             end_step,
             summary: history.map(|history| history.summary).unwrap_or_default(),
+            has_timers: !actor.timers.is_empty(),
         };
     }
 
@@ -129,14 +132,18 @@ impl VoteGraph {
     /// Returns the votes that may not stay.
     pub fn list_required_votes(&self, application: &Application) -> Vec<Queue> {
         let input_lengths = self.compute_input_lengths();
+        let awaited_lengths = self.compute_awaited_lengths();
         let find_required_votes = |queue: &VoteQueue| {
             let [voter, recipient] =
                 [queue.voter, queue.recipient].map(|index| &self.vertices[index as usize]);
             let Range { start, end } = queue.steps;
+            let input_length = input_lengths[queue.recipient as usize];
+            // A lead or a higher step rate can take a recipient beyond an input that it still lacks.
+            let awaits_shorter_input = awaited_lengths[queue.recipient as usize]
+                .is_some_and(|length| Some(length) < input_length);
             let required_end = if recipient.may_keep_any_vote(voter, application) {
                 start
-            } else if queue.is_numbered && voter.has_steps() {
-                let input_length = input_lengths[queue.recipient as usize];
+            } else if queue.is_numbered && voter.has_steps() && !awaits_shorter_input {
                 let outside_steps = voter.find_votes_outside_steps(recipient.id.group);
                 let has_outside_vote = outside_steps.start.max(start) < outside_steps.end.min(end);
                 (input_length.unwrap_or(voter.end_step)).max(if has_outside_vote {
@@ -191,6 +198,37 @@ impl VoteGraph {
         roots.iter().map(|root| lengths[*root as usize]).collect()
     }
 
+    /// Returns, by index, the longest input whose end an actor waits for, directly or through the
+    /// voters that it waits for.
+    fn compute_awaited_lengths(&self) -> Vec<Option<u64>> {
+        let queued_pairs: FxHashSet<_> =
+            self.queues.iter().map(|queue| (queue.voter, queue.recipient)).collect();
+        let (mut waiters, mut input_ends) = (vec![Vec::new(); self.vertices.len()], Vec::new());
+        for (recipient, vertex) in (0..).zip(&self.vertices) {
+            for &voter in
+                vertex.voters.iter().filter(|it| !queued_pairs.contains(&(**it, recipient)))
+            {
+                if self.vertices[voter as usize].has_steps() {
+                    waiters[voter as usize].push(recipient);
+                } else {
+                    input_ends.push((Reverse(vertex.end_step), recipient));
+                }
+            }
+        }
+        input_ends.sort_unstable();
+        let mut lengths = vec![None; self.vertices.len()];
+        for (Reverse(length), index) in input_ends {
+            let mut stack = vec![index];
+            while let Some(index) = stack.pop() {
+                if lengths[index as usize].is_none() {
+                    lengths[index as usize] = Some(length);
+                    stack.extend(&waiters[index as usize]);
+                }
+            }
+        }
+        lengths
+    }
+
     fn find_index(&mut self, id: ActorId) -> u32 {
         *self.indexes.entry(id).or_insert_with(|| {
             self.vertices.push(Vertex { id, ..Vertex::default() });
@@ -210,11 +248,14 @@ impl Vertex {
         !self.voters.is_empty() || has_step_vote
     }
 
-    /// Whether it has removed its voters, or has never set any and `voter` is a reduction.
+    /// Whether it has removed its voters, or has never set any and `voter` is a reduction. A timer
+    /// may set them again.
     fn may_keep_any_vote(&self, voter: &Self, application: &Application) -> bool {
         let is_unused_result =
             self.progress.next_step == 0 && application.is_reduction(voter.id.group);
-        self.voters.is_empty() && (self.summary.has_set_voters || is_unused_result)
+        self.voters.is_empty()
+            && !self.has_timers
+            && (self.summary.has_set_voters || is_unused_result)
     }
 
     /// Returns the steps of `group` for which a message or a timer may have voted, after this

@@ -178,7 +178,7 @@ fn describe_backlog(backlog: &Backlog, limits: &RunLimits, app: &App) -> String 
         text += &format!(
             "\n- {count} votes are queued for steps that have not run, {example}. If they are \
              input, another voter of the recipient has sent too few. Otherwise call `set_voters` \
-             with no voter in its last step, or declare {STOP_STEPS}."
+             with no voter in its last step and cancel its timers, or declare {STOP_STEPS}."
         );
     }
     if let Some(actor) = backlog.iter_actors_with_steps(limits).next() {

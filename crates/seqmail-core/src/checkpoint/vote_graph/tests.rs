@@ -7,8 +7,8 @@ use fastrand::Rng;
 use crate::checkpoint::{ActorRecord, Backlog, BacklogCounter, Delivery, DeliveryKind, Record};
 use crate::id::ActorId;
 use crate::turn::{
-    Application, Group, Placement, StepProgress, Vote, VoteHistory, VoteLead, VoteSource, VoteStep,
-    VoteSummary,
+    Application, Group, Pacing, Placement, StepProgress, Timer, Vote, VoteHistory, VoteLead,
+    VoteSource, VoteStep, VoteSummary,
 };
 
 const CELL_GROUP: u16 = 1;
@@ -240,6 +240,28 @@ fn any_vote_may_stay_once_its_recipient_has_removed_its_voters() {
     assert_eq!((cut.count_required_votes(), cut.measure_backlog().vote_count), (0, 6));
     cut.get_cell(1).vote_history.as_mut().unwrap().summary.has_set_voters = false;
     assert_eq!(cut.count_required_votes(), 6);
+}
+
+#[test]
+fn votes_of_a_paused_actor_with_a_timer_may_not_stay() {
+    let mut cut = build_stopped_layer(7, |_| VoteStep::Counted);
+    cut.get_cell(1).voters.clear();
+    cut.get_cell(1).timers.push(Timer { id: 0, due: 0, pacing: Pacing::None, delay: None });
+    assert_eq!(cut.count_required_votes(), 6);
+}
+
+#[test]
+fn votes_beyond_the_input_may_not_stay_while_a_shorter_input_stops_their_recipient() {
+    // Cells 0 and 1 have sensors. Cell 3 combines them, and gets the second through cell 2.
+    for (short_count, lead, expected) in [(60, 50, 40), (99, 1, 1), (100, 50, 0)] {
+        let edges = [(0, 3, lead), (1, 2, lead), (2, 3, 0)];
+        let model = Model {
+            cell_count: 4,
+            edges: edges.map(|(voter, recipient, lead)| Edge { voter, recipient, lead }).into(),
+            frame_counts: [(0, 100), (1, short_count)].into(),
+        };
+        assert_eq!(model.build_cut(&model.run_steps()).count_required_votes(), expected);
+    }
 }
 
 #[test]
