@@ -30,6 +30,8 @@ pub struct NodeStatus {
     pub declared_addresses: Vec<String>,
     /// The generations whose conflict with the node's own keeps it from accepting sends.
     pub conflicting_generations: BTreeSet<u64>,
+    /// The shards that can continue from this node's copies, in the history of its table.
+    pub complete_shards: Vec<ShardId>,
     /// Whether a partner has seen this node's disk ahead of what this run of the process recovered.
     pub has_lost_writes: bool,
     /// The node is not admitted, and knows of a commit that the history of its table lacks.
@@ -44,6 +46,18 @@ pub struct NodeStatus {
     pub metrics: Box<NodeMetrics>,
     /// The shards of which this node is the running primary.
     pub shards: Vec<ShardStatus>,
+}
+
+/// Returns how many of `shard_count` shards have no complete copy at a node of `generation` among
+/// `statuses`. They would stay stopped if the generations that conflict with it were discarded.
+pub fn count_missing_shards<'a>(
+    statuses: impl Iterator<Item = &'a NodeStatus>,
+    generation: u64,
+    shard_count: usize,
+) -> usize {
+    let statuses = statuses.filter(|status| status.get_generation() == generation);
+    let shards: BTreeSet<_> = statuses.flat_map(|status| &status.complete_shards).collect();
+    shard_count.saturating_sub(shards.len())
 }
 
 impl NodeStatus {

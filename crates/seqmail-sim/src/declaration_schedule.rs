@@ -4,10 +4,11 @@
 
 use std::time::Duration;
 
+use seqmail_core::format::client::Administration;
 use seqmail_core::id::{ActorId, ShardId};
 use seqmail_core::placement::MAX_FORK_COUNT;
 
-use crate::checker::Violation;
+use crate::checker::{Violation, ensure};
 use crate::config::WorldConfig;
 use crate::random::{Draw, Rng, millis};
 use crate::runner::{SeedReport, run_scenario};
@@ -26,7 +27,9 @@ pub(crate) fn run_declaration_seed(seed: u64, mut rng: Rng) -> SeedReport {
     use LastObservation::*;
     let is_member_cut_off = rng.bool();
     let mut config = WorldConfig::draw(seed);
-    config.node_counts = vec![1; if is_member_cut_off { 3 } else { 2 }];
+    let has_stopped_shards = !is_member_cut_off && rng.u8(..3) == 0;
+    let machine_count = if has_stopped_shards { 5 } else { 2 + usize::from(is_member_cut_off) };
+    config.node_counts = vec![1; machine_count];
     config.workload.amplification_probability = 0.0;
     let script = |world: &mut World| {
         world.set_operator(true);
@@ -42,6 +45,9 @@ pub(crate) fn run_declaration_seed(seed: u64, mut rng: Rng) -> SeedReport {
             let observation = [Absence, EmptyDisk, Declaration][rng.usize(..3)];
             let delay = rng.draw_duration(millis(300), millis(8000));
             return run_cut_off_member(world, observation, delay);
+        } else if has_stopped_shards {
+            let shard = ShardId(rng.u16(..world.get_table().shard_map.shard_count));
+            return run_branch_with_stopped_shard(world, shard);
         }
         let replacement_count = [0, 0, 1, 9, MAX_FORK_COUNT / 2][rng.usize(..5)];
         run_old_disk_branch(world, rng.bool(), replacement_count)
@@ -132,6 +138,43 @@ pub fn run_old_disk_branch(
     world.wait_until_redundant()?;
     assert_eq!(world.get_node_id(1), node_id, "the disk with the accepted sends is set aside");
     world.check_convergence()
+}
+
+/// Of five machines, the two replicas of `shard` are wrongly declared lost, and the other three continue
+/// from old disks. The replicas then return. Their copies depend on commits that the branch lacks, so
+/// the command refuses to discard their generation, and `shard` stays stopped if that happens anyway.
+pub fn run_branch_with_stopped_shard(world: &mut World, shard: ShardId) -> Result<(), Violation> {
+    commit_to_every_shard(world)?;
+    // The old disks must have no work left, whose turns the checkers would see twice.
+    world.check_convergence()?;
+    let replica_ids = world.get_assignment(shard).complete;
+    let (replicas, others): (Vec<_>, Vec<_>) =
+        (0..5).partition(|node| replica_ids.contains(&world.get_node_id(*node)));
+    let copies: Vec<_> = others.iter().map(|node| (*node, world.copy_disk(*node))).collect();
+    commit_to_every_shard(world)?;
+    world.run_for(millis(1000))?;
+    let clients: Vec<_> = (0..world.get_config().client_count).map(Fault::KillClient).collect();
+    world.inject_all(clients.into_iter().chain((0..5).map(Fault::PowerLoss)))?;
+    world.allow_branches();
+    for (node, copy) in copies {
+        world.restore_disk(node, copy);
+        world.lift(&Fault::PowerLoss(node))?;
+    }
+    replica_ids.into_iter().for_each(|node_id| world.declare_lost(node_id));
+    world.run_until("the other shards continue", |world| {
+        let table = world.get_table();
+        let mut assignments = table.assignments.iter();
+        table.get_generation() > 0 && assignments.all(|it| it.is_active() || it.primary.is_none())
+    })?;
+    replicas.iter().try_for_each(|node| world.lift(&Fault::PowerLoss(*node)))?;
+    world.check_conflict()?;
+    let missing_count = world.count_missing_shards(world.get_generation(others[0]));
+    ensure!(missing_count > 0, Recovery, "the branch claims a copy of shard {shard}");
+    world.apply_administration(Administration::DiscardGeneration { generation: 0 })?;
+    world.run_for(millis(10_000))?;
+    let primary = world.get_assignment(shard).primary;
+    ensure!(primary.is_none(), Recovery, "shard {shard} continues from a discarded copy");
+    Ok(())
 }
 
 /// Restarts two voters, the second with an empty disk. Each time adds two forks to every shard.

@@ -122,7 +122,13 @@ fn check_conflicts(_: &Report, cluster: &ClusterStatus) -> Vec<Finding> {
         } else {
             format_names(&addresses)
         };
-        format!("generation {generation} is at {location}")
+        match cluster.count_missing_shards(generation) {
+            0 => format!("generation {generation} is at {location}"),
+            count => format!(
+                "generation {generation} is at {location}, and cannot be kept while it has no copy of \
+                 {count} shards there"
+            ),
+        }
     };
     let findings = cluster.list_conflicts().into_iter().map(|pair @ [earlier, later]| {
         let text = format!(
@@ -141,6 +147,9 @@ fn check_diverged_nodes(_: &Report, cluster: &ClusterStatus) -> Vec<Finding> {
         let (state, detail) = match divergence.generation {
             Some(generation) if !divergence.is_discarded => {
                 (Health::Failed, format!("they belong to generation {generation}, and stay in {journal}"))
+            }
+            _ if !table.is_excluded(*node_id) && divergence.has_lost_commit() => {
+                (Health::Failed, "restore a checkpoint from before the loss".into())
             }
             _ if !table.is_excluded(*node_id) => {
                 (Health::Healthy, "the node drops them when it rejoins, and keeps its other data".into())

@@ -132,16 +132,17 @@ fn apply_shard_report(assignment: &mut Assignment, report: ShardReport) {
 
 /// Records what the node has beyond the forks of `table`, and returns whether it is admitted.
 ///
-/// Records that may never have committed are dropped like any such tail. A node has a commit
-/// here only once that is discarded. It then stays out, so that its journal is preserved, unless a
-/// shard cannot continue without its copy.
+/// Records that may never have committed are dropped like any such tail. A node with a commit stays
+/// out even if a shard has no other copy, because that copy may depend on the commit.
 fn check_lost_records(table: &Table, next: &mut Table, request: &JoinRequest) -> bool {
     let JoinRequest { hello, lost_records, .. } = request;
     let has_lost_commit = lost_records.iter().any(|records| records.is_committed);
     let (machine, records) = (hello.machine.clone(), lost_records.clone());
     let divergence = Divergence { machine, records, generation: None, is_discarded: false };
     record_divergence(next, hello.node_id, divergence);
-    !table.is_excluded(hello.node_id) && (!has_lost_commit || table.is_copy_needed(hello.node_id))
+    !(has_lost_commit
+        || table.is_excluded(hello.node_id)
+        || table.has_rejected_history(hello.node_id))
 }
 
 fn record_divergence(table: &mut Table, node_id: NodeId, divergence: Divergence) {

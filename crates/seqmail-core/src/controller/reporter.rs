@@ -46,6 +46,8 @@ pub(crate) struct Reporter {
 pub(crate) struct ReportInput {
     pub is_joined: bool,
     pub is_table_durable: bool,
+    /// The node's admission would let shards accept sends on nodes that do not know of the conflict.
+    pub has_unrecorded_conflict: bool,
     pub shards: Vec<(ShardId, Epoch, ShardReport)>,
     pub floors: Option<FloorReport>,
 }
@@ -111,7 +113,8 @@ impl Reporter {
         config: &NodeConfig,
         links: &mut Links,
     ) {
-        let ReportInput { is_joined, is_table_durable, shards, floors } = input;
+        let ReportInput { is_joined, is_table_durable, has_unrecorded_conflict, shards, floors } =
+            input;
         let timeout = config.timeouts.failure.max(self.get_startup_timeout(now, table));
         let mut suspects = find_suspects(now, timeout, links, table);
         let is_usable =
@@ -128,7 +131,7 @@ impl Reporter {
             let member = table.members.get(&config.node_id);
             let is_rejected = table.is_excluded(config.node_id)
                 || member.is_some_and(|it| it.supersedes(&hello, links.get_last_join_version()));
-            join = (is_ready && !is_rejected).then(|| JoinRequest {
+            join = (is_ready && !is_rejected && !has_unrecorded_conflict).then(|| JoinRequest {
                 hello,
                 fork_version: table.recovery.fork_version,
                 lost_records: self.lost_records.clone(),

@@ -624,6 +624,7 @@ fn build_status() -> NodeStatus {
         has_lost_commit: false,
         declared_addresses: Vec::new(),
         conflicting_generations: Default::default(),
+        complete_shards: Vec::new(),
         has_lost_writes: true,
         node_id: NODE,
         incarnation: INCARNATION,

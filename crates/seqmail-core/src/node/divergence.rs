@@ -15,7 +15,7 @@ impl Node {
     pub(super) fn handle_peer_administration(&mut self, peer: NodeId, request: Administration) {
         match (&request, &self.tables.table) {
             (Administration::RecordConflict(report), Some(table)) => {
-                if self.tables.conflicts.handle_report(report, table) {
+                if self.tables.conflicts.handle_report(report, table, &mut self.storage) {
                     self.tables.is_changed = true;
                     self.links.send_to_partners(&PeerMessage::Administer(request.clone()));
                 }
@@ -30,6 +30,18 @@ impl Node {
             _ => {}
         }
         self.controller.handle_administration(request);
+    }
+
+    pub(super) fn list_complete_shards(&self) -> Vec<ShardId> {
+        let node_id = self.config.node_id;
+        let table = self.tables.table.as_ref().filter(|it| !it.has_rejected_history(node_id));
+        let shards = self.shards.iter().filter(|local| {
+            table.and_then(|table| table.get_assignment(local.id)).is_some_and(|entry| {
+                entry.complete.contains(&node_id)
+                    && local.replica.copy.log.image.position >= entry.floor
+            })
+        });
+        shards.map(|local| local.id).collect()
     }
 }
 

@@ -97,7 +97,7 @@ impl Node {
             self.reporter.contact_seed(now, &self.config, &mut self.links);
         }
         if let Some(table) = &self.tables.table {
-            self.tables.conflicts.send_reports(now, table, &mut self.links);
+            self.tables.conflicts.send_reports(now, table, &mut self.links, &self.storage);
         }
         self.controller.handle_tick(now, &self.tables, &self.config, &mut self.links);
         let delivery_count = self.received_count + self.outbox.routed_count;
@@ -235,6 +235,7 @@ impl Node {
         let input = ReportInput {
             is_joined: self.is_joined,
             is_table_durable: self.storage.is_table_durable(),
+            has_unrecorded_conflict: self.tables.has_unrecorded_conflict(),
             shards,
             floors: self.evidence.build_report(table),
         };

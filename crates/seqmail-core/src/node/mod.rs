@@ -194,7 +194,7 @@ impl Node {
             meter: Meter::new(now.monotonic),
             clocks: PeerClocks::default(),
             application,
-            tables: TableCopy::new(recovered.table),
+            tables: TableCopy::new(recovered.table, recovered.conflicts),
             is_joined: false,
             join_versions: Vec::new(),
             fenced_peers: BTreeSet::new(),
@@ -366,6 +366,7 @@ impl Node {
             conflicting_generations: (self.tables.table.iter())
                 .flat_map(|table| self.tables.conflicts.list_generations(table))
                 .collect(),
+            complete_shards: self.list_complete_shards(),
             has_lost_writes: self.evidence.has_lost_writes(),
             has_lost_commit: !self.is_joined && self.reporter.has_lost_commit(),
             table_version: self.tables.get_version(),

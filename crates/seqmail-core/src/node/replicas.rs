@@ -86,6 +86,7 @@ impl Node {
             }
             Some(Owner::Consensus) => self.controller.request_checkpoint(),
             Some(Owner::Evidence) => self.evidence.write_checkpoint(&mut self.storage),
+            Some(Owner::Conflicts) => self.tables.conflicts.store_record(&mut self.storage),
             Some(Owner::Crashes) => self.crashes.store_ledger(&mut self.storage),
             None => {}
         }

@@ -60,8 +60,10 @@ impl Node {
         request: SnapshotRequest,
     ) {
         let reply = match request {
+            // The client learns of a conflict only from the table.
             SnapshotRequest::Take { min_table_version, .. }
-                if self.tables.get_version() < min_table_version =>
+                if self.tables.get_version() < min_table_version
+                    || self.tables.has_unrecorded_conflict() =>
             {
                 None
             }

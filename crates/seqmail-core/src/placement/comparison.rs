@@ -30,8 +30,8 @@ impl Table {
         let generation = self.get_generation();
         let records = self.list_commits_missing_from(other, disk);
         let divergence = other.recovery.diverged_nodes.get(&disk.node_id);
-        let is_discarded = !other.is_up(disk.node_id)
-            && divergence.is_some_and(|it| it.is_discarded && it.generation == Some(generation));
+        let is_discarded =
+            divergence.is_some_and(|it| it.is_discarded && it.generation == Some(generation));
         if is_discarded || (records.is_empty() && !other.lacks_graph_of(self)) {
             Comparison::Adopt
         } else if other.get_generation() == generation

@@ -7,41 +7,69 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use super::{Divergence, LostRecords, Table, get_generation};
 use crate::format::client::{Administration, ConflictReport};
 use crate::format::peer::{PeerMessage, TableMessage};
 use crate::link::Links;
+use crate::storage::Storage;
 use crate::time::Instant;
 
 const CONFLICT_REPORT_INTERVAL: Duration = Duration::from_millis(200);
+
+/// The conflicts that a node journals, because its table cannot record them without a quorum.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct ConflictRecord {
+    /// That of the node's table. The record is void in any other.
+    generation: u64,
+    /// For each rejected generation that conflicts with the node's, the commits that it lacks.
+    lacking_commits: BTreeMap<u64, Vec<LostRecords>>,
+    /// The first report from another node of a conflict with each generation.
+    reports: BTreeMap<u64, ConflictReport>,
+}
 
 /// All of it is void once the node's table is of a later generation.
 #[derive(Default)]
 pub(crate) struct Conflicts {
     /// The highest rejected version of each generation.
     rejected_versions: BTreeMap<u64, u64>,
-    /// For each rejected generation that conflicts with the node's, the commits that it lacks.
-    lacking_commits: BTreeMap<u64, Vec<LostRecords>>,
-    /// The conflicts that other nodes have found. The table cannot record them without a quorum.
-    reported_generations: BTreeSet<u64>,
+    record: ConflictRecord,
     /// The operator's requests, until a generation records them.
     pub discarded_generations: BTreeSet<u64>,
     next_report_at: Instant,
 }
 
 impl Conflicts {
+    /// Ignores a `record` of another generation than `generation`, which is that of the node's table.
+    pub fn new(generation: u64, record: Option<ConflictRecord>) -> Self {
+        let record = record.filter(|record| record.generation == generation);
+        let record = record.unwrap_or(ConflictRecord { generation, ..Default::default() });
+        Self { record, ..Self::default() }
+    }
+
+    pub fn store_record(&self, storage: &mut Storage) {
+        storage.append_conflicts(&self.record);
+    }
+
     /// Returns the other generations that conflict with that of `table`.
     pub fn list_generations(&self, table: &Table) -> BTreeSet<u64> {
-        let generations = (self.lacking_commits.keys().chain(&self.reported_generations))
-            .chain(&table.recovery.conflicting_generations);
+        let generations = self.iter_generations().chain(&table.recovery.conflicting_generations);
         generations.copied().filter(|generation| *generation != table.get_generation()).collect()
     }
 
     /// Whether the node must refuse sends and run no turn.
     pub fn has_conflict(&self, table: &Table) -> bool {
-        !(self.lacking_commits.is_empty()
-            && self.reported_generations.is_empty()
-            && table.recovery.conflicting_generations.is_empty())
+        !table.recovery.conflicting_generations.is_empty() || self.has_unrecorded_conflict(table)
+    }
+
+    /// Whether a node or a client with `table` may not know of a conflict that this node knows of.
+    pub fn has_unrecorded_conflict(&self, table: &Table) -> bool {
+        self.iter_generations().any(|it| !table.recovery.conflicting_generations.contains(it))
+    }
+
+    fn iter_generations(&self) -> impl Iterator<Item = &u64> {
+        self.record.lacking_commits.keys().chain(self.record.reports.keys())
     }
 
     /// A later version of a rejected generation may have commits, so it is compared again.
@@ -58,27 +86,47 @@ impl Conflicts {
         rejected.chain(&self.discarded_generations).copied().collect()
     }
 
-    /// `lacking_commits` is `None` if the table of `version` has no commit of its own.
-    pub fn reject_version(&mut self, version: u64, lacking_commits: Option<Vec<LostRecords>>) {
+    pub fn reject_version(&mut self, version: u64) {
         let generation = get_generation(version);
-        if !self.rejected_versions.contains_key(&generation) {
+        if self.rejected_versions.insert(generation, version).is_none() {
             tracing::warn!(generation, "rejected a table that lacks commits of this node");
-        }
-        self.rejected_versions.insert(generation, version);
-        if let Some(records) = lacking_commits
-            && self.lacking_commits.insert(generation, records).is_none()
-        {
-            tracing::error!(generation, "stopped, because two histories conflict; see `status`");
-            self.next_report_at = Instant::default();
         }
     }
 
+    /// Records that the rejected `generation` lacks `records`, and has commits of its own. Returns
+    /// whether that conflict is new to this node.
+    pub fn add_conflict(
+        &mut self,
+        generation: u64,
+        records: Vec<LostRecords>,
+        storage: &mut Storage,
+    ) -> bool {
+        let is_new = self.record.lacking_commits.insert(generation, records).is_none();
+        if is_new {
+            tracing::error!(generation, "stopped, because two histories conflict; see `status`");
+            self.store_record(storage);
+            self.next_report_at = Instant::default();
+        }
+        is_new
+    }
+
     /// Returns whether `report` is about the generation of `table`, and is new to this node.
-    pub fn handle_report(&mut self, report: &ConflictReport, table: &Table) -> bool {
-        report.find_other_generation(table.get_generation()).is_some_and(|other| {
-            !table.recovery.discarded_generations.contains(&other)
-                && self.reported_generations.insert(other)
-        })
+    pub fn handle_report(
+        &mut self,
+        report: &ConflictReport,
+        table: &Table,
+        storage: &mut Storage,
+    ) -> bool {
+        let Some(other) = report.find_other_generation(table.get_generation()) else {
+            return false;
+        };
+        let is_new = !table.recovery.discarded_generations.contains(&other)
+            && !self.record.reports.contains_key(&other);
+        if is_new {
+            self.record.reports.insert(other, report.clone());
+            self.store_record(storage);
+        }
+        is_new
     }
 
     /// Ignores a `generation` that is in no conflict with that of `table`.
@@ -89,8 +137,14 @@ impl Conflicts {
     }
 
     /// Tells the controller members of a superseded generation, which they may never meet, and both
-    /// histories of a conflict.
-    pub fn send_reports(&mut self, now: Instant, table: &Table, links: &mut Links) {
+    /// histories of a conflict, once that would survive a power loss.
+    pub fn send_reports(
+        &mut self,
+        now: Instant,
+        table: &Table,
+        links: &mut Links,
+        storage: &Storage,
+    ) {
         let superseded = self.list_superseded_generations(table);
         let mut versions = self.rejected_versions.iter().rev();
         if let Some((_, &version)) = versions.find(|(generation, _)| {
@@ -101,15 +155,27 @@ impl Conflicts {
                 links.send(controller, message, vec![]);
             }
         }
-        if self.lacking_commits.is_empty() || now < self.next_report_at {
+        if self.iter_generations().next().is_none()
+            || now < self.next_report_at
+            || !storage.is_table_durable()
+        {
             return;
         }
         self.next_report_at = now + CONFLICT_REPORT_INTERVAL;
+        // The node that found the conflict may be gone.
+        for (other, report) in &self.record.reports {
+            if !table.recovery.conflicting_generations.contains(other) {
+                for &controller in &table.controllers {
+                    let request = Administration::RecordConflict(report.clone());
+                    links.send(controller, PeerMessage::Administer(request), vec![]);
+                }
+            }
+        }
         let linked = links.iter_links().filter(|(_, link)| link.get_hello().is_some());
         let mut peers: BTreeSet<_> = linked.map(|(peer, _)| peer).collect();
         peers.extend(&table.controllers);
         let hello = links.get_node_hello().clone();
-        for (&rejected_generation, records) in &self.lacking_commits {
+        for (&rejected_generation, records) in &self.record.lacking_commits {
             let report = ConflictReport {
                 node_id: hello.node_id,
                 generation: table.get_generation(),

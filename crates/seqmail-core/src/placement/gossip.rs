@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::collections::vec_deque::Iter;
 use std::time::Duration;
 
-use super::conflicts::Conflicts;
+use super::conflicts::{ConflictRecord, Conflicts};
 use super::{Comparison, DiskPositions, Table, TableDelta, get_generation};
 use crate::config::NodeConfig;
 use crate::format::peer::{PeerMessage, TableMessage};
@@ -50,8 +50,9 @@ pub(crate) struct TableCopy {
 }
 
 impl TableCopy {
-    pub fn new(table: Option<Table>) -> Self {
-        Self { is_changed: table.is_some(), table, ..Self::default() }
+    pub fn new(table: Option<Table>, record: Option<ConflictRecord>) -> Self {
+        let conflicts = Conflicts::new(table.as_ref().map_or(0, Table::get_generation), record);
+        Self { is_changed: table.is_some(), table, conflicts, ..Self::default() }
     }
 
     pub fn get_version(&self) -> u64 {
@@ -65,6 +66,10 @@ impl TableCopy {
     /// Whether the node must refuse sends and run no turn.
     pub fn has_conflict(&self) -> bool {
         self.table.as_ref().is_some_and(|table| self.conflicts.has_conflict(table))
+    }
+
+    pub fn has_unrecorded_conflict(&self) -> bool {
+        self.table.as_ref().is_some_and(|table| self.conflicts.has_unrecorded_conflict(table))
     }
 
     /// Adopts `table` if the node has none.
@@ -86,7 +91,7 @@ impl TableCopy {
         if table.version > current.version
             && table.validate().is_ok()
             && get_identity(current) == get_identity(&table)
-            && self.check_history(&table, read_positions)
+            && self.check_history(&table, read_positions, storage)
         {
             self.replace_table(table, storage);
         }
@@ -103,7 +108,7 @@ impl TableCopy {
         let fork_version = delta.recovery.as_ref().map(|recovery| recovery.fork_version);
         if fork_version.is_some_and(|version| version != current.recovery.fork_version) {
             let mut next = current.clone();
-            if !next.apply_delta(&delta) || !self.check_history(&next, read_positions) {
+            if !next.apply_delta(&delta) || !self.check_history(&next, read_positions, storage) {
                 return;
             }
         }
@@ -170,7 +175,7 @@ impl TableCopy {
                 if get_generation(version) > self.get_generation()
                     && !self.conflicts.is_rejected(version)
                 {
-                    self.conflicts.reject_version(version, None);
+                    self.conflicts.reject_version(version);
                 }
             }
             TableMessage::Request { known_version } => {
@@ -231,20 +236,27 @@ impl TableCopy {
     }
 
     /// Returns whether the node may adopt `next`, and otherwise records why not.
-    fn check_history(&mut self, next: &Table, read_positions: PositionReader<'_>) -> bool {
+    fn check_history(
+        &mut self,
+        next: &Table,
+        read_positions: PositionReader<'_>,
+        storage: &mut Storage,
+    ) -> bool {
         let Some(current) = &self.table else { return true };
         if next.recovery.fork_version == current.recovery.fork_version {
             return true;
         } else if self.conflicts.is_rejected(next.version) {
             return false;
         }
-        let lacking_commits = match current.compare_with(next, &read_positions()) {
+        match current.compare_with(next, &read_positions()) {
             Comparison::Adopt => return true,
-            Comparison::Supersede => None,
-            Comparison::Conflict(records) => Some(records),
-        };
-        self.is_changed |= lacking_commits.is_some() && !self.has_conflict();
-        self.conflicts.reject_version(next.version, lacking_commits);
+            Comparison::Supersede => {}
+            Comparison::Conflict(records) => {
+                self.is_changed |=
+                    self.conflicts.add_conflict(next.get_generation(), records, storage)
+            }
+        }
+        self.conflicts.reject_version(next.version);
         false
     }
 
@@ -259,7 +271,7 @@ impl TableCopy {
     fn record_change(&mut self, previous_generation: u64) {
         (self.is_changed, self.behind_since) = (true, None);
         if self.get_generation() != previous_generation {
-            self.conflicts = Conflicts::default();
+            self.conflicts = Conflicts::new(self.get_generation(), None);
         }
     }
 

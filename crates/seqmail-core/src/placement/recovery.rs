@@ -121,29 +121,24 @@ impl Table {
         self.version - version.max(get_first_version(self.get_generation()))
     }
 
-    /// Whether the node stays out, and sets its journal aside at its next start. It has adopted this
-    /// history although it knows of a commit beyond a fork, and no shard can use its copy.
+    /// Whether the node stays out, and sets its journal aside at its next start. Any of its copies may
+    /// depend on a commit that this history lacks.
     pub fn is_excluded(&self, node_id: NodeId) -> bool {
         let Some(divergence) = self.recovery.diverged_nodes.get(&node_id) else { return false };
-        let is_complete = |entry: &Assignment| entry.complete.contains(&node_id);
-        // A takeover would prefer that copy for its epoch, and overwrite this history.
-        let is_overwritten = |records: &LostRecords| {
-            self.get_assignment(records.shard)
-                .is_some_and(|entry| is_complete(entry) && entry.is_from_other_history(records.end))
+        // A stored table can report a loss of a node that was then admitted, and has current copies.
+        let is_unused = || {
+            !self.is_up(node_id)
+                && self.assignments.iter().all(|it| !it.complete.contains(&node_id))
         };
-        divergence.has_lost_commit()
-            && (divergence.is_discarded || divergence.generation.is_none())
-            && !self.is_up(node_id)
-            && (!self.assignments.iter().any(is_complete)
-                || (divergence.is_discarded && divergence.records.iter().any(is_overwritten)))
+        match divergence.generation {
+            Some(_) => divergence.is_discarded,
+            None => divergence.has_lost_commit() && is_unused(),
+        }
     }
 
-    /// Whether a shard cannot commit without the node's copy.
-    pub(crate) fn is_copy_needed(&self, node_id: NodeId) -> bool {
-        self.assignments.iter().any(|entry| {
-            let is_stopped = entry.primary.is_none() || entry.backup.is_none() || entry.is_halted;
-            is_stopped && entry.complete.contains(&node_id)
-        })
+    /// Whether the node has rejected this history. No shard uses its journal again.
+    pub(crate) fn has_rejected_history(&self, node_id: NodeId) -> bool {
+        self.recovery.diverged_nodes.get(&node_id).is_some_and(|entry| entry.generation.is_some())
     }
 
     /// Whether a restarted replica waits for the floors of all nodes.

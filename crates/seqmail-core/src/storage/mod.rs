@@ -1,7 +1,7 @@
 //! What a node keeps in its journal, and which part of the journal is still needed.
 //!
-//! Each owner (a replica, the table, the Raft member, the evidence, the crash ledger) pins the
-//! journal from its last checkpoint. Truncation asks the owner of the oldest pin for a new one.
+//! Each owner (a replica, the table, the Raft member, the evidence, the crash ledger, the conflicts)
+//! pins the journal from its last checkpoint. Truncation asks the owner of the oldest pin for a new one.
 
 mod checkpoint;
 mod replay;
@@ -25,6 +25,7 @@ use crate::format::peer::FragmentHeader;
 use crate::id::{Position, ShardId};
 use crate::image::Update;
 use crate::journal::{Journal, JournalWrite, Lsn};
+use crate::placement::conflicts::ConflictRecord;
 use crate::placement::{Stored, Table, TableDelta};
 use crate::time::Instant;
 
@@ -64,6 +65,8 @@ enum EntryHeader {
     },
     /// The whole crash ledger.
     Crashes,
+    /// The whole record of conflicts.
+    Conflicts,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -73,6 +76,7 @@ pub(crate) enum Owner {
     Consensus,
     Evidence,
     Crashes,
+    Conflicts,
 }
 
 /// What waits for an entry, and so how long its write may wait for other entries.
@@ -148,7 +152,7 @@ impl Storage {
         self.journal.get_durable_end()
     }
 
-    /// Whether every epoch that the node knows of would survive a power loss.
+    /// Whether every epoch and conflict that the node knows of would survive a power loss.
     pub fn is_table_durable(&self) -> bool {
         self.last_table_lsn.is_none_or(|lsn| self.is_durable(lsn))
     }
@@ -217,6 +221,12 @@ impl Storage {
     pub fn append_table_delta(&mut self, delta: &TableDelta) {
         let body = vec![delta.encode_stored().into()];
         let lsn = self.append_entry(Owner::Table, false, &EntryHeader::TableDelta, body);
+        self.last_table_lsn = Some(lsn);
+    }
+
+    pub fn append_conflicts(&mut self, record: &ConflictRecord) {
+        let body = vec![encode_value(record).into()];
+        let lsn = self.append_entry(Owner::Conflicts, true, &EntryHeader::Conflicts, body);
         self.last_table_lsn = Some(lsn);
     }
 
@@ -314,7 +324,9 @@ impl Storage {
     ) -> Lsn {
         self.raise_priority(match owner {
             Owner::Shard(_) | Owner::Evidence => Priority::Background,
-            Owner::Table | Owner::Consensus | Owner::Crashes => Priority::Immediate,
+            Owner::Table | Owner::Consensus | Owner::Crashes | Owner::Conflicts => {
+                Priority::Immediate
+            }
         });
         let checkpoint_bytes = body.iter().map(Bytes::len).sum();
         self.recent_bytes += checkpoint_bytes;

@@ -12,6 +12,7 @@ use crate::format::crash::CrashMessage;
 use crate::id::{Position, ShardId};
 use crate::image::{FragmentAssembler, ShardImage};
 use crate::journal::{Journal, JournalError, Lsn};
+use crate::placement::conflicts::ConflictRecord;
 use crate::placement::{Stored, Table, TableDelta};
 
 #[derive(Debug, thiserror::Error)]
@@ -43,6 +44,7 @@ pub(crate) struct Recovered {
     /// From the last checkpoint onward.
     pub evidence_entries: Vec<Bytes>,
     pub crashes: CrashMessage,
+    pub conflicts: Option<ConflictRecord>,
 }
 
 struct StoredUpdate {
@@ -119,6 +121,10 @@ impl Storage {
                 EntryHeader::Crashes => {
                     recovered.crashes = reader.read_value()?;
                     storage.pins.insert(Owner::Crashes, pin);
+                }
+                EntryHeader::Conflicts => {
+                    recovered.conflicts = Some(reader.read_value()?);
+                    storage.pins.insert(Owner::Conflicts, pin);
                 }
                 EntryHeader::TableDelta => {
                     if let Some(table) = &mut recovered.table {

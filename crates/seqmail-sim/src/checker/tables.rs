@@ -30,6 +30,14 @@ impl TableChecker {
         }
         self.machines.extend(table.members.iter().map(|(id, entry)| (*id, entry.machine.clone())));
         self.check_assignments(table)?;
+        for (node_id, divergence) in &table.recovery.diverged_nodes {
+            let is_admitted = divergence.generation.is_some() && table.is_up(*node_id);
+            ensure!(
+                !is_admitted,
+                Placement,
+                "version {version} admits a node although {divergence}"
+            );
+        }
         let machines: BTreeSet<_> =
             table.controllers.iter().map(|id| self.machines.get(id)).collect();
         ensure!(

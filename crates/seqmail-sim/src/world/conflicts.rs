@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use seqmail_core::format::client::Administration;
 use seqmail_core::id::NodeId;
+use seqmail_core::status::count_missing_shards;
 
 use super::{Fault, World};
 use crate::checker::{Violation, ensure};
@@ -18,25 +19,46 @@ impl World {
         self.get_status(node_index).expect("the node runs").get_generation()
     }
 
-    /// Runs until every running node reports a conflict. No restart may then end it, or make a node
-    /// change its generation or set its journal aside.
+    /// Runs until every running node reports a conflict. No restart may then end it, also if each
+    /// generation starts alone, or make a node change its generation or set its journal aside.
     pub fn check_conflict(&mut self) -> Result<(), Violation> {
         self.wait_until_none(Self::find_node_without_conflict)?;
         self.run_for(OBSERVATION_TIME)?;
         let disks = self.list_running_disks();
-        for &(node, ..) in &disks {
-            self.inject(Fault::Kill(node))?;
-            self.lift(&Fault::Kill(node))?;
+        let generations: BTreeSet<_> = disks.iter().map(|(.., generation)| *generation).collect();
+        for started in generations.into_iter().map(Some).chain([None]) {
+            let running = self.list_running_disks();
+            self.inject_all(running.iter().map(|(node, ..)| Fault::Kill(*node)))?;
+            for (node, ..) in disks.iter().filter(|disk| started.is_none_or(|it| it == disk.2)) {
+                self.lift(&Fault::Kill(*node))?;
+            }
+            self.run_for(OBSERVATION_TIME)?;
+            let finding = self.find_node_without_conflict();
+            ensure!(
+                finding.is_none(),
+                Recovery,
+                "after a restart, {}",
+                finding.unwrap_or_default()
+            );
         }
-        self.run_for(OBSERVATION_TIME)?;
-        self.wait_until_none(Self::find_node_without_conflict)?;
         let later_disks = self.list_running_disks();
         ensure!(later_disks == disks, Recovery, "a conflict changed {disks:?} to {later_disks:?}");
         Ok(())
     }
 
-    /// Runs until another generation has recorded that `generation` is discarded.
+    /// Returns the number of shards of which no running node of `generation` has a complete copy.
+    pub fn count_missing_shards(&self, generation: u64) -> usize {
+        let statuses: Vec<_> =
+            self.iter_surviving_nodes().filter_map(|node| self.get_status(node)).collect();
+        count_missing_shards(statuses.iter(), generation, self.get_table().assignments.len())
+    }
+
+    /// Runs until another generation has recorded that `generation` is discarded. Fails if the
+    /// command would refuse that.
     pub fn discard_generation(&mut self, generation: u64) -> Result<(), Violation> {
+        let mut others = self.list_running_disks().into_iter().filter(|disk| disk.2 != generation);
+        let is_complete = others.any(|(.., other)| self.count_missing_shards(other) == 0);
+        ensure!(is_complete, Recovery, "only generation {generation} has a copy of some shard");
         tracing::info!(us = self.get_time().0, "discards generation {generation}");
         self.apply_administration(Administration::DiscardGeneration { generation })
     }

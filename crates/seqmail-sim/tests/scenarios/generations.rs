@@ -5,8 +5,8 @@ use std::cell::Cell;
 use seqmail_core::id::ShardId;
 use seqmail_core::placement::{MAX_FORK_COUNT, ShardHealth, get_generation};
 use seqmail_sim::declaration_schedule::{
-    LastObservation, commit_to_every_shard, replace_disk_repeatedly, run_cut_off_member,
-    run_old_disk_branch,
+    LastObservation, commit_to_every_shard, replace_disk_repeatedly, run_branch_with_stopped_shard,
+    run_cut_off_member, run_old_disk_branch,
 };
 use seqmail_sim::{Fault, SendOutcome, World, WorldConfig, assert_scenario};
 
@@ -598,6 +598,42 @@ fn node_without_a_quorum_stops_the_other_generation() {
             world.check_convergence()
         },
     );
+}
+
+/// Only one node of the half with sends has met the other generation, and had no quorum then.
+#[test]
+fn conflict_that_no_table_records_stops_a_generation_that_restarts_alone() {
+    assert_scenario(
+        |seed| WorldConfig::new(seed, 2),
+        |world| {
+            let writer = fork_cluster_with_send(world, false)?;
+            world.inject_all([writer, writer + 2].map(Fault::PowerLoss))?;
+            reconnect_halves(world)?;
+            world.lift(&Fault::PowerLoss(writer))?;
+            world.run_until("the lone node reports the conflict", |world| {
+                world.get_status(writer).is_some_and(|it| !it.conflicting_generations.is_empty())
+            })?;
+            world.run_for(seconds(1))?;
+            world.inject_all([writer, 1 - writer, 3 - writer].map(Fault::PowerLoss))?;
+            let actor = world.add_actor(ShardId(0));
+            let message = world.send(0, &[actor]);
+            [writer, writer + 2].iter().try_for_each(|it| world.lift(&Fault::PowerLoss(*it)))?;
+            world.run_for(seconds(15))?;
+            assert_eq!(world.get_outcome(message), SendOutcome::Unknown);
+            for status in [writer, writer + 2].map(|node| world.get_status(node).unwrap()) {
+                assert!(status.is_joined && !status.conflicting_generations.is_empty());
+            }
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn stopped_shard_does_not_continue_from_a_copy_of_a_discarded_generation() {
+    assert_scenario(build_five_machines, |world| {
+        world.create_cluster()?;
+        run_branch_with_stopped_shard(world, ShardId(0))
+    });
 }
 
 /// The first half loses power as it confirms its send, before its nodes have journaled their floors.

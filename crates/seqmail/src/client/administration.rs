@@ -81,6 +81,14 @@ impl ClusterStatus {
         pairs.filter(|pair| !pair.iter().copied().any(is_discarded)).collect()
     }
 
+    /// Returns the number of shards of which no answering node of `generation` has a complete copy.
+    /// A generation can be kept in a conflict only if that is 0.
+    pub fn count_missing_shards(&self, generation: u64) -> usize {
+        let statuses = self.nodes.iter().chain(&self.duplicate_nodes).flat_map(|node| &node.status);
+        let shard_count = self.table.as_ref().map_or(0, |table| table.assignments.len());
+        seqmail_core::status::count_missing_shards(statuses, generation, shard_count)
+    }
+
     /// Whether the node holds no replica and no controller vote, so that it can be stopped.
     pub fn is_drained(&self, node_id: NodeId) -> bool {
         let statuses = self.nodes.iter().flat_map(|node| &node.status);
@@ -195,14 +203,23 @@ impl Client {
     }
 
     /// Ends a conflict of [`ClusterStatus::list_conflicts`]: gives up the commits that only `generation`
-    /// has, and lets the other history continue. That one needs a controller quorum of its own nodes.
+    /// has, and lets the other history continue. That one needs a controller quorum of its own nodes,
+    /// and a [copy of every shard](ClusterStatus::count_missing_shards) on them.
     pub fn discard_generation(&self, generation: u64) -> Result<(), ClientError> {
         let deadline = self.shared.start_deadline("discard_generation");
         let table = self.fetch_newest_table(deadline)?;
         if table.recovery.discarded_generations.contains(&generation) {
             return Ok(());
-        } else if !self.get_status()?.list_conflicts().iter().any(|it| it.contains(&generation)) {
-            return Err(ClientError::NoConflict(generation));
+        }
+        let status = self.get_status()?;
+        let pairs = status.list_conflicts().into_iter().filter(|pair| pair.contains(&generation));
+        let others = pairs.flatten().filter(|other| *other != generation);
+        match others.map(|other| (status.count_missing_shards(other), other)).min() {
+            None => return Err(ClientError::NoConflict(generation)),
+            Some((0, _)) => {}
+            Some((shard_count, generation)) => {
+                return Err(ClientError::IncompleteGeneration { generation, shard_count });
+            }
         }
         self.check_fence()?;
         let request = Administration::DiscardGeneration { generation };

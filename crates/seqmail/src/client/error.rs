@@ -53,6 +53,11 @@ pub enum ClientError {
     #[error("no node that answers has a conflict with generation {0}; see `status`")]
     NoConflict(u64),
     #[error(
+        "nothing was discarded, because generation {generation} has no copy of {shard_count} shards \
+         on its nodes that answer: start its other machines, discard it instead, or restore a checkpoint"
+    )]
+    IncompleteGeneration { generation: u64, shard_count: usize },
+    #[error(
         "cannot drain node {node_id}: {remaining_count} machines would remain, and {purpose} \
          {required_count}; add a machine first"
     )]
