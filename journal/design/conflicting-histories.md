@@ -35,6 +35,20 @@ The rule as first stated compared tables. That was not enough:
 - A lone member in a conflict could rely on a replaced voter and start yet another generation, which changed the number under the operator's hands.
   It now relies on a loss only after a discard.
 
+## What a discard may keep
+
+A model that tested the first build on real processes lost accepted sends in three more ways.
+
+| First rule | Result | Now |
+|-|-|-|
+| A discarded node rejoins if a stopped shard needs its copy | Only records beyond a fork are dropped, and a stopped shard has no exact fork. It kept discarded commits, and 48 of 160 later sends were lost. | It never rejoins. The command refuses if a shard would have no copy. |
+| The table records a conflict | A node without a quorum forgot it in a restart, and its generation accepted sends | Each node journals it. Until the table has it, that node does not join and takes no snapshot. |
+| A node holds a discard request until its generation changes | A command that had failed took effect later, against the opposite choice | The request expires after 1 s, and the client repeats it to all nodes |
+
+Truncating a stopped shard's copy instead is impossible: the journal has no undo, and no position is known to match the other shards' forks.
+The refusal is in the client, which alone hears both generations. Safety does not depend on it: without it the shard stays stopped.
+Carrying a node's conflicts into its next generation was rejected, because a harmless node could then conflict with that generation's own ancestor.
+
 ## Surveys
 
 | Option | Result |

@@ -1,6 +1,6 @@
 //! The `drain`, `declare-lost`, `discard-generation` and `resume` subcommands.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -84,7 +84,7 @@ impl DeclareLostArguments {
     pub(crate) fn run(self) -> Result<()> {
         let client = self.cluster.connect(self.timeout)?;
         let status = wait_for_table(&client, self.timeout)?;
-        let members = &status.table.as_ref().context(NO_TABLE_ERROR)?.members;
+        let members = status.list_members();
         let mut awaited_addresses = status.list_awaited_addresses();
         awaited_addresses.extend(status.list_declared_addresses());
         let (mut node_ids, mut addresses, mut subjects) =
@@ -200,12 +200,12 @@ fn wait_for_table(client: &Client, timeout: Duration) -> Result<ClusterStatus> {
 /// Returns the subject of a declaration, and its nodes. The address or id of a node stands for its
 /// whole machine, unless another node there answers.
 fn find_silent_nodes(status: &ClusterStatus, name: &str) -> Result<(String, Vec<NodeId>)> {
-    let members = &status.table.as_ref().context(NO_TABLE_ERROR)?.members;
+    let members = status.list_members();
     let lowercase_name = name.to_lowercase();
     let (machine, node_id) = match members.values().any(|member| member.machine == lowercase_name) {
         true => (&lowercase_name, None),
         false => {
-            let node_id = (find_node(status, name).ok())
+            let node_id = (find_member(status, &members, name))
                 .with_context(|| format!("no member has the machine, address or id {name:?}"))?;
             (&members[&node_id].machine, Some(node_id))
         }
@@ -225,17 +225,26 @@ fn find_silent_nodes(status: &ClusterStatus, name: &str) -> Result<(String, Vec<
 
 fn find_node(status: &ClusterStatus, name: &str) -> Result<NodeId> {
     let table = status.table.as_ref().context(NO_TABLE_ERROR)?;
+    let members = table.members.iter().map(|(node_id, member)| (*node_id, member)).collect();
+    find_member(status, &members, name)
+        .with_context(|| format!("no member has the address or id {name:?}; see `status`"))
+}
+
+fn find_member(
+    status: &ClusterStatus,
+    members: &BTreeMap<NodeId, &Member>,
+    name: &str,
+) -> Option<NodeId> {
     let address = add_default_port(name);
     let running = status.nodes.iter().find(|node| node.address.eq_ignore_ascii_case(&address));
     let running_id = running.and_then(|node| Some(node.status.as_ref()?.node_id));
-    let matching = table.members.iter().filter(|(node_id, member)| {
+    let matching = members.iter().filter(|(node_id, member)| {
         running_id == Some(**node_id)
             || node_id.to_string().eq_ignore_ascii_case(name)
             || member.address.eq_ignore_ascii_case(&address)
     });
     // After a disk was replaced, the table can list two nodes at one address.
-    (matching.max_by_key(|(_, member)| member.join_version).map(|(node_id, _)| *node_id))
-        .with_context(|| format!("no member has the address or id {name:?}; see `status`"))
+    matching.max_by_key(|(_, member)| member.join_version).map(|(node_id, _)| *node_id)
 }
 
 fn list_suspended_actors(status: &ClusterStatus) -> Vec<ActorId> {

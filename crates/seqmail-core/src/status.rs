@@ -1,12 +1,13 @@
 //! What a node reports about itself.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::id::{ActorId, GroupId, Incarnation, NodeId, ShardId};
 use crate::metrics::NodeMetrics;
+use crate::placement::Member;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -30,6 +31,9 @@ pub struct NodeStatus {
     pub declared_addresses: Vec<String>,
     /// The generations whose conflict with the node's own keeps it from accepting sends.
     pub conflicting_generations: BTreeSet<u64>,
+    /// The members of the node's table, while it waits for a voter during a conflict. A client may
+    /// have only the other generation's table.
+    pub conflict_members: BTreeMap<NodeId, Member>,
     /// The shards that can continue from this node's copies, in the history of its table.
     pub complete_shards: Vec<ShardId>,
     /// Whether a partner has seen this node's disk ahead of what this run of the process recovered.

@@ -428,6 +428,24 @@ fn client_that_only_connects_does_not_make_a_generation_displace_accepted_sends(
     assert_eq!(increment_counter(&cluster), 3);
 }
 
+/// The client's table is that of the later generation, which does not list the lost node.
+#[test]
+fn earlier_generation_is_kept_after_the_declaration_of_its_lost_voter() {
+    let (mut cluster, [earlier, later]) = fork_cluster();
+    for (half, count) in [(earlier, 2), (later, 2), (later, 3)] {
+        assert_eq!(run_half(&mut cluster, half, increment_counter), count);
+    }
+    [earlier[0], later[0], later[1]].into_iter().for_each(|index| cluster.start_node(index));
+    let client = connect_anonymously(&cluster);
+    let ([_, later_generation], lost_id) = wait_until("the earlier generation waits", || {
+        let status = client.get_status().ok()?;
+        status.list_conflicts().pop_first().zip(status.list_awaited_nodes().pop_first())
+    });
+    client.declare_lost(&[lost_id]).unwrap();
+    client.discard_generation(later_generation).unwrap();
+    assert!(client.get_status().unwrap().table.unwrap().is_lost(lost_id));
+}
+
 #[test]
 fn generations_that_both_have_accepted_sends_stop_until_either_is_discarded() {
     for (discarded_index, expected_count) in [(0, 4), (1, 3)] {

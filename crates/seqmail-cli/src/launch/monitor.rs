@@ -181,14 +181,15 @@ fn describe_lost_commits(status: &ClusterStatus, launch_number: u32) -> Option<S
     let recovery = &status.table.as_ref()?.recovery;
     let cause = match recovery.diverged_nodes.values().find(|divergence| divergence.is_failure()) {
         Some(divergence) => divergence.to_string(),
-        None => format!(
-            "generation {} has commits that the run's history lacks",
-            recovery.conflicting_generations.first()?
-        ),
+        None => {
+            let [earlier, later] = status.list_conflicts().pop_first()?;
+            format!("generations {earlier} and {later} each have commits that the other lacks")
+        }
     };
     Some(format!(
-        "data is lost: {cause}.\nThe run cannot continue from its disks. Delete any checkpoint \
-         written since that machine was declared lost, and add `--abandon {launch_number}`."
+        "data is lost: {cause}.\nThe run cannot continue from its disks, because its input and \
+         results may belong to either history. Delete any checkpoint written since the wrong \
+         declaration of a lost machine, and repeat the command with `--abandon {launch_number}`."
     ))
 }
 

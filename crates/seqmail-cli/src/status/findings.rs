@@ -214,13 +214,16 @@ fn check_other_histories(_: &Report, cluster: &ClusterStatus) -> Vec<Finding> {
 }
 
 fn check_awaited_nodes(report: &Report, cluster: &ClusterStatus) -> Vec<Finding> {
-    let Some(table) = &cluster.table else { return Vec::new() };
-    let members = || table.members.iter();
+    if cluster.table.is_none() {
+        return Vec::new();
+    }
+    let all_members = cluster.list_members();
+    let members = || all_members.iter();
     let answering = members().filter(|(node_id, _)| cluster.has_answer_from(**node_id));
     let running_machines: BTreeSet<_> = answering.map(|(_, member)| &member.machine).collect();
     // `declare-lost` refuses the name of a machine on which another node answers.
     let get_name = |node_id| {
-        let machine = &table.members.get(&node_id)?.machine;
+        let machine = &all_members.get(&node_id)?.machine;
         Some(if running_machines.contains(machine) {
             format!("{node_id}")
         } else {
@@ -232,7 +235,7 @@ fn check_awaited_nodes(report: &Report, cluster: &ClusterStatus) -> Vec<Finding>
     let mut machines = names.clone();
     for node_id in cluster.list_awaited_nodes() {
         names.extend(get_name(node_id));
-        machines.extend(table.members.get(&node_id).map(|member| member.machine.clone()));
+        machines.extend(all_members.get(&node_id).map(|member| member.machine.clone()));
     }
     // The command replaces the earlier declaration.
     let named: BTreeSet<_> = cluster.list_awaited_nodes();

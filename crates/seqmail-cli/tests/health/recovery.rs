@@ -173,13 +173,15 @@ pub fn launch_declares_an_unlisted_host_lost_and_fails_if_it_had_commits() {
     let config = fs::read_to_string(workspace.get_path("config.toml")).unwrap() + settings;
     fs::write(workspace.get_path("config.toml"), config).unwrap();
     let hosts = ["127.0.0.2", "127.0.0.3", "127.0.0.4"];
-    let start_host = |index: usize, listed: &[&str]| {
+    let start_host_with = |index: usize, listed: &[&str], options: &str| {
         workspace.start_command(&format!(
-            "launch --run-dir run --config config.toml --hosts {} --host {} --data-dir data{index}",
+            "launch --run-dir run --config config.toml --hosts {} --host {} --data-dir data{index}\
+             {options}",
             listed.join(","),
             hosts[index]
         ))
     };
+    let start_host = |index, listed: &[&str]| start_host_with(index, listed, "");
     let mut launchers = Vec::from([0, 1, 2].map(|index| start_host(index, &hosts)));
     workspace.wait_for_status("healthy", 0);
     let cluster = ClusterFile::load(&workspace.get_path(workspace.cluster_path)).unwrap();
@@ -207,6 +209,10 @@ pub fn launch_declares_an_unlisted_host_lost_and_fails_if_it_had_commits() {
     assert!(seqmail::Checkpoint::open(workspace.get_path("run/checkpoints")).is_err());
     let entries = fs::read_dir(workspace.get_path("data1")).unwrap().flatten();
     assert_eq!(entries.filter(|entry| entry.path().is_dir()).count(), 1);
+
+    assert!(text.contains("`--abandon 1`"), "{text}");
+    let _launchers = [0, 1, 2].map(|index| start_host_with(index, &hosts, " --abandon 1"));
+    workspace.wait_for_status("healthy", 0);
 }
 
 fn get_handled_count(client: &Client) -> u64 {

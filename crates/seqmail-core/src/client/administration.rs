@@ -26,11 +26,13 @@ pub(super) struct Change {
     repeat_time: Instant,
     repeat_delay: Duration,
     connection: Option<ConnectionId>,
+    /// No table ends the operation.
+    pub is_endless: bool,
 }
 
 impl Administrations {
-    pub fn start(&mut self, operation_id: OperationId, administration: Option<Administration>) {
-        self.operations.insert(operation_id, administration.map(Change::new));
+    pub fn start(&mut self, operation_id: OperationId, change: Option<Change>) {
+        self.operations.insert(operation_id, change);
     }
 
     pub fn cancel(&mut self, operation_id: OperationId) {
@@ -45,7 +47,7 @@ impl Administrations {
         let Some(table) = routing.get_table() else { return };
         self.operations.retain(|&operation_id, change| {
             let Some(change) = change else { return true };
-            if is_applied(&change.administration, table) {
+            if !change.is_endless && is_applied(&change.administration, table) {
                 events.push_back(Event::Completed { operation_id, result: Ok(Reply::Done) });
                 return false;
             }
@@ -58,10 +60,13 @@ impl Administrations {
 impl Change {
     pub fn new(administration: Administration) -> Self {
         let (repeat_time, repeat_delay) = (Instant::default(), MIN_REPEAT_DELAY);
-        Self { administration, repeat_time, repeat_delay, connection: None }
+        Self { administration, repeat_time, repeat_delay, connection: None, is_endless: false }
     }
 
     pub fn send_if_due(&mut self, links: &mut Links) {
+        if matches!(self.administration, Administration::DiscardGeneration { .. }) {
+            return self.broadcast_if_due(links);
+        }
         // Any node forwards the request to all controller members. Each repeat goes through
         // another node, because one may have a bad link to the leader.
         if links.now >= self.repeat_time
@@ -71,6 +76,19 @@ impl Change {
             self.repeat_time = links.now + self.repeat_delay;
             self.repeat_delay = (self.repeat_delay * 2).min(MAX_REPEAT_DELAY);
             links.send(connection, &Request::Administer(self.administration.clone()));
+        }
+    }
+
+    /// Reaches the controller members of every generation several times in `DISCARD_REQUEST_LIFETIME`.
+    fn broadcast_if_due(&mut self, links: &mut Links) {
+        if links.now < self.repeat_time {
+            return;
+        }
+        self.repeat_time = links.now + MIN_REPEAT_DELAY;
+        let mut previous = None;
+        while let Some(next) = links.find_connected(previous).filter(|it| Some(*it) > previous) {
+            links.send(next, &Request::Administer(self.administration.clone()));
+            previous = Some(next);
         }
     }
 }

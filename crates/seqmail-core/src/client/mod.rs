@@ -196,7 +196,17 @@ impl ClientCore {
     /// map of the group: compare it with the requested one.
     pub fn administer(&mut self, administration: Administration) -> OperationId {
         let operation_id = self.start_operation();
-        self.administrations.start(operation_id, Some(administration));
+        self.administrations.start(operation_id, Some(administration::Change::new(administration)));
+        operation_id
+    }
+
+    /// Repeats the request until the operation is cancelled. During a conflict, the client's table
+    /// shows nothing about the other generation.
+    pub fn repeat_administration(&mut self, administration: Administration) -> OperationId {
+        let operation_id = self.start_operation();
+        let mut change = administration::Change::new(administration);
+        change.is_endless = true;
+        self.administrations.start(operation_id, Some(change));
         operation_id
     }
 
@@ -427,7 +437,7 @@ impl ClientCore {
                 if let Some(creation) = &mut self.creation {
                     creation.handle_status(&status);
                 }
-                self.node_calls.handle_reply(request_id, Reply::Status(Box::new(status)), events);
+                self.node_calls.handle_reply(request_id, Reply::Status(status), events);
             }
             Response::Query { request_id, body } => {
                 self.node_calls.handle_reply(request_id, Reply::Query(body), events);

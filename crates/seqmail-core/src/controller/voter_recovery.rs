@@ -17,10 +17,10 @@ use crate::time::Instant;
 const GENERATION_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Controller {
-    /// Omits the lost voters while the member waits only for other addresses.
-    pub fn list_awaited_voters(&self) -> Vec<NodeId> {
+    /// Omits the lost voters while the member waits only for other addresses, or for the end of a conflict.
+    pub fn list_awaited_voters(&self, tables: &TableCopy) -> Vec<NodeId> {
         let mut voters = self.list_missing_voters();
-        if !self.list_awaited_addresses().is_empty() {
+        if !self.list_awaited_addresses().is_empty() || tables.has_conflict() {
             voters.retain(|voter| !self.lost_nodes.is_settled(*voter));
         }
         voters
@@ -98,7 +98,7 @@ impl Controller {
         };
         // Relying on a loss starts a generation, and the operator must be able to name this one.
         let is_undecided =
-            tables.has_conflict() && tables.conflicts.discarded_generations.is_empty();
+            tables.has_conflict() && tables.conflicts.get_discarded_generation().is_none();
         consensus.set_lost_members(if is_undecided { &[] } else { &lost_voters });
     }
 
@@ -175,7 +175,8 @@ impl Controller {
         let previous = table.get_generation().max(superseded.copied().unwrap_or(0));
         let generation = draw_generation(previous, config.incarnation.0);
         let mut next = start_generation(table, generation, lost_voters);
-        for &discarded in tables.conflicts.discarded_generations.iter().filter(|_| is_current) {
+        if let Some(discarded) = tables.conflicts.get_discarded_generation().filter(|_| is_current)
+        {
             next.discard_generation(discarded);
         }
         let delta = table.compute_delta(&next).expect("a generation changes the table");

@@ -170,6 +170,7 @@ pub enum Administration {
     /// A compare-and-swap: ignored unless the table's limits have `expected_version`.
     SetRunLimits { expected_version: u64, limits: RunLimits },
     /// Gives up the commits that only `generation` has. Ignored in a generation that does not conflict with it.
+    /// It expires unless it is repeated.
     DiscardGeneration { generation: u64 },
 }
 
@@ -217,7 +218,7 @@ pub enum Response {
     },
     Status {
         request_id: RequestId,
-        status: NodeStatus,
+        status: Box<NodeStatus>,
     },
     Query {
         request_id: RequestId,

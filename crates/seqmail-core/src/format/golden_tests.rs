@@ -381,7 +381,7 @@ impl Listing {
         self.add_enum(&[
             Response::Table(build_table().into()),
             Response::TableDeltas { version: 1, deltas: vec![build_delta()] },
-            Response::Status { request_id, status: build_status() },
+            Response::Status { request_id, status: Box::new(build_status()) },
             Response::Query { request_id, body: BODY },
             Response::Read { request_id, values: vec![None, Some(BODY)] },
             Response::NotPrimary { request_id },
@@ -624,6 +624,7 @@ fn build_status() -> NodeStatus {
         has_lost_commit: false,
         declared_addresses: Vec::new(),
         conflicting_generations: Default::default(),
+        conflict_members: Default::default(),
         complete_shards: Vec::new(),
         has_lost_writes: true,
         node_id: NODE,

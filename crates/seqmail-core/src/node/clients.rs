@@ -44,8 +44,10 @@ impl Node {
                 tracing::warn!(group, "ignored a graph for a group without Placement::Graph");
             }
             Request::Administer(request) => self.forward_administration(&request),
-            Request::GetStatus { request_id } => self
-                .respond(connection, &Response::Status { request_id, status: self.get_status() }),
+            Request::GetStatus { request_id } => self.respond(
+                connection,
+                &Response::Status { request_id, status: Box::new(self.get_status()) },
+            ),
             Request::Query { request_id, body } => {
                 self.outputs.push_back(Output::Query { connection, request_id, body })
             }

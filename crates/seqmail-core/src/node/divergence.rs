@@ -8,7 +8,7 @@ use crate::config::NodeConfig;
 use crate::format::client::Administration;
 use crate::format::peer::PeerMessage;
 use crate::id::{NodeId, Position, ShardId};
-use crate::placement::{DiskPositions, LostRecords, Table};
+use crate::placement::{DiskPositions, LostRecords, Member, Table};
 use crate::replication::Evidence;
 
 impl Node {
@@ -25,11 +25,20 @@ impl Node {
                 }
             }
             (&Administration::DiscardGeneration { generation }, Some(table)) => {
-                return self.tables.conflicts.discard_generation(generation, table);
+                return self.tables.conflicts.request_discard(self.now, generation, table);
             }
             _ => {}
         }
         self.controller.handle_administration(request);
+    }
+
+    pub(super) fn list_conflict_members(&self) -> BTreeMap<NodeId, Member> {
+        let table = self.tables.table.as_ref().filter(|_| self.tables.has_conflict());
+        let is_waiting = |_: &&Table| {
+            !self.controller.list_awaited_voters(&self.tables).is_empty()
+                || !self.controller.list_awaited_addresses().is_empty()
+        };
+        table.filter(is_waiting).map(|table| table.members.clone()).unwrap_or_default()
     }
 
     pub(super) fn list_complete_shards(&self) -> Vec<ShardId> {

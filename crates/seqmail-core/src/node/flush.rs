@@ -96,6 +96,7 @@ impl Node {
         if !self.is_joined {
             self.reporter.contact_seed(now, &self.config, &mut self.links);
         }
+        self.tables.conflicts.expire_discard_request(now);
         if let Some(table) = &self.tables.table {
             self.tables.conflicts.send_reports(now, table, &mut self.links, &self.storage);
         }

@@ -360,7 +360,8 @@ impl Node {
             is_joined: self.is_joined,
             is_controller_leader: self.controller.is_leader(),
             controller_voters: self.controller.get_durable_voters(),
-            awaited_voters: self.controller.list_awaited_voters(),
+            awaited_voters: self.controller.list_awaited_voters(&self.tables),
+            conflict_members: self.list_conflict_members(),
             awaited_addresses: self.controller.list_awaited_addresses(),
             declared_addresses: self.controller.list_declared_addresses(),
             conflicting_generations: (self.tables.table.iter())

@@ -17,6 +17,9 @@ use crate::storage::Storage;
 use crate::time::Instant;
 
 const CONFLICT_REPORT_INTERVAL: Duration = Duration::from_millis(200);
+/// A node forgets a request to discard a generation unless it is repeated within this time, so that
+/// a command that has failed has no effect later.
+pub const DISCARD_REQUEST_LIFETIME: Duration = Duration::from_secs(1);
 
 /// The conflicts that a node journals, because its table cannot record them without a quorum.
 #[derive(Default, Serialize, Deserialize)]
@@ -35,8 +38,8 @@ pub(crate) struct Conflicts {
     /// The highest rejected version of each generation.
     rejected_versions: BTreeMap<u64, u64>,
     record: ConflictRecord,
-    /// The operator's requests, until a generation records them.
-    pub discarded_generations: BTreeSet<u64>,
+    /// The generation that an operator asks to discard, and when that request expires.
+    discard_request: Option<(u64, Instant)>,
     next_report_at: Instant,
 }
 
@@ -83,7 +86,7 @@ impl Conflicts {
         let rejected = self.rejected_versions.keys().filter(|generation| {
             **generation > table.get_generation() && !conflicting.contains(generation)
         });
-        rejected.chain(&self.discarded_generations).copied().collect()
+        rejected.copied().chain(self.get_discarded_generation()).collect()
     }
 
     pub fn reject_version(&mut self, version: u64) {
@@ -129,11 +132,22 @@ impl Conflicts {
         is_new
     }
 
-    /// Ignores a `generation` that is in no conflict with that of `table`.
-    pub fn discard_generation(&mut self, generation: u64, table: &Table) {
-        if self.list_generations(table).contains(&generation) {
-            self.discarded_generations.insert(generation);
-        }
+    /// Replaces the earlier request. One for a `generation` that is in no conflict with that of
+    /// `table`, such as that generation itself, only withdraws it.
+    pub fn request_discard(&mut self, now: Instant, generation: u64, table: &Table) {
+        let is_conflicting = self.list_generations(table).contains(&generation);
+        self.discard_request =
+            is_conflicting.then_some((generation, now + DISCARD_REQUEST_LIFETIME));
+    }
+
+    /// Call before the controller acts at `now`.
+    pub fn expire_discard_request(&mut self, now: Instant) {
+        self.discard_request.take_if(|(_, expires_at)| now >= *expires_at);
+    }
+
+    /// Returns the generation that a running command asks to discard.
+    pub fn get_discarded_generation(&self) -> Option<u64> {
+        self.discard_request.map(|(generation, _)| generation)
     }
 
     /// Tells the controller members of a superseded generation, which they may never meet, and both
@@ -148,7 +162,7 @@ impl Conflicts {
         let superseded = self.list_superseded_generations(table);
         let mut versions = self.rejected_versions.iter().rev();
         if let Some((_, &version)) = versions.find(|(generation, _)| {
-            superseded.contains(generation) && !self.discarded_generations.contains(generation)
+            superseded.contains(generation) && self.get_discarded_generation() != Some(**generation)
         }) {
             for &controller in &table.controllers {
                 let message = PeerMessage::Table(TableMessage::Rejected { version });

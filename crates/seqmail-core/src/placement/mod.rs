@@ -14,6 +14,7 @@ mod stored;
 mod table;
 
 pub use comparison::{Comparison, DiskPositions};
+pub use conflicts::DISCARD_REQUEST_LIFETIME;
 pub use genesis::{GenesisError, SHARDS_PER_NODE, build_genesis_table};
 pub use graph_map::GraphMap;
 pub(crate) use lookup::ShardLookup;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use seqmail_core::format::client::Administration;
 use seqmail_core::id::NodeId;
+use seqmail_core::placement::DISCARD_REQUEST_LIFETIME;
 use seqmail_core::status::count_missing_shards;
 
 use super::{Fault, World};
@@ -61,6 +62,25 @@ impl World {
         ensure!(is_complete, Recovery, "only generation {generation} has a copy of some shard");
         tracing::info!(us = self.get_time().0, "discards generation {generation}");
         self.apply_administration(Administration::DiscardGeneration { generation })
+    }
+
+    /// Runs the command for `duration`, and then until its last request has expired.
+    pub fn request_discard(
+        &mut self,
+        generation: u64,
+        duration: Duration,
+    ) -> Result<(), Violation> {
+        let request = Administration::DiscardGeneration { generation };
+        let operation = (self.administrator)
+            .start_operation(&mut self.environment, |core| core.administer(request));
+        self.run_for(duration)?;
+        self.administrator.cancel_operation(operation);
+        self.run_for(DISCARD_REQUEST_LIFETIME)
+    }
+
+    pub(super) fn has_conflict(&self) -> bool {
+        let mut statuses = self.iter_surviving_nodes().filter_map(|node| self.get_status(node));
+        statuses.any(|status| !status.conflicting_generations.is_empty())
     }
 
     fn find_node_without_conflict(&self) -> Option<String> {

@@ -52,9 +52,15 @@ impl World {
             tracing::info!(us = self.get_time().0, "declares {node_id} lost");
             let seed_addresses = self.environment.seed_addresses.clone();
             let request = Administration::DeclareLost { node_id, seed_addresses };
-            let administrator = &mut self.administrator;
-            let operation = administrator
-                .start_operation(&mut self.environment, |core| core.administer(request));
+            let has_conflict = self.has_conflict();
+            let operation =
+                self.administrator.start_operation(
+                    &mut self.environment,
+                    |core| match has_conflict {
+                        true => core.repeat_administration(request),
+                        false => core.administer(request),
+                    },
+                );
             self.operator.declarations.insert(node_id, operation);
             self.restart_address_declaration();
         }

@@ -600,6 +600,67 @@ fn node_without_a_quorum_stops_the_other_generation() {
     );
 }
 
+/// The command fails because the other half has no quorum. That half later gets one.
+#[test]
+fn failed_discard_has_no_effect_later() {
+    assert_scenario(
+        |seed| WorldConfig::new(seed, 2),
+        |world| {
+            let writer = fork_cluster_with_send(world, false)?;
+            let (other, absent) = (1 - writer, Fault::PowerLoss(3 - writer));
+            world.inject(absent.clone())?;
+            reconnect_halves(world)?;
+            world.check_conflict()?;
+            let generations = [writer, other].map(|node| world.get_generation(node));
+            world.request_discard(generations[0], seconds(5))?;
+            // Either member may win an election.
+            for _ in 0..4 {
+                world.lift(&absent)?;
+                world.run_for(seconds(4))?;
+                world.inject(absent.clone())?;
+            }
+            assert_eq!([writer, other].map(|node| world.get_generation(node)), generations);
+            world.lift(&absent)?;
+            world.discard_generation(generations[1])?;
+            world.set_operator(true);
+            world.wait_until_redundant()?;
+            world.check_convergence()
+        },
+    );
+}
+
+/// The administrator has only the table of the later generation.
+#[test]
+fn either_generation_is_kept_after_the_declaration_of_its_lost_voter() {
+    let later_counts = [0, 0].map(Cell::new);
+    assert_scenario(
+        |seed| WorldConfig::new(seed, 2),
+        |world| {
+            let writer = fork_cluster_with_send(world, false)?;
+            let [kept, discarded] = [writer, 1 - writer].map(|node| world.get_generation(node));
+            later_counts[usize::from(kept > discarded)].update(|count| count + 1);
+            let lost_id = world.get_node_id(writer + 2);
+            world.inject(Fault::PowerLoss(writer + 2))?;
+            reconnect_halves(world)?;
+            world.check_conflict()?;
+            assert!(world.get_status(writer).unwrap().conflict_members.contains_key(&lost_id));
+            world.declare_lost(lost_id);
+            world.run_until("the kept generation waits for nothing", |world| {
+                let status = world.get_status(writer).unwrap();
+                status.awaited_voters.is_empty() && status.awaited_addresses.is_empty()
+            })?;
+            world.cancel_declarations();
+            assert_eq!(world.get_generation(writer), kept);
+            world.discard_generation(discarded)?;
+            world.set_operator(true);
+            world.run_until("the kept generation serves", |world| {
+                world.get_table().assignments.iter().all(|entry| entry.is_active())
+            })
+        },
+    );
+    assert!(later_counts.iter().all(|count| count.get() > 0), "{later_counts:?}");
+}
+
 /// Only one node of the half with sends has met the other generation, and had no quorum then.
 #[test]
 fn conflict_that_no_table_records_stops_a_generation_that_restarts_alone() {

@@ -7,14 +7,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use seqmail_core::format::client::Administration;
+use seqmail_core::placement::DISCARD_REQUEST_LIFETIME;
 
 use super::diagnosis::{describe_controller, describe_node_failures, join_limited};
 use super::driver::{Deadline, Operation};
 use super::status::{Answer, is_controller_settled};
 use super::{Client, ClientError, ClusterStatus};
-use crate::{ActorId, ClusterFile, NodeId, NodeStatus, Table};
+use crate::{ActorId, ClusterFile, Member, NodeId, NodeStatus, Table};
 
 impl ClusterStatus {
+    /// Returns the members of the table, and of each conflicting generation that waits for a voter.
+    pub fn list_members(&self) -> BTreeMap<NodeId, &Member> {
+        let statuses = self.nodes.iter().flat_map(|node| &node.status);
+        let members = statuses.flat_map(|status| &status.conflict_members);
+        let members = members.chain(self.table.iter().flat_map(|table| &table.members));
+        members.map(|(node_id, member)| (*node_id, member)).collect()
+    }
+
     /// Returns the nodes that a shard or the controller waits for. Each must return, or be passed to
     /// [`Client::declare_lost`].
     pub fn list_awaited_nodes(&self) -> BTreeSet<NodeId> {
@@ -22,9 +31,9 @@ impl ClusterStatus {
         let voters = statuses.flat_map(|status| status.awaited_voters.iter().copied());
         let awaited = self.table.iter().flat_map(Table::list_awaited_nodes).chain(voters);
         let addresses = self.list_awaited_addresses();
-        let members = self.table.iter().flat_map(|table| &table.members);
+        let members = self.list_members().into_iter();
         let surveyed = members.filter(|(_, member)| addresses.contains(&member.address));
-        (awaited.chain(surveyed.map(|(node_id, _)| *node_id)))
+        (awaited.chain(surveyed.map(|(node_id, _)| node_id)))
             .filter(|node_id| !self.has_answer_from(*node_id))
             .collect()
     }
@@ -41,7 +50,7 @@ impl ClusterStatus {
         let mut addresses: BTreeSet<_> =
             statuses.flat_map(|status| status.awaited_addresses.iter().cloned()).collect();
         let is_waiting = !addresses.is_empty();
-        let members = self.table.iter().flat_map(|table| table.members.values());
+        let members = self.list_members().into_values();
         let member_addresses: BTreeSet<_> = members.map(|member| &member.address).collect();
         for node in &self.nodes {
             if node.status.is_some() {
@@ -99,11 +108,12 @@ impl ClusterStatus {
     /// answers or is in `declared_ids` has the table's spelling, because the nodes compare addresses as text.
     fn list_known_addresses(&self, declared_ids: &[NodeId]) -> Vec<String> {
         let resolve_address = |address: &str| address.to_socket_addrs().into_iter().flatten();
-        let declared = declared_ids.iter().filter_map(|id| self.table.as_ref()?.members.get(id));
+        let members = self.list_members();
+        let declared = declared_ids.iter().filter_map(|id| members.get(id).copied());
         let declared: BTreeMap<_, _> = declared
             .flat_map(|member| resolve_address(&member.address).map(move |socket| (socket, member)))
             .collect();
-        let find_member = |status: &NodeStatus| self.table.as_ref()?.members.get(&status.node_id);
+        let find_member = |status: &NodeStatus| members.get(&status.node_id).copied();
         let nodes = self.nodes.iter().filter(|node| node.is_listed || node.status.is_some());
         let addresses = nodes.map(|node| {
             let member =
@@ -180,15 +190,17 @@ impl Client {
         addresses: &[String],
     ) -> Result<(), ClientError> {
         let deadline = self.shared.start_deadline("declare_lost");
-        let table = self.fetch_newest_table(deadline)?;
-        if let Some(node_id) = node_ids.iter().find(|id| !table.members.contains_key(id)) {
+        self.fetch_newest_table(deadline)?;
+        let status = self.get_status()?;
+        let members = status.list_members();
+        if let Some(node_id) = node_ids.iter().find(|id| !members.contains_key(id)) {
             return Err(ClientError::UnknownNode(*node_id));
         }
         // A restarted controller member does not rely on a loss that its own disk records.
-        let member_addresses = node_ids.iter().map(|node_id| &table.members[node_id].address);
+        let member_addresses = node_ids.iter().map(|node_id| &members[node_id].address);
         let earlier = mem::take(&mut self.shared.lock().declared_addresses);
         let addresses: Vec<_> = member_addresses.chain(addresses).cloned().chain(earlier).collect();
-        self.declare_losses(node_ids, &addresses, deadline)
+        self.declare_losses(&status, node_ids, &addresses, deadline)
     }
 
     /// Says that no intact disk is at these of [`ClusterStatus::list_awaited_addresses`]. Returns once
@@ -197,7 +209,7 @@ impl Client {
         let mut all_addresses = mem::take(&mut self.shared.lock().declared_addresses);
         all_addresses.extend_from_slice(addresses);
         let deadline = self.shared.start_deadline("declare_addresses_lost");
-        self.declare_losses(&[], &all_addresses, deadline)?;
+        self.declare_losses(&self.get_status()?, &[], &all_addresses, deadline)?;
         self.shared.lock().declared_addresses = all_addresses;
         Ok(())
     }
@@ -223,14 +235,22 @@ impl Client {
         }
         self.check_fence()?;
         let request = Administration::DiscardGeneration { generation };
-        let _operation = self.shared.start_operation(|core| core.administer(request));
-        self.poll_nodes(deadline, |table, _| {
-            let discarded = table.map(|table| &table.recovery.discarded_generations);
-            (!discarded.is_some_and(|it| it.contains(&generation))).then(|| {
-                "the other generation has no controller quorum: start its machines, or declare them \
-                 lost, and repeat the command"
-                    .to_owned()
+        let operation = self.shared.start_operation(|core| core.administer(request));
+        let wait_for_discard = |deadline| {
+            self.poll_nodes(deadline, |table, _| {
+                let discarded = table.map(|table| &table.recovery.discarded_generations);
+                (!discarded.is_some_and(|it| it.contains(&generation))).then(|| {
+                    "the other generation has no controller quorum: start its machines, or declare \
+                     them lost, and repeat the command"
+                        .to_owned()
+                })
             })
+        };
+        wait_for_discard(deadline).or_else(|error| {
+            // The last request can take effect until it expires.
+            drop(operation);
+            let expiry = Deadline::new("discard_generation", DISCARD_REQUEST_LIFETIME);
+            wait_for_discard(expiry).map_err(|_| error)
         })
     }
 
@@ -282,13 +302,20 @@ impl Client {
 
     fn declare_losses(
         &self,
+        status: &ClusterStatus,
         node_ids: &[NodeId],
         addresses: &[String],
         deadline: Deadline,
     ) -> Result<(), ClientError> {
-        let seed_addresses = self.get_status()?.list_known_addresses(node_ids);
+        let seed_addresses = status.list_known_addresses(node_ids);
+        let has_conflict = !status.list_conflicts().is_empty();
         // An election may need any one of them, so none waits for another.
-        let start = |request| self.shared.start_operation(|core| core.administer(request));
+        let start = |request| {
+            self.shared.start_operation(|core| match has_conflict {
+                true => core.repeat_administration(request),
+                false => core.administer(request),
+            })
+        };
         let _address_operation = start(Administration::DeclareAddressesLost {
             addresses: addresses.iter().cloned().collect(),
         });
@@ -303,15 +330,28 @@ impl Client {
             .collect();
         self.poll_nodes(deadline, |table, answers| {
             let is_recorded = |node_id: &NodeId| table.is_some_and(|table| table.is_lost(*node_id));
-            if !node_ids.iter().all(is_recorded)
-                && !is_declaration_pending(node_ids, addresses, answers)
-            {
+            let statuses = answers.iter().filter_map(|answer| answer.status.as_ref().ok());
+            // A generation in a conflict elects without a lost voter only for a discard.
+            let mut awaited = statuses.clone().flat_map(|status| &status.awaited_voters);
+            let generation = table.map(Table::get_generation);
+            let has_leader = (statuses.clone())
+                .any(|it| it.is_controller_leader && Some(it.get_generation()) == generation);
+            let is_done = match has_conflict {
+                true => {
+                    !awaited.any(|voter| node_ids.contains(voter))
+                        && (node_ids.iter().all(is_recorded) || !has_leader)
+                }
+                false => {
+                    node_ids.iter().all(is_recorded)
+                        || is_declaration_pending(node_ids, addresses, answers)
+                }
+            };
+            if !is_done {
                 return Some(describe_controller(
                     &self.shared.lock().core,
                     &self.shared.seed_addresses,
                 ));
             }
-            let statuses = answers.iter().filter_map(|answer| answer.status.as_ref().ok());
             let mut awaited = statuses.flat_map(|status| &status.awaited_addresses);
             let address = awaited.find(|address| addresses.contains(address))?;
             Some(format!("a controller member still waits for {address}"))

@@ -54,6 +54,7 @@ impl Script {
                 has_lost_commit: false,
                 declared_addresses: Vec::new(),
                 conflicting_generations: Default::default(),
+                conflict_members: Default::default(),
                 complete_shards: Vec::new(),
                 node_id: self.nodes[index].hello.node_id,
                 incarnation: self.nodes[index].hello.incarnation,
@@ -68,7 +69,7 @@ impl Script {
                 retransmitted_count: 0,
                 shards: Vec::new(),
             };
-            self.respond(connection, Response::Status { request_id, status });
+            self.respond(connection, Response::Status { request_id, status: Box::new(status) });
         }
     }
 }
