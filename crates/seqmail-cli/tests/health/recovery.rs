@@ -210,7 +210,8 @@ pub fn launch_declares_an_unlisted_host_lost_and_fails_if_it_had_commits() {
     let entries = fs::read_dir(workspace.get_path("data1")).unwrap().flatten();
     assert_eq!(entries.filter(|entry| entry.path().is_dir()).count(), 1);
 
-    assert!(text.contains("`--abandon 1`"), "{text}");
+    let finding = report["verdict"]["findings"][0].to_string();
+    assert!(finding.contains("`--abandon 1`"), "{finding}");
     let _launchers = [0, 1, 2].map(|index| start_host_with(index, &hosts, " --abandon 1"));
     workspace.wait_for_status("healthy", 0);
 }

@@ -75,7 +75,7 @@ impl World {
             .start_operation(&mut self.environment, |core| core.administer(request));
         self.run_for(duration)?;
         self.administrator.cancel_operation(operation);
-        self.run_for(DISCARD_REQUEST_LIFETIME)
+        self.run_for(2 * DISCARD_REQUEST_LIFETIME)
     }
 
     pub(super) fn has_conflict(&self) -> bool {

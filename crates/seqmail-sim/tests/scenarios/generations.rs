@@ -640,7 +640,7 @@ fn either_generation_is_kept_after_the_declaration_of_its_lost_voter() {
             let [kept, discarded] = [writer, 1 - writer].map(|node| world.get_generation(node));
             later_counts[usize::from(kept > discarded)].update(|count| count + 1);
             let lost_id = world.get_node_id(writer + 2);
-            world.inject(Fault::PowerLoss(writer + 2))?;
+            world.destroy_machine(writer + 2)?;
             reconnect_halves(world)?;
             world.check_conflict()?;
             assert!(world.get_status(writer).unwrap().conflict_members.contains_key(&lost_id));

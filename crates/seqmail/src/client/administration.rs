@@ -247,9 +247,9 @@ impl Client {
             })
         };
         wait_for_discard(deadline).or_else(|error| {
-            // The last request can take effect until it expires.
+            // The last request can take effect until it has arrived and expired.
             drop(operation);
-            let expiry = Deadline::new("discard_generation", DISCARD_REQUEST_LIFETIME);
+            let expiry = Deadline::new("discard_generation", 2 * DISCARD_REQUEST_LIFETIME);
             wait_for_discard(expiry).map_err(|_| error)
         })
     }
