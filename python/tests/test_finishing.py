@@ -135,7 +135,8 @@ def test_memory_of_the_finish_is_not_quadratic(tmp_path: Path) -> None:
     ("scenario", "vote_count", "voter_type"),
     [
         ("workers_and_clocks surplus-votes", 8 * 195, "Clock"),
-        ("cell_graphs stopped ring delay", 7, "Cell"),
+        # Cell 1 has voted for 8 + 2 * 10 steps of cell 2, which has run one.
+        ("cell_graphs stopped ring delay", 27, "Cell"),
         ("delayed_layer short empty-voters", 9, "Cell"),
         ("delayed_layer short pruned", 9, "Cell"),
         ("delayed_layer short gateway", 9, "Sensor"),
