@@ -31,6 +31,8 @@ class Reduction:
         with np.errstate(over="raise"):
             if isinstance(self.combine, np.ufunc):
                 return _reduce_with_ufunc(self.combine, values)
+            if isinstance(values, np.ndarray) and _widen_dtype(values.dtype) == values.dtype:
+                return functools.reduce(self.combine, values)
             combine = functools.partial(_call_with_checked_arrays, self.combine)
             return functools.reduce(functools.partial(_call_with_checked_result, combine), values)
 
@@ -93,10 +95,12 @@ def _widen_dtype(dtype: np.dtype[Any]) -> np.dtype[Any]:
 
 def _check_result(result: Any, estimate: Any) -> None:
     """Raises `OverflowError` if an integer in `result` has wrapped around."""
+    if isinstance(result, np.integer) and isinstance(estimate, np.number) and result == estimate:
+        return
     parts, estimates = _list_parts(result), _list_parts(estimate)
     for part, wide_part in zip(parts, estimates, strict=False):
         is_comparable = part.shape == wide_part.shape and wide_part.dtype.kind in "iuf"
-        if part.dtype.kind not in "iu" or not is_comparable:
+        if part.dtype.kind not in "iu" or not is_comparable or (part == wide_part).all():
             continue
         # It is then off by a multiple of 2 ** bits, apart from the estimate's rounding.
         difference = np.subtract(wide_part, part, dtype=np.float64)
