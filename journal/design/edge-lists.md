@@ -40,6 +40,9 @@ that the error names, and requires the right graph in the end. On the first vers
 | `NA` became a node | Accept it in quotes; refuse it | Refuse it until `has_text_ids`. Only some writers quote, and others quote everything. |
 | Arrow casts a directory to its first file's schema | | Unify the schemas. |
 
+On new seeds the generator then found two older misreads in about 38,000 files: an index hidden by an empty field between spaces, and a decimal comma
+taken for the delimiter after quoted ids between spaces. Both are now refused, and the next 54,000 files loaded correctly.
+
 ## What remains
 
 `docs/limits.md` lists the rare readings that are not considered.

@@ -30,8 +30,12 @@ impl Head<'_> {
         let (line, next) = (&self.lines[row.index], self.split_next_row(&row));
         let is_used =
             |delimiter: &u8| *delimiter != WHITESPACE && has_delimiter(&line.text, *delimiter);
+        // A quote that remains in a field may enclose a field between spaces.
+        let has_quote = row.delimiter != WHITESPACE
+            && has_delimiter(&line.text, WHITESPACE)
+            && row.fields.iter().any(|field| field.contains('"'));
         if self.options.delimiter.is_none()
-            && DELIMITERS.into_iter().filter(is_used).count() > 1
+            && (has_quote || DELIMITERS.into_iter().filter(is_used).count() > 1)
             && !(starts_with_numbers(&row.fields) || self.options.has_id_names(&row.fields))
         {
             let reason =

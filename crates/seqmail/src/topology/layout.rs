@@ -2,8 +2,9 @@
 
 use super::columns::{choose_columns, is_other_name};
 use super::direction::{find_named_columns, normalize_name};
-use super::fields::{WHITESPACE, is_attributes};
+use super::fields::{Splitter, WHITESPACE, is_attributes};
 use super::header::{Head, Row};
+use super::lines::Line;
 use super::numbers::may_be_number;
 use super::{EdgeColumn, RowOptions, TopologyError};
 
@@ -139,11 +140,12 @@ fn align_names(head: &Head, header: Row, edge: &Row) -> Result<Vec<String>, Topo
         && header_line.text.starts_with(b" ")
         && !line.text.starts_with(b" ");
     let is_quoted = is_short && header_line.text.starts_with(b"\"") && line.text.starts_with(b"\"");
-    // A space at the end may precede an empty field after the ids.
+    // One extra space may be an empty field, which hides the index.
+    let count_fields = |line: &Line| Splitter::new(b' ').split_to_strings(&line.text).len();
     let may_be_short = edge.delimiter == WHITESPACE
         && names.len() == edge.fields.len().max(3)
-        && line.text.ends_with(b" ")
-        && !header_line.text.ends_with(b" ");
+        && !line.text.starts_with(b" ")
+        && [header_line, line].map(count_fields) == [names.len(), names.len() + 1];
     match head.options.has_index.or((is_indented || is_quoted).then_some(true)) {
         Some(true) if is_short || may_be_short || is_indented => names.insert(0, String::new()),
         Some(false) if is_short => names.push(String::new()),
