@@ -296,9 +296,17 @@ impl Model for RecoveryModel {
                     || state.disk_fault == DiskFault::Restored
             }),
             Property::always(NO_DIVERGED_NODE_IS_NEEDED, |_, state: &State| {
+                let is_needed = |node_id: &NodeId| {
+                    state.table.assignments.iter().any(|entry| {
+                        let is_stopped =
+                            entry.primary.and(entry.backup).is_none() || entry.is_halted;
+                        is_stopped && entry.complete.contains(node_id)
+                    })
+                };
                 let mut divergences = state.table.recovery.diverged_nodes.iter();
-                !divergences
-                    .any(|(id, records)| records.has_lost_commit() && state.table.is_up(*id))
+                !divergences.any(|(id, records)| {
+                    records.has_lost_commit() && (state.table.is_up(*id) || is_needed(id))
+                })
             }),
             // This shows that the bounds leave room for what is being checked.
             Property::sometimes(FORK_COMMITS, |_, state: &State| {

@@ -643,6 +643,8 @@ fn either_generation_is_kept_after_the_declaration_of_its_lost_voter() {
             world.destroy_machine(writer + 2)?;
             reconnect_halves(world)?;
             world.check_conflict()?;
+            // It fails, and brings the administrator's table up to date.
+            world.request_discard(discarded, seconds(3))?;
             assert!(world.get_status(writer).unwrap().conflict_members.contains_key(&lost_id));
             world.declare_lost(lost_id);
             world.run_until("the kept generation waits for nothing", |world| {
