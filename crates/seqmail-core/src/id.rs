@@ -108,6 +108,37 @@ pub struct Position {
     pub index: u64,
 }
 
+/// Numbers the messages of one pair. The default precedes the first message of a new pair.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct SequenceNumber(pub u64);
+
+impl SequenceNumber {
+    pub const FIRST: Self = Self(1);
+
+    /// Returns the number of the message that is `count` after this one.
+    #[inline(always)]
+    pub fn add_count(self, count: impl Into<u64>) -> Self {
+        Self(self.0 + count.into())
+    }
+
+    /// Returns the default for the default, which a malformed delivery may have.
+    pub fn get_previous(self) -> Self {
+        Self(self.0.saturating_sub(1))
+    }
+
+    /// Returns how many messages follow `earlier` up to this one, or `None` if `earlier` is later.
+    #[inline(always)]
+    pub fn count_since(self, earlier: Self) -> Option<u64> {
+        self.0.checked_sub(earlier.0)
+    }
+}
+
+impl fmt::Display for SequenceNumber {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
 /// One connection of a node or client. Allocated by the state machine and never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);

@@ -36,7 +36,7 @@ mod image;
 mod link;
 mod migration;
 mod outbox;
-mod pair;
+
 mod prefetch;
 mod rate_limit;
 pub mod reduction;

@@ -7,7 +7,7 @@ use crate::config::{MAX_MESSAGE_BYTES, MAX_STATE_BYTES};
 use crate::format::codec::Reader;
 use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::format::{DecodeError, decode_value};
-use crate::id::{ActorId, CLIENT_GROUP};
+use crate::id::{ActorId, CLIENT_GROUP, SequenceNumber};
 use crate::shard::NameOwner;
 use crate::turn::{EdgeHistory, StepProgress, Timer, VoteHistory};
 
@@ -255,12 +255,16 @@ impl From<Record> for StoredRecord {
 
 impl From<DeliveryTag> for Delivery {
     fn from(tag: DeliveryTag) -> Self {
-        Self { recipient: tag.get_recipient(), sequence: tag.get_sequence(), kind: tag.get_kind() }
+        Self {
+            recipient: tag.get_recipient(),
+            sequence: tag.get_sequence().0,
+            kind: tag.get_kind(),
+        }
     }
 }
 
 impl From<Delivery> for DeliveryTag {
     fn from(delivery: Delivery) -> Self {
-        Self::new(delivery.recipient, delivery.sequence, delivery.kind)
+        Self::new(delivery.recipient, SequenceNumber(delivery.sequence), delivery.kind)
     }
 }

@@ -143,7 +143,7 @@ impl DirectoryReader<'_> {
                 let Some(count) = remaining_count.checked_sub(1) else { break };
                 remaining_count = count;
                 let (tag, old_tag) = (self.read_tag().ok()?, old.read_tag().ok()?);
-                let distance = tag.get_sequence().checked_sub(old_tag.get_sequence())?;
+                let distance = tag.get_sequence().count_since(old_tag.get_sequence())?;
                 if tag != old_tag.shift_sequence(*shift.get_or_insert(distance)) {
                     return None;
                 }
@@ -219,6 +219,7 @@ mod tests {
     use super::*;
     use crate::format::tag::DeliveryKind;
     use crate::id::ActorId;
+    use crate::id::SequenceNumber;
 
     /// Has keys on both sides of each limit of a short form.
     fn generate_actor() -> impl Strategy<Value = ActorId> {
@@ -230,8 +231,11 @@ mod tests {
     fn generate_tag() -> impl Strategy<Value = DeliveryTag> {
         let kinds = &[DeliveryKind::Next, DeliveryKind::First, DeliveryKind::Close][..];
         let sequence = prop_oneof![0..2_u64, Just((1 << 46) - 1)];
-        (generate_actor(), sequence, prop::sample::select(kinds))
-            .prop_map(|(recipient, sequence, kind)| DeliveryTag::new(recipient, sequence, kind))
+        (generate_actor(), sequence, prop::sample::select(kinds)).prop_map(
+            |(recipient, sequence, kind)| {
+                DeliveryTag::new(recipient, SequenceNumber(sequence), kind)
+            },
+        )
     }
 
     proptest! {

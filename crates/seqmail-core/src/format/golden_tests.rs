@@ -22,7 +22,9 @@ use super::{WIRE_VERSION, data, decode_value, encode_value};
 use crate::checkpoint::{ImportBatch, RunDescription};
 use crate::consensus::format as raft;
 use crate::consensus::membership::{Membership, MembershipChange};
-use crate::id::{ActorId, CreationId, Epoch, Incarnation, NodeId, Position, ShardId};
+use crate::id::{
+    ActorId, CreationId, Epoch, Incarnation, NodeId, Position, SequenceNumber, ShardId,
+};
 use crate::inspection::{Activity, ActorInspection, InboundPair, StepInspection};
 use crate::journal::Lsn;
 use crate::metrics::{Counters, Delay, DelayCause, MissingVote, NodeMetrics, Severity, SlowTurn};
@@ -113,7 +115,7 @@ impl Listing {
             let mut tags = TagCodec::default();
             for index in (0..2).filter(|_| form != RunForm::Repeated(name)) {
                 let recipient = ActorId { key: 5 + u64::from(index), ..PEER };
-                let tag = DeliveryTag::new(recipient, 1 << 30, DeliveryKind::First);
+                let tag = DeliveryTag::new(recipient, SequenceNumber(1 << 30), DeliveryKind::First);
                 data::write_delivery(&mut body, &mut tags, tag, index);
             }
         }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::DecodeError;
 use super::codec::{Reader, write_varints};
-use crate::id::ActorId;
+use crate::id::{ActorId, SequenceNumber};
 
 const SEQUENCE_SHIFT: u32 = 18;
 const GROUP_AND_KIND_MASK: u64 = (1 << SEQUENCE_SHIFT) - 1;
@@ -36,8 +36,8 @@ pub(crate) struct TagCodec {
 
 impl DeliveryTag {
     #[inline(always)]
-    pub fn new(recipient: ActorId, sequence: u64, kind: DeliveryKind) -> Self {
-        let fields = sequence << SEQUENCE_SHIFT | u64::from(recipient.group) << 2 | kind as u64;
+    pub fn new(recipient: ActorId, sequence: SequenceNumber, kind: DeliveryKind) -> Self {
+        let fields = sequence.0 << SEQUENCE_SHIFT | u64::from(recipient.group) << 2 | kind as u64;
         Self { key: recipient.key, fields }
     }
 
@@ -47,8 +47,8 @@ impl DeliveryTag {
     }
 
     #[inline(always)]
-    pub fn get_sequence(self) -> u64 {
-        self.fields >> SEQUENCE_SHIFT
+    pub fn get_sequence(self) -> SequenceNumber {
+        SequenceNumber(self.fields >> SEQUENCE_SHIFT)
     }
 
     #[inline(always)]
@@ -82,7 +82,7 @@ impl TagCodec {
         } else {
             self.previous_fields = tag.fields;
             let group_and_kind = tag.fields & GROUP_AND_KIND_MASK;
-            write_varints(buffer, [group_and_kind << 1, tag.key, tag.get_sequence()]);
+            write_varints(buffer, [group_and_kind << 1, tag.key, tag.get_sequence().0]);
         }
     }
 

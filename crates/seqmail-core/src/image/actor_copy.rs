@@ -72,7 +72,7 @@ impl ShardImage {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::id::ActorId;
+    use crate::id::{ActorId, SequenceNumber};
     use crate::image::{ShardLog, ShardSnapshot};
 
     #[test]
@@ -90,7 +90,7 @@ mod tests {
             let sender = ActorId { group: 2, key: pass };
             log.create_actor(sender);
             for slot in (pass as Slot..100).step_by(7) {
-                log.add_sender(slot, sender, 5);
+                log.add_sender(slot, sender, SequenceNumber(5));
                 log.record_state(slot, &[2; 5000]);
             }
             log.seal_record(Default::default());

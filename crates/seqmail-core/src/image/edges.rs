@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::operation::{EDGE_CHANGE, write_value};
 use super::{ActorImage, ShardLog, Slot};
-use crate::id::ActorId;
+use crate::id::{ActorId, SequenceNumber};
 use crate::turn::EdgeHistory;
 
 /// An actor keeps the last step of this many former voters whose pairs are reclaimed.
@@ -31,7 +31,7 @@ impl ActorImage {
     pub(super) fn remove_recipient(&mut self, index: usize) {
         let recipient = self.outbound.get_peer(index);
         if !planted_bug!(ReusedPairStartsAtOne) {
-            self.sequence_floor = self.sequence_floor.max(self.outbound.get_count(index));
+            self.sequence_floor = self.sequence_floor.max(self.outbound.get_last_recorded(index));
         }
         self.outbound.swap_remove(index);
         let Some(history) = &mut self.edge_history else { return };
@@ -73,7 +73,7 @@ impl ActorImage {
             EdgeChange::AddReclaimableRecipient(recipient) => {
                 // `set_voters` adds a pair that expects number 1, and a handled vote of an earlier
                 // life may still be in a parked chunk.
-                self.sequence_floor = self.sequence_floor.max(1);
+                self.sequence_floor = self.sequence_floor.max(SequenceNumber::FIRST);
                 history.reclaimable_recipients.insert(recipient);
             }
             EdgeChange::SetRecipientBase(recipient, count) => {

@@ -7,6 +7,7 @@ mod actor_copy;
 mod clock_offsets;
 mod edges;
 mod operation;
+mod pair_counters;
 mod pending;
 mod record;
 mod snapshot;
@@ -22,6 +23,7 @@ use bytes::Bytes;
 
 pub(crate) use clock_offsets::{ClockSample, TOLERANCE_MICROS};
 pub(crate) use edges::EdgeChange;
+pub(crate) use pair_counters::Arrival;
 pub(crate) use pending::PendingTransfer;
 pub(crate) use record::ShardLog;
 pub(crate) use snapshot::ShardSnapshot;
@@ -32,10 +34,11 @@ pub(crate) use update::{FragmentAssembler, Update};
 
 use self::actor_copy::ActorCopy;
 use self::clock_offsets::ClockOffsets;
+use self::pair_counters::{InboundPairs, OutboundPairs};
 use crate::format::DecodeError;
 use crate::format::chunk::ChunkView;
-use crate::id::{ActorId, Position};
-use crate::pair::{InboundPairs, OutboundPairs};
+use crate::id::{ActorId, Position, SequenceNumber};
+
 use crate::turn::{EdgeHistory, StepProgress, VoteHistory};
 
 /// An actor's index in its shard. The same on every replica.
@@ -65,7 +68,7 @@ pub(crate) struct ActorImage {
     pub accepted_total: u64,
     pub handled_total: u64,
     /// The highest sequence number of any reclaimed pair. New pairs start above it.
-    sequence_floor: u64,
+    sequence_floor: SequenceNumber,
     /// The inbound pairs whose votes make a step, sorted by sender.
     pub voters: Vec<u32>,
     /// `None` until a turn of a step actor is recorded.

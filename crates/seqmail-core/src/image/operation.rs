@@ -6,12 +6,13 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
+use super::pair_counters::PairCounters;
 use super::state::IndexRange;
 use super::{ActorImage, ChunkId, ClockOffsets, ShardImage, Slot, TimerSet};
 use crate::format::codec::{Reader, Writer};
 use crate::format::{DecodeError, append_value};
-use crate::id::Position;
-use crate::pair::PairTable;
+use crate::id::{Position, SequenceNumber};
+
 use crate::prefetch::prefetch;
 use crate::turn::{SendSource, Timer};
 
@@ -74,7 +75,7 @@ pub(super) fn write_tag(buffer: &mut Vec<u8>, tag: u8, slot: Slot) {
 pub(super) fn write_reset_actor(buffer: &mut Vec<u8>, slot: Slot, actor: &ActorImage) {
     write_tag(buffer, RESET_ACTOR, slot);
     buffer.write_actor(actor.id);
-    for value in [actor.sequence_floor, actor.accepted_total, actor.handled_total] {
+    for value in [actor.sequence_floor.0, actor.accepted_total, actor.handled_total] {
         buffer.write_varint(value);
     }
 }
@@ -84,14 +85,14 @@ pub(super) fn write_pairs<T: Copy + Default>(
     buffer: &mut Vec<u8>,
     tag: u8,
     slot: Slot,
-    table: &PairTable<T>,
+    table: &PairCounters<T>,
     first_index: usize,
 ) {
     write_tag(buffer, tag, slot);
     buffer.write_length(table.get_length() - first_index);
     for index in first_index..table.get_length() {
         buffer.write_actor(table.get_peer(index));
-        buffer.write_varint(table.get_count(index));
+        buffer.write_varint(table.get_last_recorded(index).0);
     }
 }
 
@@ -278,7 +279,8 @@ impl ActorImage {
     fn apply_operation(&mut self, tag: u8, reader: &mut Reader<'_>) -> Result<(), DecodeError> {
         match tag {
             RESET_ACTOR => {
-                (self.id, self.sequence_floor) = (reader.read_actor()?, reader.read_varint()?);
+                (self.id, self.sequence_floor) =
+                    (reader.read_actor()?, SequenceNumber(reader.read_varint()?));
                 (self.accepted_total, self.handled_total) =
                     (reader.read_varint()?, reader.read_varint()?);
                 self.inbound.clear();
@@ -295,9 +297,10 @@ impl ActorImage {
                 self.remove_sender(index);
             }
             REMOVE_OUTBOUND => self.remove_recipient(read_pair_index(&self.outbound, reader)?),
-            SET_INBOUND => self
-                .inbound
-                .set_count(read_pair_index(&self.inbound, reader)?, reader.read_varint()?),
+            SET_INBOUND => {
+                let index = read_pair_index(&self.inbound, reader)?;
+                self.inbound.restart_pair(index, SequenceNumber(reader.read_varint()?));
+            }
             RECEIPTS => apply_increments(&mut self.inbound, &mut self.handled_total, reader)?,
             SENDS => apply_increments(&mut self.outbound, &mut self.accepted_total, reader)?,
             STEP_PROGRESS => **self.step_progress.get_or_insert_default() = reader.read_value()?,
@@ -343,25 +346,25 @@ impl ActorImage {
 }
 
 fn read_pair_index<T: Copy + Default>(
-    table: &PairTable<T>,
+    table: &PairCounters<T>,
     reader: &mut Reader<'_>,
 ) -> Result<usize, DecodeError> {
     Some(reader.read_integer()?).filter(|index| *index < table.get_length()).ok_or(UNKNOWN_PAIR)
 }
 
 fn add_pairs<T: Copy + Default>(
-    table: &mut PairTable<T>,
+    table: &mut PairCounters<T>,
     reader: &mut Reader<'_>,
 ) -> Result<(), DecodeError> {
     for _ in 0..reader.read_varint()? {
-        table.push_unindexed(reader.read_actor()?, reader.read_varint()?);
+        table.push_unindexed(reader.read_actor()?, SequenceNumber(reader.read_varint()?));
     }
     Ok(())
 }
 
 #[inline]
 fn apply_increments<T: Copy + Default>(
-    table: &mut PairTable<T>,
+    table: &mut PairCounters<T>,
     total: &mut u64,
     reader: &mut Reader<'_>,
 ) -> Result<(), DecodeError> {

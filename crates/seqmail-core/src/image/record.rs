@@ -23,7 +23,7 @@ use crate::format::codec::{Reader, Writer};
 use crate::format::message::Message;
 use crate::format::patch::PatchWriter;
 use crate::format::tag::{DeliveryKind, DeliveryTag};
-use crate::id::{ActorId, CLIENT_GROUP, Epoch, Position};
+use crate::id::{ActorId, CLIENT_GROUP, Epoch, Position, SequenceNumber};
 use crate::prefetch::prefetch_range;
 use crate::turn::{StepProgress, Timer, TimerId, TurnContext, Vote};
 
@@ -130,24 +130,25 @@ impl ShardLog {
         self.outbox_chunk.write_message(message, tags);
     }
 
-    /// Adds a pair whose next message is number `count + 1`, and returns its index.
-    pub fn add_sender(&mut self, slot: Slot, sender: ActorId, count: u64) -> usize {
+    /// Adds a pair whose next message is the one after `last_recorded`, and returns its index.
+    pub fn add_sender(
+        &mut self,
+        slot: Slot,
+        sender: ActorId,
+        last_recorded: SequenceNumber,
+    ) -> usize {
         let inbound = &mut self.image.modify_actor(slot).inbound;
-        let index = inbound.push(sender, count);
-        inbound.set_pending_count(index, 0);
+        let index = inbound.add_sender(sender, last_recorded);
         write_pairs(&mut self.operations, ADD_INBOUND, slot, inbound, index);
         index
     }
 
     /// Moves a pair, with its pending messages, to the numbers of its next life.
-    pub fn restart_sender(&mut self, slot: Slot, index: usize, count: u64) {
-        let inbound = &mut self.image.modify_actor(slot).inbound;
-        let pending_count = inbound.get_pending_count(index);
-        inbound.set_count(index, count);
-        inbound.set_pending_count(index, pending_count);
+    pub fn restart_sender(&mut self, slot: Slot, index: usize, last_recorded: SequenceNumber) {
+        self.image.modify_actor(slot).inbound.restart_pair(index, last_recorded);
         write_tag(&mut self.operations, SET_INBOUND, slot);
         self.operations.write_length(index);
-        self.operations.write_varint(count);
+        self.operations.write_varint(last_recorded.0);
     }
 
     /// The last pair takes the removed pair's index.
@@ -163,9 +164,9 @@ impl ShardLog {
         self.request_commit();
         let actor = self.image.modify_actor(slot);
         let closes = indexes.iter().map(|&index| {
-            let (recipient, count) =
-                (actor.outbound.get_peer(index), actor.outbound.get_count(index));
-            DeliveryTag::new(recipient, count, DeliveryKind::Close)
+            let (recipient, sequence) =
+                (actor.outbound.get_peer(index), actor.outbound.get_last_recorded(index));
+            DeliveryTag::new(recipient, sequence, DeliveryKind::Close)
         });
         self.outbox_chunk.write_message(Message { actor: actor.id, payload: notice }, closes);
         for &index in indexes {
@@ -320,7 +321,7 @@ impl ShardLog {
         self.request_commit();
         let find_or_add = |voter: &ActorId| {
             let index = self.image.actors[slot as usize].inbound.find_index(*voter);
-            index.unwrap_or_else(|| self.add_sender(slot, *voter, 0)) as u32
+            index.unwrap_or_else(|| self.add_sender(slot, *voter, SequenceNumber::default())) as u32
         };
         let indexes: Vec<_> = voters.iter().map(find_or_add).collect();
         write_value(&mut self.operations, VOTERS, slot, &indexes);
@@ -429,12 +430,16 @@ impl ActorImage {
                 slot,
                 EdgeChange::AddReclaimableRecipient(recipient),
             );
-        } else if vote.is_some() && self.sequence_floor > 0 {
-            let change = EdgeChange::SetRecipientBase(recipient, self.sequence_floor);
+        } else if vote.is_some() && self.sequence_floor >= SequenceNumber::FIRST {
+            let change = EdgeChange::SetRecipientBase(recipient, self.sequence_floor.0);
             self.record_edge_change(operations, slot, change);
         }
-        let count = if recipient.group == CLIENT_GROUP { 0 } else { self.sequence_floor };
-        let index = self.outbound.push(recipient, count);
+        let start = if recipient.group == CLIENT_GROUP {
+            SequenceNumber::default()
+        } else {
+            self.sequence_floor
+        };
+        let index = self.outbound.push(recipient, start);
         write_pairs(operations, ADD_OUTBOUND, slot, &self.outbound, index);
         index
     }

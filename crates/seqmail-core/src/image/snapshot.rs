@@ -11,7 +11,7 @@ use crate::format::chunk::{ChunkView, ChunkWriter};
 use crate::format::client::SnapshotContent;
 use crate::format::message::Message;
 use crate::format::{append_value, encode_value};
-use crate::id::ActorId;
+use crate::id::{ActorId, SequenceNumber};
 use crate::turn::MAX_VOTE_HEADER_BYTES;
 
 /// A copy of an image that shares its states and chunks, and frees them as it is read.
@@ -103,7 +103,7 @@ impl ActorImage {
             id: self.id,
             accepted_total: self.accepted_total,
             handled_total: self.handled_total,
-            sequence_floor: self.sequence_floor,
+            sequence_floor: self.sequence_floor.0,
             inbound: self.inbound.iter_pairs().collect(),
             outbound: self.outbound.iter_pairs().collect(),
             voters: self
@@ -177,14 +177,15 @@ impl ShardLog {
     }
 
     fn import_actor(&mut self, record: &ActorRecord) {
-        let ActorRecord { id, accepted_total, handled_total, sequence_floor, .. } = *record;
+        let ActorRecord { id, accepted_total, handled_total, .. } = *record;
+        let sequence_floor = SequenceNumber(record.sequence_floor);
         let mut actor =
             ActorImage { id, accepted_total, handled_total, sequence_floor, ..Default::default() };
         for &(sender, count) in &record.inbound {
-            actor.inbound.push(sender, count);
+            actor.inbound.add_sender(sender, SequenceNumber(count));
         }
         for &(recipient, count) in &record.outbound {
-            actor.outbound.push(recipient, count);
+            actor.outbound.push(recipient, SequenceNumber(count));
         }
         let slot = self.insert_actor(actor);
         if !record.voters.is_empty() {

@@ -86,14 +86,17 @@ impl ActorImage {
     pub fn estimate_next_step(&self) -> u64 {
         let counts = self.voters.iter().map(|index| {
             let (history, index) = (self.get_vote_history(), *index as usize);
-            history.count_votes(self.inbound.get_peer(index), self.inbound.get_count(index))
+            history
+                .count_votes(self.inbound.get_peer(index), self.inbound.get_last_recorded(index).0)
         });
         self.get_next_step().or_else(|| counts.max()).unwrap_or(0)
     }
 
     /// Returns the number, from 1, of the vote that the next step needs from a voter.
     pub fn get_awaited_vote(&self, pair_index: usize) -> u64 {
-        self.get_next_step().unwrap_or_else(|| self.inbound.get_count(pair_index)).saturating_add(1)
+        self.get_next_step()
+            .unwrap_or_else(|| self.inbound.get_last_recorded(pair_index).0)
+            .saturating_add(1)
     }
 }
 

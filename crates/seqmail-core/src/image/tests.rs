@@ -7,7 +7,7 @@ use crate::format::codec::Reader;
 use crate::format::message::Message;
 use crate::format::patch::apply_patches;
 use crate::format::tag::{DeliveryKind, DeliveryTag};
-use crate::id::{ActorId, Epoch, Position};
+use crate::id::{ActorId, Epoch, Position, SequenceNumber};
 use crate::turn::{Pacing, Timer, TurnContext};
 
 const ACTOR_COUNT: u32 = 3;
@@ -109,7 +109,7 @@ fn record_step(log: &mut ShardLog, states: &mut [Vec<u8>], step: Step) {
         Step::Receive { slot, senders } => {
             let indexes = senders.into_iter().map(get_actor).map(|sender| {
                 let index = log.image.actors[slot as usize].inbound.find_index(sender);
-                index.unwrap_or_else(|| log.add_sender(slot, sender, 0)) as u32
+                index.unwrap_or_else(|| log.add_sender(slot, sender, SequenceNumber(0))) as u32
             });
             let indexes: Vec<_> = indexes.collect();
             log.record_receipts(slot, indexes.into_iter());
@@ -144,7 +144,7 @@ fn record_step(log: &mut ShardLog, states: &mut [Vec<u8>], step: Step) {
         }
         Step::Park => {
             let mut chunk = ChunkWriter::default();
-            let tag = DeliveryTag::new(get_actor(0), 1, DeliveryKind::Next);
+            let tag = DeliveryTag::new(get_actor(0), SequenceNumber(1), DeliveryKind::Next);
             chunk.write_message(Message { actor: get_actor(7), payload: &[] }, [tag]);
             log.add_inbox_chunk(chunk.finish().into());
         }

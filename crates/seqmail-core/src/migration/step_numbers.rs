@@ -96,7 +96,7 @@ fn is_regular(
     step_count: u64,
 ) -> bool {
     let mut voter_counts =
-        actor.voters.iter().map(|index| actor.inbound.get_count(*index as usize));
+        actor.voters.iter().map(|index| actor.inbound.get_last_recorded(*index as usize).0);
     let mut group_counts = BTreeMap::new();
     let mut is_regular_recipient = |&(recipient, count): &(ActorId, u64)| {
         count >= step_count && *group_counts.entry(recipient.group).or_insert(count) == count

@@ -15,7 +15,7 @@ use crate::format::message::{DELIVERY_OVERHEAD_BYTES, Message};
 use crate::format::peer::{Hold, LaneMessage};
 use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::frame::{Frame, FramePart};
-use crate::id::{ActorId, Epoch, NodeId, ShardId};
+use crate::id::{ActorId, Epoch, NodeId, SequenceNumber, ShardId};
 use crate::image::ChunkId;
 use crate::io::MAX_FRAME_BYTES;
 use crate::link::tests::build_links;
@@ -47,7 +47,11 @@ impl Fixture {
         let mut writer = ChunkWriter::default();
         for (number, (length, recipients)) in sends.iter().enumerate() {
             let tags = recipients.iter().map(|&(key, sequence)| {
-                DeliveryTag::new(ActorId { group: 1, key }, sequence, DeliveryKind::Next)
+                DeliveryTag::new(
+                    ActorId { group: 1, key },
+                    SequenceNumber(sequence),
+                    DeliveryKind::Next,
+                )
             });
             let payload = &vec![number as u8; *length];
             writer.write_message(Message { actor: ActorId::default(), payload }, tags);
@@ -158,7 +162,8 @@ fn closed_lane_queues_compiled_and_expanded_sections_in_their_order() {
     }
     lane.handle_ack(1, 1 << 20, &mut fixture.chunks);
     assert_eq!(lane.close(&fixture.chunks), 6);
-    let sequences: Vec<_> = lane.queue.iter().map(|delivery| delivery.tag.get_sequence()).collect();
+    let sequences: Vec<_> =
+        lane.queue.iter().map(|delivery| delivery.tag.get_sequence().0).collect();
     assert_eq!(sequences, [2, 2, 3, 3, 4, 4, 5, 5]);
     assert_eq!(lane.get_queued_bytes(), 4 * (HEADER_BYTES + 10 + 2 * DELIVERY_OVERHEAD_BYTES));
 }
@@ -233,8 +238,9 @@ fn route_that_opens_or_closes_pairs_is_never_named() {
         let Fixture { mut chunks, shard_map } = Fixture::new(1);
         let [_, repeated] = [1, 2].map(|index| {
             let mut writer = ChunkWriter::default();
-            let tags = (0..20_u32)
-                .map(|key| DeliveryTag::new(ActorId { group: 1, key: key.into() }, index, kind));
+            let tags = (0..20_u32).map(|key| {
+                DeliveryTag::new(ActorId { group: 1, key: key.into() }, SequenceNumber(index), kind)
+            });
             writer.write_message(Message { actor: ActorId::default(), payload: &[] }, tags);
             let origin = (ShardId(0), ChunkId { index, ordinal: 0 });
             chunks.insert(Instant(0), origin, writer.finish().into(), &shard_map)
@@ -257,7 +263,10 @@ fn largest_messages_to_many_shards_of_a_node_fit_frames() {
         let mut actors = (0..).map(|key| ActorId { group: 1, key });
         let recipient = actors.find(|actor| shard_map.get_shard(*actor) == shard).unwrap();
         let mut writer = ChunkWriter::default();
-        writer.write_message(message, [DeliveryTag::new(recipient, 1, DeliveryKind::Next)]);
+        writer.write_message(
+            message,
+            [DeliveryTag::new(recipient, SequenceNumber(1), DeliveryKind::Next)],
+        );
         let origin = (shard, ChunkId { index: 1, ordinal: 0 });
         outbox.add_chunk(Instant(0), origin, &writer.finish().into(), &shard_map);
     }
@@ -301,7 +310,7 @@ fn ack_counts_only_for_its_own_opening_of_the_lane() {
     outbox.lanes.push(Lane::default());
     outbox.retarget_lane(shard, Some((config.node_id, Epoch(1))));
     let mut writer = ChunkWriter::default();
-    let tag = DeliveryTag::new(ActorId { group: 1, key: 0 }, 1, DeliveryKind::Next);
+    let tag = DeliveryTag::new(ActorId { group: 1, key: 0 }, SequenceNumber(1), DeliveryKind::Next);
     writer.write_message(Message { actor: ActorId::default(), payload: &[0] }, [tag]);
     let origin = (shard, ChunkId { index: 1, ordinal: 0 });
     outbox.add_chunk(Instant(0), origin, &writer.finish().into(), &Fixture::new(1).shard_map);

@@ -117,8 +117,8 @@ impl ShardHost {
             && let wait_time = self.get_wait_time(now.monotonic, step)
             && let wait_time = downstream.limit_wait_time(actor, wait_time, application)
             && wait_time > overdue_time
-            && let Some(index) =
-                iter_missing_pairs(actor).min_by_key(|index| actor.inbound.get_count(*index))
+            && let Some(index) = iter_missing_pairs(actor)
+                .min_by_key(|index| actor.inbound.get_last_recorded(*index))
         {
             let (voter, sequence) = (actor.inbound.get_peer(index), actor.get_awaited_vote(index));
             let cause = DelayCause::Vote { voter, sequence, waiter: actor.id };

@@ -8,9 +8,9 @@ use super::{Cell, ShardHost};
 use crate::format::codec::Reader;
 use crate::format::message::Message;
 use crate::format::tag::{DeliveryKind, DeliveryTag};
-use crate::id::{ActorId, CLIENT_GROUP};
-use crate::image::{ShardLog, Slot};
-use crate::pair::Arrival;
+use crate::id::{ActorId, CLIENT_GROUP, SequenceNumber};
+use crate::image::{Arrival, ShardLog, Slot};
+
 use crate::prefetch::{prefetch, prefetch_line};
 use crate::status::ActorFault;
 
@@ -26,7 +26,7 @@ enum Outcome {
     Referenced,
     Done,
     /// The delivery is not the next of its pair, which expects this number.
-    Gap(u64),
+    Gap(SequenceNumber),
 }
 
 impl ShardHost {
@@ -145,8 +145,7 @@ impl ShardHost {
             return;
         } else if let Some(step) = &mut cell.step {
             let pending_count = actor.inbound.get_pending_count(envelope.pair_index as usize);
-            let sequence =
-                actor.inbound.get_count(envelope.pair_index as usize) + u64::from(pending_count);
+            let sequence = actor.inbound.get_last_received(envelope.pair_index as usize);
             step.count_arrival(message, sequence, pending_count, actor.get_next_step(), actor);
         }
         if cell.has_runnable_message(actor) {
@@ -222,7 +221,7 @@ impl ShardHost {
         message: Message<'_>,
         log: &mut ShardLog,
     ) -> Result<usize, Outcome> {
-        let (sender, previous) = (message.actor, tag.get_sequence().saturating_sub(1));
+        let (sender, previous) = (message.actor, tag.get_sequence().get_previous());
         match (tag.get_kind(), known_index) {
             (DeliveryKind::Close, _) => {
                 if let Some(close) =
@@ -236,11 +235,9 @@ impl ShardHost {
                 self.record_base_count(slot, sender, previous, log);
                 Ok(log.add_sender(slot, sender, previous))
             }
-            (DeliveryKind::Next, None) => Err(Outcome::Gap(1)),
+            (DeliveryKind::Next, None) => Err(Outcome::Gap(SequenceNumber::FIRST)),
             (_, Some(index)) => {
-                let inbound = &log.image.actors[slot as usize].inbound;
-                let received =
-                    inbound.get_count(index) + u64::from(inbound.get_pending_count(index));
+                let received = log.image.actors[slot as usize].inbound.get_last_received(index);
                 if previous >= received {
                     self.record_base_count(slot, sender, previous, log);
                 }
@@ -255,8 +252,9 @@ impl ShardHost {
 
     /// A lane always starts at its first unacknowledged delivery, so no sender can fill a gap.
     #[cold]
-    fn report_gap(&mut self, sender: ActorId, tag: DeliveryTag, expected: u64) {
-        let (recipient, received) = (tag.get_recipient(), tag.get_sequence());
+    fn report_gap(&mut self, sender: ActorId, tag: DeliveryTag, expected: SequenceNumber) {
+        let (recipient, expected, received) =
+            (tag.get_recipient(), expected.0, tag.get_sequence().0);
         self.gaps.entry((sender, recipient)).or_insert_with(|| {
             tracing::error!(%sender, %recipient, expected, received, "messages were lost");
             ActorFault::SequenceGap { sender, recipient, expected, received }

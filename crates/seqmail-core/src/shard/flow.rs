@@ -289,8 +289,7 @@ impl ShardHost {
         let retained_count =
             (mailbox.handled_count + mailbox.running_count).max(min_count as u32).max(1);
         for envelope in mailbox.envelopes.drain(retained_count as usize..) {
-            let pair_index = envelope.pair_index as usize;
-            inbound.set_pending_count(pair_index, inbound.get_pending_count(pair_index) - 1);
+            inbound.remove_last_pending(envelope.pair_index as usize);
             self.inbox.release_section(envelope.section);
         }
         duplicates.into_iter().for_each(|key| self.inbox.release_section(key));

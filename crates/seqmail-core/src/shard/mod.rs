@@ -196,8 +196,7 @@ impl ShardHost {
             cell.step.iter_mut().for_each(|step| step.scan = VoteScan::new(actor));
             actor.inbound.update_hash_index();
             actor.outbound.update_hash_index();
-            (0..actor.inbound.get_length())
-                .for_each(|index| actor.inbound.set_pending_count(index, 0));
+            actor.inbound.clear_pending_counts();
             host.scheduler.watch_timers(slot, &mut cell.schedule, &actor.timers);
         }
         host.load_parked_messages(now, log);

@@ -70,7 +70,7 @@ impl<'a> Room<'a> {
 
     /// Unlike the other checks, this includes the pairs that have long been unused.
     pub(super) fn has_room_on_all_pairs(self, actor: &ActorImage) -> bool {
-        self.has_room_for(actor, actor.outbound.iter_pairs().map(|(recipient, _)| recipient))
+        self.has_room_for(actor, actor.outbound.iter_peers())
     }
 
     /// Updates the waits of the actor's timers, and returns the earliest that is due and has room.

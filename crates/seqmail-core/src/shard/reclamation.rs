@@ -22,7 +22,7 @@ use crate::format::chunk::{ChunkView, ChunkWriter};
 use crate::format::message::Message;
 use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::format::{decode_value, encode_value};
-use crate::id::{ActorId, CLIENT_GROUP};
+use crate::id::{ActorId, CLIENT_GROUP, SequenceNumber};
 use crate::image::{ActorImage, ChunkId, EdgeChange, ShardLog, Slot};
 use crate::time::Instant;
 use crate::turn::Admission;
@@ -53,7 +53,7 @@ pub(super) struct Reclamation {
 pub(super) struct PairClose {
     slot: Slot,
     sender: ActorId,
-    last_sequence: u64,
+    last_sequence: SequenceNumber,
     table_version: u64,
 }
 
@@ -83,7 +83,12 @@ impl PairMoves {
 }
 
 impl PairClose {
-    pub fn new(slot: Slot, sender: ActorId, last_sequence: u64, notice: &[u8]) -> Option<Self> {
+    pub fn new(
+        slot: Slot,
+        sender: ActorId,
+        last_sequence: SequenceNumber,
+        notice: &[u8],
+    ) -> Option<Self> {
         Some(Self { slot, sender, last_sequence, table_version: decode_value(notice).ok()? })
     }
 }
@@ -189,17 +194,19 @@ impl ShardHost {
         count
     }
 
-    /// Records that the pair's first message follows number `base_count`, if it may carry votes.
+    /// Records that the pair's first message follows number `base`, if it may carry votes.
     pub(super) fn record_base_count(
         &mut self,
         slot: Slot,
         sender: ActorId,
-        base_count: u64,
+        base: SequenceNumber,
         log: &mut ShardLog,
     ) {
-        if base_count > 0 && self.may_carry_votes(sender, log.image.actors[slot as usize].id) {
+        if base >= SequenceNumber::FIRST
+            && self.may_carry_votes(sender, log.image.actors[slot as usize].id)
+        {
             self.cells[slot as usize].step.iter_mut().for_each(|it| it.scan.has_base_counts = true);
-            log.record_edge_change(slot, EdgeChange::SetSenderBase(sender, base_count));
+            log.record_edge_change(slot, EdgeChange::SetSenderBase(sender, base.0));
         }
     }
 
@@ -207,8 +214,7 @@ impl ShardHost {
     fn remove_former_voters(&mut self, slot: Slot, log: &mut ShardLog) {
         let ActorImage { inbound, voters, .. } = &log.image.actors[slot as usize];
         let is_unused = |index: &usize| {
-            inbound.get_count(*index) == 0
-                && inbound.get_pending_count(*index) == 0
+            inbound.get_last_received(*index) < SequenceNumber::FIRST
                 && inbound.get_peer(*index).group != CLIENT_GROUP
         };
         let mut indexes: BTreeSet<_> = (0..inbound.get_length()).filter(is_unused).collect();
@@ -252,18 +258,19 @@ impl ShardHost {
         &mut self,
         slot: Slot,
         index: usize,
-        previous: u64,
+        previous: SequenceNumber,
         log: &mut ShardLog,
     ) {
         let inbound = &log.image.actors[slot as usize].inbound;
-        let (sender, count) = (inbound.get_peer(index), inbound.get_count(index));
-        let pending_count = inbound.get_pending_count(index);
-        let distance = previous - count - u64::from(pending_count);
-        if pending_count > 0 {
+        let (sender, recorded) = (inbound.get_peer(index), inbound.get_last_recorded(index));
+        let distance = previous
+            .count_since(inbound.get_last_received(index))
+            .expect("the next life has higher numbers");
+        if inbound.get_pending_count(index) > 0 {
             *self.reclamation.shifts.entry(slot).or_default().entry(sender).or_default() +=
                 distance;
         }
-        log.restart_sender(slot, index, count + distance);
+        log.restart_sender(slot, index, recorded.add_count(distance));
     }
 
     /// Gives the parked messages of restarted pairs their new numbers, and rewrites each chunk once.
@@ -301,7 +308,7 @@ impl ShardHost {
             ChunkView::parse_valid(stored).visit_deliveries(|message, offset, tag| {
                 let distances = distances_by_recipient.get(&tag.get_recipient());
                 let distance = distances.and_then(|distances| distances.get(&message.actor));
-                let sequence = tag.get_sequence() + distance.unwrap_or(&0);
+                let sequence = tag.get_sequence().add_count(*distance.unwrap_or(&0));
                 let tag = DeliveryTag::new(tag.get_recipient(), sequence, tag.get_kind());
                 deliveries.push((offset, message, tag));
             });
@@ -323,15 +330,14 @@ impl ShardHost {
     ) -> bool {
         let actor @ ActorImage { inbound, .. } = &log.image.actors[close.slot as usize];
         let Some(index) = inbound.find_index(close.sender) else { return true };
-        let pending_count = inbound.get_pending_count(index);
-        if inbound.get_count(index) + u64::from(pending_count) != close.last_sequence {
+        if inbound.get_last_received(index) != close.last_sequence {
             true
-        } else if pending_count > 0 {
+        } else if inbound.get_pending_count(index) > 0 {
             false
         } else if actor.find_voter_rank(index).is_some() {
             // The pair is then as `set_voters` adds it.
             log.request_commit();
-            log.restart_sender(close.slot, index, 0);
+            log.restart_sender(close.slot, index, SequenceNumber::default());
             true
         } else {
             remove_pair(close.slot, index, moves, log)
@@ -347,8 +353,7 @@ impl ShardHost {
             let Some(&slot) = self.slots.get(&sender) else { return };
             let outbound = &mut actors[slot as usize].outbound;
             // A multicast's recipients are usually consecutive pairs, and a search of a large table is slow.
-            let is_next =
-                next_index < outbound.get_length() && outbound.get_peer(next_index) == recipient;
+            let is_next = outbound.has_peer_at(next_index, recipient);
             if let Some(index) =
                 is_next.then_some(next_index).or_else(|| outbound.find_index(recipient))
             {

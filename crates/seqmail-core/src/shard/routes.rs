@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 
 use crate::format::data::RouteName;
 use crate::format::tag::{DeliveryKind, DeliveryTag};
-use crate::id::NodeId;
+use crate::id::{NodeId, SequenceNumber};
 use crate::image::Slot;
 
 const NO_PAIR_HINT: u32 = u16::MAX as u32;
@@ -43,7 +43,7 @@ impl Target {
     #[inline(always)]
     pub fn new(slot: Slot, message_index: u32, tag: DeliveryTag) -> Self {
         let fields =
-            tag.get_sequence() << 18 | u64::from(NO_PAIR_HINT) << 2 | tag.get_kind() as u64;
+            tag.get_sequence().0 << 18 | u64::from(NO_PAIR_HINT) << 2 | tag.get_kind() as u64;
         Self { slot, message_index, fields }
     }
 
@@ -54,8 +54,8 @@ impl Target {
     }
 
     #[inline(always)]
-    pub fn get_sequence(self) -> (u64, DeliveryKind) {
-        (self.fields >> 18, DeliveryKind::from_bits(self.fields))
+    pub fn get_sequence(self) -> (SequenceNumber, DeliveryKind) {
+        (SequenceNumber(self.fields >> 18), DeliveryKind::from_bits(self.fields))
     }
 
     #[inline(always)]

@@ -7,6 +7,7 @@
 use super::ShardHost;
 use crate::config::Limits;
 use crate::format::message::Message;
+use crate::id::SequenceNumber;
 use crate::image::{ActorImage, ShardLog, Slot};
 use crate::turn::{TurnContext, Vote, VoteStep};
 
@@ -41,7 +42,7 @@ impl VoteScan {
     pub fn check_arrival(
         &mut self,
         vote: Vote<'_>,
-        sequence: u64,
+        sequence: SequenceNumber,
         pending_count: u32,
         next_step: u64,
         find_base_count: impl FnOnce() -> Option<u64>,
@@ -57,7 +58,7 @@ impl VoteScan {
             }
         };
         self.is_due |= vote.step == VoteStep::Unknown
-            || !vote.get_step(sequence, base_count).is_none_or(is_regular);
+            || !vote.get_step(sequence.0, base_count).is_none_or(is_regular);
     }
 }
 
@@ -103,11 +104,13 @@ impl ShardHost {
                      reduction's members are fixed at its start"
                 ));
             }
-            let sequence = actor.inbound.get_count(envelope.pair_index as usize)
-                + u64::from(pair.stale_count + pair.kept_count + 1);
+            let sequence = actor
+                .inbound
+                .get_last_recorded(envelope.pair_index as usize)
+                .add_count(pair.stale_count + pair.kept_count + 1);
             let expected = next_step.saturating_add(pair.kept_count.into());
             let step =
-                vote.get_step(sequence, base_counts.get(&voter).copied()).unwrap_or(expected);
+                vote.get_step(sequence.0, base_counts.get(&voter).copied()).unwrap_or(expected);
             if pair.kept_count == 0 && step < next_step {
                 if !vote.has_certain_step() {
                     return Err(format!(

@@ -15,7 +15,7 @@ use super::stale_votes::VoteScan;
 use super::step_lag::{BacklogTrend, RateLag};
 use crate::config::PAIR_ALLOWANCE;
 use crate::format::message::Message;
-use crate::id::GroupId;
+use crate::id::{GroupId, SequenceNumber};
 use crate::image::ActorImage;
 use crate::time::{Instant, WallTime};
 use crate::turn::{Group, Vote};
@@ -80,7 +80,7 @@ impl StepState {
     pub fn count_arrival(
         &mut self,
         message: Message<'_>,
-        sequence: u64,
+        sequence: SequenceNumber,
         pending_count: u32,
         next_step: Option<u64>,
         actor: &ActorImage,

@@ -150,8 +150,7 @@ impl Allowances {
                 *count += 1;
                 ordinary_count += usize::from(!is_voter(cell, sender));
             } else {
-                let pending_count = actor.inbound.get_pending_count(pair_index);
-                actor.inbound.set_pending_count(pair_index, pending_count - 1);
+                actor.inbound.remove_last_pending(pair_index);
                 excess.push(*envelope);
             }
             index += 1;

@@ -18,8 +18,8 @@ use rustc_hash::FxBuildHasher;
 use super::allowances::{GROWTH_DELAY, get_growth_limit};
 use crate::config::{Limits, NodeConfig};
 use crate::format::waits::{FullQueue, Probe, Wait, WaitMessage};
-use crate::id::{ActorId, CLIENT_GROUP};
-use crate::image::{ActorImage, ShardLog, Slot};
+use crate::id::{ActorId, CLIENT_GROUP, SequenceNumber};
+use crate::image::{ShardLog, Slot};
 use crate::shard::inspection::iter_missing_pairs;
 use crate::shard::scheduler::TurnState;
 use crate::shard::{Room, ShardHost};
@@ -104,7 +104,8 @@ impl ShardHost {
             probe.shortest_queue =
                 Some(probe.shortest_queue.map_or(queue, |other| other.min(queue)));
             (probe.last_queue, probe.is_overdue) = (Some(queue), false);
-        } else if get_sent_count(&log.image.actors[slot as usize], waiter) > sequence
+        } else if log.image.actors[slot as usize].outbound.find_last_recorded(waiter)
+            > SequenceNumber(sequence)
             || (overdue_growth.is_some() && self.is_idle(slot, log))
         {
             return overdue_growth;
@@ -163,12 +164,11 @@ impl ShardHost {
             return None;
         }
         let wait_for_room = |target| {
-            let sequence = get_sent_count(actor, target);
+            let sequence = actor.outbound.find_last_recorded(target).0;
             Wait { waiter: actor.id, target, is_for_room: true, sequence }
         };
         let wait_for_message = |index| {
-            let sequence =
-                actor.inbound.get_count(index) + u64::from(actor.inbound.get_pending_count(index));
+            let sequence = actor.inbound.get_last_received(index).0;
             Wait {
                 waiter: actor.id,
                 target: actor.inbound.get_peer(index),
@@ -248,8 +248,4 @@ impl ShardHost {
             self.suspend_actor(slot, error);
         }
     }
-}
-
-fn get_sent_count(actor: &ActorImage, recipient: ActorId) -> u64 {
-    actor.outbound.find_index(recipient).map_or(0, |index| actor.outbound.get_count(index))
 }

@@ -24,8 +24,8 @@ use crate::format::chunk::{ChunkView, ChunkWriter};
 use crate::format::message::Message;
 use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::id::{CLIENT_GROUP, NodeId};
-use crate::image::{ShardLog, Slot};
-use crate::pair::Arrival;
+use crate::image::{Arrival, ShardLog, Slot};
+
 use crate::time::Instant;
 
 /// How long a slow actor may hold a message once it has a parked backlog or a lane is congested.
@@ -222,7 +222,7 @@ impl ShardHost {
             *later_count -= 1;
             let pair_index = envelope.pair_index as usize;
             let distance = actor.inbound.get_pending_count(pair_index) - *later_count;
-            let sequence = actor.inbound.get_count(pair_index) + u64::from(distance);
+            let sequence = actor.inbound.get_last_recorded(pair_index).add_count(distance);
             let tag = DeliveryTag::new(actor.id, sequence, DeliveryKind::Next);
             let (message, payload_bytes) = self.locate_message(envelope);
             plan.push(PlannedDelivery { slot, tag, message, payload_bytes });

@@ -97,30 +97,34 @@ fn sort_by_rank(envelopes: &mut [Envelope]) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::id::ActorId;
+    use crate::id::{ActorId, SequenceNumber};
+    use crate::image::{Arrival, ShardLog};
 
     /// Voters 0 and 1 have sent all their votes, one after the other, and voter 2 keeps pace.
     #[test]
     fn steps_take_early_votes_in_order_and_mostly_from_the_ends_of_the_mailbox() {
         const STEP_COUNT: u32 = 5000;
-        let (mut actor, mut mailbox) = (ActorImage::default(), Mailbox::default());
-        for key in 0..3 {
-            let index = actor.inbound.push(ActorId { group: 1, key }, 0);
-            actor.voters.push(index as u32);
-        }
-        let build_vote = |pair_index, offset| Envelope { section: 0, offset, pair_index };
+        let (mut log, mut mailbox) = (ShardLog::default(), Mailbox::default());
+        let slot = log.create_actor(ActorId::default());
+        log.record_voters(slot, &[0, 1, 2].map(|key| ActorId { group: 1, key }));
+        let receive_vote =
+            |log: &mut ShardLog, mailbox: &mut Mailbox, pair_index: u32, step: u32| {
+                let (inbound, sequence) = (
+                    &mut log.image.actors[slot as usize].inbound,
+                    SequenceNumber::FIRST.add_count(step),
+                );
+                assert_eq!(inbound.classify_arrival(pair_index as usize, sequence), Arrival::Next);
+                mailbox.envelopes.push_back(Envelope { section: 0, offset: step, pair_index });
+            };
+
         for pair_index in 0..2 {
-            mailbox.envelopes.extend((0..STEP_COUNT).map(|step| build_vote(pair_index, step)));
+            (0..STEP_COUNT).for_each(|step| receive_vote(&mut log, &mut mailbox, pair_index, step));
         }
         mailbox.parked_count = 2 * STEP_COUNT;
         let (mut search, mut indexes, mut total_depth) = (VoteSearch::default(), Vec::new(), 0);
         for step in 0..STEP_COUNT {
-            mailbox.envelopes.push_back(build_vote(2, step));
-            for (index, count) in [STEP_COUNT - step, STEP_COUNT - step, 1].into_iter().enumerate()
-            {
-                actor.inbound.set_pending_count(index, count);
-            }
-            search.find_oldest_votes(&mut mailbox, &actor, &mut indexes);
+            receive_vote(&mut log, &mut mailbox, 2, step);
+            search.find_oldest_votes(&mut mailbox, &log.image.actors[slot as usize], &mut indexes);
             let length = mailbox.get_length() as u32;
             total_depth += indexes.iter().map(|index| (length - index).min(*index)).sum::<u32>();
             indexes.sort_unstable();
@@ -129,6 +133,7 @@ mod tests {
             let mut handled: Vec<_> = handled.collect();
             handled.sort_unstable();
             assert_eq!(handled, [(0, step), (1, step), (2, step)]);
+            log.record_receipts(slot, 0..3);
             mailbox.remove_handled();
             assert_eq!(mailbox.parked_count, 2 * (STEP_COUNT - step - 1));
         }

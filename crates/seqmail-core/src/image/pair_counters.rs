@@ -2,6 +2,9 @@
 //!
 //! A pair is a 12-byte counter at its sender and a 16-byte one at its receiver. It has no timer,
 //! buffer or acknowledgement of its own.
+//!
+//! The methods that change a recorded number are private to `image`, which also writes each change
+//! to the open record. The others change only volatile fields.
 
 use std::hash::BuildHasher;
 use std::ops::Range;
@@ -10,7 +13,7 @@ use hashbrown::HashTable;
 use rustc_hash::FxBuildHasher;
 use wide::u8x32;
 
-use crate::id::ActorId;
+use crate::id::{ActorId, SequenceNumber};
 use crate::prefetch::prefetch;
 
 /// Up to this size a scan of adjacent cache lines is faster than a hash lookup.
@@ -25,14 +28,15 @@ const WIDE_FLAG: u64 = 1 << 17;
 const COUNT_SHIFT: u32 = 19;
 
 /// An actor's recipients.
-pub(crate) type OutboundPairs = PairTable<()>;
+pub(crate) type OutboundPairs = PairCounters<()>;
 /// An actor's senders. Beside each counter, a primary keeps the low bits of the last sequence
 /// number taken into the mailbox. That field is volatile, and is here to share the cache line.
-pub(crate) type InboundPairs = PairTable<u32>;
+pub(crate) type InboundPairs = PairCounters<u32>;
 
-/// Records refer to pairs by index, so the order is durable.
+/// One actor's ends of its inbound or outbound pairs. Records refer to pairs by index, so the order
+/// is durable.
 #[derive(Default)]
-pub(crate) struct PairTable<T> {
+pub(crate) struct PairCounters<T> {
     entries: Vec<Entry<T>>,
     /// A hash byte of each of the first entries. One vector comparison replaces a scan whose
     /// length the processor cannot predict.
@@ -66,11 +70,11 @@ pub(crate) enum Arrival {
     /// A duplicate of a message that is still in the mailbox.
     InMailbox,
     Ahead {
-        expected: u64,
+        expected: SequenceNumber,
     },
 }
 
-impl<T: Copy + Default> PairTable<T> {
+impl<T: Copy + Default> PairCounters<T> {
     #[inline(always)]
     pub fn get_length(&self) -> usize {
         self.entries.len()
@@ -87,46 +91,47 @@ impl<T: Copy + Default> PairTable<T> {
         self.entries[index].get_peer(|| get_high_keys()[index])
     }
 
-    /// Returns the sequence number of the pair's last recorded message.
+    /// Returns the number of the pair's last recorded send or receipt. Every read goes through here.
     #[inline(always)]
-    pub fn get_count(&self, index: usize) -> u64 {
-        self.entries[index].get_count()
+    pub fn get_last_recorded(&self, index: usize) -> SequenceNumber {
+        SequenceNumber(self.entries[index].count_and_group >> COUNT_SHIFT)
     }
 
+    /// Returns the default if there is no pair with `peer`.
+    pub fn find_last_recorded(&self, peer: ActorId) -> SequenceNumber {
+        self.find_index(peer).map(|index| self.get_last_recorded(index)).unwrap_or_default()
+    }
+
+    pub fn iter_peers(&self) -> impl ExactSizeIterator<Item = ActorId> {
+        (0..self.entries.len()).map(|index| self.get_peer(index))
+    }
+
+    /// Iterates over each peer and its last recorded number, as checkpoints and responses have them.
     pub fn iter_pairs(&self) -> impl ExactSizeIterator<Item = (ActorId, u64)> {
-        (0..self.entries.len()).map(|index| (self.get_peer(index), self.get_count(index)))
+        (0..self.entries.len()).map(|index| (self.get_peer(index), self.get_last_recorded(index).0))
     }
 
-    /// Returns the new count, which is the sequence number of the message just counted.
+    /// Returns the number of the message just counted.
     #[inline(always)]
-    pub fn increment(&mut self, index: usize) -> u64 {
-        self.entries[index].increment()
+    pub(super) fn increment(&mut self, index: usize) -> SequenceNumber {
+        self.entries[index].increment();
+        self.get_last_recorded(index)
     }
 
     #[inline(always)]
-    pub fn increment_range(&mut self, indexes: Range<usize>) {
-        for entry in &mut self.entries[indexes] {
-            entry.increment();
-        }
+    pub(super) fn increment_range(&mut self, indexes: Range<usize>) {
+        self.entries[indexes].iter_mut().for_each(Entry::increment);
     }
 
-    /// Returns the pair at `index`, if it is the one with `peer`.
     #[inline(always)]
-    fn find_entry_at(&mut self, index: usize, peer: ActorId) -> Option<&mut Entry<T>> {
-        let is_match = index < self.entries.len() && self.get_peer(index) == peer;
-        self.entries.get_mut(index).filter(|_| is_match)
+    pub fn has_peer_at(&self, index: usize, peer: ActorId) -> bool {
+        index < self.entries.len() && self.get_peer(index) == peer
     }
 
     /// Like `increment`, but only if the pair at `index` is the one with `peer`.
     #[inline(always)]
-    pub fn increment_at(&mut self, index: usize, peer: ActorId) -> Option<u64> {
-        self.find_entry_at(index, peer).map(Entry::increment)
-    }
-
-    pub fn set_count(&mut self, index: usize, count: u64) {
-        let entry = &mut self.entries[index];
-        let peer_bits = entry.count_and_group & (WIDE_FLAG | u64::from(u16::MAX));
-        entry.count_and_group = count << COUNT_SHIFT | peer_bits;
+    pub(super) fn increment_at(&mut self, index: usize, peer: ActorId) -> Option<SequenceNumber> {
+        self.has_peer_at(index, peer).then(|| self.increment(index))
     }
 
     /// Sets the volatile flag that `increment` clears, and returns its previous value. Setting it a
@@ -168,16 +173,16 @@ impl<T: Copy + Default> PairTable<T> {
     }
 
     /// Adds a pair that is not in the table, and returns its index.
-    pub fn push(&mut self, peer: ActorId, count: u64) -> usize {
-        self.push_entry(peer, count);
+    pub(super) fn push(&mut self, peer: ActorId, last_recorded: SequenceNumber) -> usize {
+        self.push_entry(peer, last_recorded);
         self.update_hash_index();
         self.entries.len() - 1
     }
 
     /// Like `push`, but searches are linear until `update_hash_index` or the next `push`.
     #[inline]
-    pub fn push_unindexed(&mut self, peer: ActorId, count: u64) {
-        self.push_entry(peer, count);
+    pub(super) fn push_unindexed(&mut self, peer: ActorId, last_recorded: SequenceNumber) {
+        self.push_entry(peer, last_recorded);
         if let Some(extension) = &mut self.extension {
             extension.indexes = HashTable::new();
         }
@@ -200,7 +205,7 @@ impl<T: Copy + Default> PairTable<T> {
     }
 
     /// Removes a pair. The last pair takes its index.
-    pub fn swap_remove(&mut self, index: usize) {
+    pub(super) fn swap_remove(&mut self, index: usize) {
         let last_index = self.entries.len() - 1;
         let [removed_hash, moved_hash] =
             [index, last_index].map(|index| FxBuildHasher.hash_one(self.get_peer(index)));
@@ -220,20 +225,20 @@ impl<T: Copy + Default> PairTable<T> {
         }
         if self.entries.len() <= self.entries.capacity() / 4 {
             let previous = std::mem::take(self);
-            for (index, (peer, count)) in previous.iter_pairs().enumerate() {
-                self.push(peer, count);
+            for (index, peer) in previous.iter_peers().enumerate() {
+                self.push(peer, previous.get_last_recorded(index));
                 self.entries[index] = previous.entries[index];
             }
         }
     }
 
-    pub fn clear(&mut self) {
+    pub(super) fn clear(&mut self) {
         self.entries.clear();
         self.extension = None;
     }
 
     #[inline]
-    fn push_entry(&mut self, peer: ActorId, count: u64) {
+    fn push_entry(&mut self, peer: ActorId, last_recorded: SequenceNumber) {
         let index = self.entries.len();
         if index == self.entries.capacity() {
             // Tables are numerous and long-lived, so they grow by a sixteenth and do not double.
@@ -241,7 +246,7 @@ impl<T: Copy + Default> PairTable<T> {
         }
         let high_key = (peer.key >> 32) as u32;
         let wide_flag = if high_key == 0 { 0 } else { WIDE_FLAG };
-        let count_and_group = count << COUNT_SHIFT | wide_flag | u64::from(peer.group);
+        let count_and_group = last_recorded.0 << COUNT_SHIFT | wide_flag | u64::from(peer.group);
         self.entries.push(Entry {
             low_key: peer.key as u32,
             count_and_group,
@@ -278,27 +283,55 @@ impl<T> Entry<T> {
     }
 
     #[inline(always)]
-    fn increment(&mut self) -> u64 {
+    fn increment(&mut self) {
         self.count_and_group =
             (self.count_and_group & !(IDLE_FLAG | DORMANT_FLAG)).wrapping_add(1 << COUNT_SHIFT);
-        self.get_count()
-    }
-
-    #[inline(always)]
-    fn get_count(&self) -> u64 {
-        self.count_and_group >> COUNT_SHIFT
     }
 }
 
 impl InboundPairs {
+    /// Adds a pair that is not in the table, without pending messages, and returns its index.
+    pub(super) fn add_sender(&mut self, sender: ActorId, last_recorded: SequenceNumber) -> usize {
+        let index = self.push(sender, last_recorded);
+        self.set_pending_count(index, 0);
+        index
+    }
+
+    /// Moves the pair, with its pending messages, to the numbers after `last_recorded`.
+    pub(super) fn restart_pair(&mut self, index: usize, last_recorded: SequenceNumber) {
+        let pending_count = self.get_pending_count(index);
+        let entry = &mut self.entries[index];
+        let peer_bits = entry.count_and_group & (WIDE_FLAG | u64::from(u16::MAX));
+        entry.count_and_group = last_recorded.0 << COUNT_SHIFT | peer_bits;
+        self.set_pending_count(index, pending_count);
+    }
+
+    /// Call at a takeover. A follower does not maintain the pending counts.
+    pub fn clear_pending_counts(&mut self) {
+        (0..self.entries.len()).for_each(|index| self.set_pending_count(index, 0));
+    }
+
     /// Returns how many of the pair's messages are in the mailbox.
     #[inline(always)]
     pub fn get_pending_count(&self, index: usize) -> u32 {
-        self.entries[index].get_pending_count()
+        // The count is far below 2^32, so the low bits of the two numbers decide it.
+        { self.entries[index].received }.wrapping_sub(self.get_last_recorded(index).0 as u32)
     }
 
-    pub fn set_pending_count(&mut self, index: usize, pending_count: u32) {
-        self.entries[index].received = (self.get_count(index) as u32).wrapping_add(pending_count);
+    fn set_pending_count(&mut self, index: usize, pending_count: u32) {
+        self.entries[index].received =
+            (self.get_last_recorded(index).0 as u32).wrapping_add(pending_count);
+    }
+
+    /// Returns the number of the pair's last pending message, or else of its last recorded one.
+    #[inline(always)]
+    pub fn get_last_received(&self, index: usize) -> SequenceNumber {
+        self.get_last_recorded(index).add_count(self.get_pending_count(index))
+    }
+
+    /// Forgets the pair's last pending message, which its sender will send again.
+    pub fn remove_last_pending(&mut self, index: usize) {
+        self.set_pending_count(index, self.get_pending_count(index) - 1);
     }
 
     /// If `sequence` is `sender`'s next one, counts it as pending, and returns the pair's index and
@@ -308,41 +341,23 @@ impl InboundPairs {
         &mut self,
         hint: u32,
         sender: ActorId,
-        sequence: u64,
+        sequence: SequenceNumber,
     ) -> Option<(u32, u32)> {
-        let (entry, index) = match self.find_entry_at(hint as usize, sender) {
-            Some(entry) => (entry, hint),
-            None => {
-                let index = self.find_index(sender)?;
-                (&mut self.entries[index], index as u32)
-            }
-        };
-        (entry.classify_arrival(sequence) == Arrival::Next)
-            .then(|| (index, entry.get_pending_count()))
+        let hint = hint as usize;
+        let index = if self.has_peer_at(hint, sender) { hint } else { self.find_index(sender)? };
+        let pending_count = self.get_pending_count(index);
+        (self.classify_arrival(index, sequence) == Arrival::Next)
+            .then(|| (index as u32, pending_count + 1))
     }
 
     /// Classifies `sequence`, and counts it as pending if it is the next one.
     #[inline(always)]
-    pub fn classify_arrival(&mut self, index: usize, sequence: u64) -> Arrival {
-        self.entries[index].classify_arrival(sequence)
-    }
-}
-
-impl Entry<u32> {
-    /// The count is far below 2^32, so the low bits of the two marks decide it.
-    #[inline(always)]
-    fn get_pending_count(&self) -> u32 {
-        { self.received }.wrapping_sub(self.get_count() as u32)
-    }
-
-    #[inline(always)]
-    fn classify_arrival(&mut self, sequence: u64) -> Arrival {
-        let recorded = self.get_count();
-        let expected = recorded + u64::from(self.get_pending_count()) + 1;
+    pub fn classify_arrival(&mut self, index: usize, sequence: SequenceNumber) -> Arrival {
+        let expected = self.get_last_received(index).add_count(1_u32);
         if sequence == expected {
-            self.received = sequence as u32;
+            self.entries[index].received = sequence.0 as u32;
             Arrival::Next
-        } else if sequence <= recorded {
+        } else if sequence <= self.get_last_recorded(index) {
             Arrival::Recorded
         } else if sequence < expected {
             Arrival::InMailbox
@@ -379,9 +394,9 @@ mod tests {
                 let peer = ActorId { group, key: u64::from(is_wide) << 40 | low_key };
                 prop_assert_eq!(table.find_index(peer), None);
                 if unindexed.contains(&count) {
-                    table.push_unindexed(peer, count as u64);
+                    table.push_unindexed(peer, SequenceNumber(count as u64));
                 } else {
-                    prop_assert_eq!(table.push(peer, count as u64), expected.len());
+                    prop_assert_eq!(table.push(peer, SequenceNumber(count as u64)), expected.len());
                 }
                 expected.push((peer, count as u64));
             }
@@ -404,18 +419,17 @@ mod tests {
 
     #[test]
     fn arrivals_are_classified_across_the_32_bit_boundary() {
-        let recorded = u64::from(u32::MAX) - 1;
+        let get_sequence = |count: u32| SequenceNumber(u64::from(u32::MAX) - 1).add_count(count);
         let mut table = InboundPairs::default();
-        let index = table.push(ActorId::default(), recorded);
-        table.set_pending_count(index, 0);
-        for sequence in recorded + 1..=recorded + 3 {
-            assert_eq!(table.classify_arrival(index, sequence), Arrival::Next);
+        let index = table.add_sender(ActorId::default(), get_sequence(0));
+        for count in 1..=3 {
+            assert_eq!(table.classify_arrival(index, get_sequence(count)), Arrival::Next);
         }
-        assert_eq!(table.classify_arrival(index, recorded), Arrival::Recorded);
-        assert_eq!(table.classify_arrival(index, recorded + 3), Arrival::InMailbox);
+        assert_eq!(table.classify_arrival(index, get_sequence(0)), Arrival::Recorded);
+        assert_eq!(table.classify_arrival(index, get_sequence(3)), Arrival::InMailbox);
         assert_eq!(
-            table.classify_arrival(index, recorded + 5),
-            Arrival::Ahead { expected: recorded + 4 }
+            table.classify_arrival(index, get_sequence(5)),
+            Arrival::Ahead { expected: get_sequence(4) }
         );
     }
 }
