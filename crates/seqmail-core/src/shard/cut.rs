@@ -99,7 +99,8 @@ impl ShardHost {
 
     fn reset_actor(&mut self, slot: Slot, is_timer: bool) -> &mut Cell {
         let cell = &mut self.cells[slot as usize];
-        (cell.mailbox.running_count, cell.mailbox.handled_count) = (0, 0);
+        let mailbox = cell.inputs.open_mailbox();
+        (mailbox.running_count, mailbox.handled_count) = (0, 0);
         (cell.schedule.unrecorded_since, cell.schedule.is_save_due) = (None, false);
         cell.schedule.is_timer_due |= is_timer;
         cell

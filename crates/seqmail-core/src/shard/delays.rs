@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::inputs::InputArrival;
 use super::inspection::iter_missing_pairs;
 use super::scheduler::TurnState;
 use super::steps::StepState;
@@ -134,13 +135,12 @@ impl ShardHost {
         actor: &ActorImage,
     ) -> Option<Duration> {
         let step = cell.step.as_deref().filter(|step| is_paced_by_votes(step, actor))?;
-        let (envelopes, overdue_time) = (&cell.mailbox.envelopes, get_overdue_time(step, actor));
-        let get_age =
-            |section: usize| context.now.monotonic - self.inbox.sections[section].received_at;
-        let mut backlog = (envelopes.iter().skip(cell.mailbox.handled_count as usize))
-            .take_while(|envelope| get_age(envelope.section as usize) > overdue_time)
-            .filter(|envelope| {
-                actor.inbound.get_pending_count(envelope.pair_index as usize)
+        let (inputs, overdue_time) = (&cell.inputs, get_overdue_time(step, actor));
+        let get_age = |arrival: InputArrival| context.now.monotonic - arrival.received_at;
+        let mut backlog = (inputs.iter_arrivals(inputs.get_counts().handled_count, &self.inbox))
+            .take_while(|arrival| get_age(*arrival) > overdue_time)
+            .filter(|arrival| {
+                actor.inbound.get_pending_count(arrival.pair_index as usize)
                     > step.get_pair_allowance()
             })
             .peekable();
@@ -156,13 +156,14 @@ impl ShardHost {
         if actor.voters.iter().any(is_current_clock) {
             return None;
         }
-        let oldest = backlog.find(|envelope| {
-            context.downstream.is_clock(actor.inbound.get_peer(envelope.pair_index as usize).group)
+        let oldest = backlog.find(|arrival| {
+            context.downstream.is_clock(actor.inbound.get_peer(arrival.pair_index as usize).group)
         })?;
-        let newest = envelopes.iter().rfind(|envelope| envelope.pair_index == oldest.pair_index)?;
+        let newest = inputs
+            .iter_arrivals(0, &self.inbox)
+            .rfind(|arrival| arrival.pair_index == oldest.pair_index)?;
         // The votes of a single turn were sent ahead.
-        Some(get_age(oldest.section as usize))
-            .filter(|age| *age > get_age(newest.section as usize) + overdue_time)
+        Some(get_age(oldest)).filter(|age| *age > get_age(newest) + overdue_time)
     }
 
     /// Any voter's vote is late if the steps have no declared rate, and fall ever further behind it.
@@ -174,13 +175,14 @@ impl ShardHost {
     ) -> Option<Instant> {
         let has_late_votes =
             |step: &StepState| is_paced_by_votes(step, actor) && step.backlog_trend.is_growing(now);
-        let mut unhandled = cell.mailbox.envelopes.iter().skip(cell.mailbox.handled_count as usize);
-        let envelope = match cell.step.as_deref().filter(|step| !has_late_votes(step)) {
+        let mut unhandled =
+            cell.inputs.iter_arrivals(cell.inputs.get_counts().handled_count, &self.inbox);
+        let arrival = match cell.step.as_deref().filter(|step| !has_late_votes(step)) {
             Some(step) if !step.has_ordinary_message() => None,
-            Some(step) => unhandled.find(|envelope| !step.is_vote(envelope.pair_index, actor)),
+            Some(step) => unhandled.find(|arrival| !step.is_vote(arrival.pair_index, actor)),
             None => unhandled.next(),
         };
-        Some(self.inbox.sections[envelope?.section as usize].received_at)
+        Some(arrival?.received_at)
     }
 }
 

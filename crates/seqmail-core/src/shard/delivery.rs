@@ -70,7 +70,7 @@ impl ShardHost {
         }
         if let Some((cell, actor)) = find_actor(1) {
             actor.inbound.prefetch();
-            cell.mailbox.prefetch_tail();
+            cell.inputs.prefetch_tail();
             if let Some(step) = cell.step.as_deref() {
                 prefetch(step);
                 prefetch(actor);
@@ -98,7 +98,8 @@ impl ShardHost {
         if cell.schedule.id.group == CLIENT_GROUP {
             return positions.start;
         }
-        let Cell { mailbox, step, .. } = cell;
+        let Cell { inputs, step, .. } = cell;
+        let mailbox = inputs.open_mailbox();
         let mut step = step.as_deref_mut().map(|step| (step, actor.get_next_step()));
         let mut position = positions.start;
         while position < positions.end {
@@ -139,7 +140,7 @@ impl ShardHost {
         log: &ShardLog,
     ) {
         let (cell, actor) = (&mut self.cells[slot as usize], &log.image.actors[slot as usize]);
-        cell.mailbox.envelopes.push_back(envelope);
+        cell.inputs.open_mailbox().envelopes.push_back(envelope);
         if cell.schedule.id.group == CLIENT_GROUP {
             self.unparked_clients.insert(slot);
             return;
@@ -203,7 +204,9 @@ impl ShardHost {
                 self.push_envelope(slot, envelope, message, log);
                 Outcome::Referenced
             }
-            Arrival::InMailbox if self.cells[slot as usize].mailbox.hold_duplicate(section) => {
+            Arrival::InMailbox
+                if self.cells[slot as usize].inputs.open_mailbox().hold_duplicate(section) =>
+            {
                 Outcome::Referenced
             }
             Arrival::InMailbox | Arrival::Recorded => Outcome::Done,

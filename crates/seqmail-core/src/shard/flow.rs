@@ -177,21 +177,17 @@ impl ShardHost {
         config: &NodeConfig,
         log: &ShardLog,
     ) {
-        let (actor, mailbox) =
-            (&log.image.actors[slot as usize], &self.cells[slot as usize].mailbox);
-        let oldest = mailbox
-            .envelopes
-            .front()
-            .map(|envelope| &self.inbox.sections[envelope.section as usize]);
+        let (actor, inputs) = (&log.image.actors[slot as usize], &self.cells[slot as usize].inputs);
+        let (counts, oldest) = (inputs.get_counts(), inputs.find_arrival(0, &self.inbox));
         if actor.id.group != CLIENT_GROUP {
             let rate = self.flow.drain_rates.entry(slot).or_insert_with(|| DrainRate::new(now));
-            rate.set_parked_bytes(mailbox.parked_bytes);
+            rate.set_parked_bytes(counts.parked_bytes);
         }
         let is_lasting = oldest
-            .is_some_and(|section| now - section.received_at >= config.timeouts.park_delay / 2)
-            || (mailbox.parked_bytes > config.limits.shard_inbox_bytes / PAUSE_INBOX_DIVISOR
+            .is_some_and(|arrival| now - arrival.received_at >= config.timeouts.park_delay / 2)
+            || (counts.parked_bytes > config.limits.shard_inbox_bytes / PAUSE_INBOX_DIVISOR
                 && !self.flow.is_draining(now, slot, config));
-        if !is_lasting || mailbox.parked_bytes <= get_backlog_limit(actor.id, &config.limits) {
+        if !is_lasting || counts.parked_bytes <= get_backlog_limit(actor.id, &config.limits) {
             return;
         }
         for (pair_index, peer) in sources {
@@ -211,17 +207,17 @@ impl ShardHost {
 
     /// Lifts the pauses and holds that the actor's latest receipts have made unnecessary.
     pub(super) fn resume_senders(&mut self, slot: Slot, limits: &Limits, log: &ShardLog) {
-        let (actor, mailbox) =
-            (&log.image.actors[slot as usize], &self.cells[slot as usize].mailbox);
+        let (actor, counts) =
+            (&log.image.actors[slot as usize], self.cells[slot as usize].inputs.get_counts());
         let (shard, primary_epoch, recipient) = (self.shard, self.primary_epoch, actor.id);
         let has_parked_work = match recipient.group {
-            CLIENT_GROUP => mailbox.parked_bytes >= self.get_client_allowance(slot, limits),
-            _ => mailbox.parked_count > 0,
+            CLIENT_GROUP => counts.parked_bytes >= self.get_client_allowance(slot, limits),
+            _ => counts.parked_count > 0,
         };
-        if mailbox.parked_count == 0 {
+        if counts.parked_count == 0 {
             self.flow.drain_rates.remove(&slot);
         } else if let Some(rate) = self.flow.drain_rates.get_mut(&slot) {
-            rate.set_parked_bytes(mailbox.parked_bytes);
+            rate.set_parked_bytes(counts.parked_bytes);
         }
         let cell = &self.cells[slot as usize];
         let handled_pairs = mem::take(&mut self.flow.handled_pairs);
@@ -234,7 +230,7 @@ impl ShardHost {
                     LaneMessage::Pause { shard, primary_epoch, sender, recipient, is_paused };
                 messages.push((peer, pause));
             };
-            if mailbox.parked_bytes <= get_backlog_limit(recipient, limits) / 2 {
+            if counts.parked_bytes <= get_backlog_limit(recipient, limits) / 2 {
                 mem::take(senders).into_iter().for_each(&mut resume);
             }
             // Only a receipt makes a pair light, and a hot actor can have very many paused senders.
@@ -274,7 +270,7 @@ impl ShardHost {
     /// Drops the actor's messages after the first `min_count`, which include every parked one, and
     /// has their senders hold them. At least one message stays, and its receipt ends the hold.
     pub(super) fn return_messages(&mut self, slot: Slot, min_count: usize, log: &mut ShardLog) {
-        let mailbox = &mut self.cells[slot as usize].mailbox;
+        let mailbox = self.cells[slot as usize].inputs.open_mailbox();
         let unparked = mailbox
             .envelopes
             .range(mailbox.parked_count as usize..)
@@ -320,7 +316,7 @@ impl ShardHost {
         }
         // A duplicate of a dropped message must not be acknowledged either. Its lane takes the
         // holds of the closed lanes, or two actors could rewind it in turn forever.
-        for key in cell.mailbox.take_duplicates() {
+        for key in cell.inputs.open_mailbox().take_duplicates() {
             let origin = self.inbox.sections[key as usize].origin;
             let holds = unsent_holds.iter().copied().map(Some).chain([None]);
             origins.extend(holds.map(|hold| (origin, hold)));

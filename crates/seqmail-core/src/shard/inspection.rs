@@ -49,15 +49,13 @@ impl ShardHost {
         let error = cell.failures.as_ref().and_then(|failures| failures.suspension_error.clone());
         let suspension = error.map(|error| ActorFault::Suspended { actor: id, error });
         let gaps = self.gaps.iter().filter(|((_, recipient), _)| *recipient == id);
-        let oldest = cell.mailbox.envelopes.front();
-        let received_at =
-            oldest.map(|envelope| self.inbox.sections[envelope.section as usize].received_at);
+        let (counts, oldest) = (cell.inputs.get_counts(), cell.inputs.find_arrival(0, &self.inbox));
         Some(ActorInspection {
             activity: get_activity(now.wall, cell),
             state,
-            mailbox_count: cell.mailbox.get_length() as u64,
-            parked_count: cell.mailbox.parked_count.into(),
-            mailbox_age: received_at.map(|received_at| now.monotonic - received_at),
+            mailbox_count: counts.message_count as u64,
+            parked_count: counts.parked_count as u64,
+            mailbox_age: oldest.map(|arrival| now.monotonic - arrival.received_at),
             timers: actor.timers.list_timers(),
             step,
             accepted_total: actor.accepted_total,
@@ -76,9 +74,10 @@ impl ShardHost {
         let cell = &self.cells[slot as usize];
         let index = match &cell.step {
             Some(step) => step.selection[input_index] as usize,
-            None => cell.mailbox.handled_count as usize + input_index,
+            None => cell.inputs.get_counts().handled_count + input_index,
         };
-        self.inbox.sections[cell.mailbox.envelopes[index].section as usize].received_at
+        let arrival = cell.inputs.find_arrival(index, &self.inbox);
+        arrival.expect("the input of a running turn is in the mailbox").received_at
     }
 
     /// One bug can suspend every actor, so only the first few keep their whole error.

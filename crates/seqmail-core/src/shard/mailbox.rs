@@ -40,11 +40,6 @@ impl Mailbox {
         self.envelopes.len()
     }
 
-    #[inline]
-    pub fn has_unhandled(&self) -> bool {
-        self.envelopes.len() > self.handled_count as usize
-    }
-
     /// Loads roughly the memory that the next envelopes go to.
     #[inline(always)]
     pub fn prefetch_tail(&self) {
@@ -52,10 +47,6 @@ impl Mailbox {
         let tail = if back.is_empty() { front } else { back }.as_ptr_range().end;
         let free_count = (self.envelopes.capacity() - self.envelopes.len()).min(32);
         prefetch_range(tail.cast(), free_count * size_of::<Envelope>());
-    }
-
-    pub fn get_first_unparked(&self) -> Option<&Envelope> {
-        self.envelopes.get(self.parked_count as usize)
     }
 
     /// Returns true if `section` gained a hold, which `release_duplicates` returns later.

@@ -15,6 +15,7 @@ mod drain_rate;
 mod failures;
 mod flow;
 mod inbox;
+mod inputs;
 mod inspection;
 mod mailbox;
 mod overdue_votes;
@@ -58,7 +59,7 @@ use self::cut::OutputHold;
 use self::failures::Failures;
 use self::flow::FlowControl;
 use self::inbox::{Inbox, LaneSection};
-use self::mailbox::Mailbox;
+use self::inputs::ActorInputs;
 use self::pacing::RoomWaiters;
 use self::reclamation::Reclamation;
 use self::requests::{QueuedResponse, Session};
@@ -121,7 +122,7 @@ pub(crate) struct ShardHost {
 #[repr(C, align(64))]
 struct Cell {
     behavior: Option<Box<dyn Behavior>>,
-    mailbox: Mailbox,
+    inputs: ActorInputs,
     /// Present on a step actor.
     step: Option<Box<StepState>>,
     schedule: Schedule,
@@ -134,7 +135,7 @@ impl Cell {
     fn has_runnable_message(&mut self, actor: &ActorImage) -> bool {
         match &mut self.step {
             _ if self.schedule.has_blocked_messages => false,
-            None => self.mailbox.has_unhandled(),
+            None => self.inputs.get_counts().get_unhandled_count() > 0,
             Some(step) => {
                 step.has_ordinary_message()
                     || step.scan.is_due
@@ -272,7 +273,11 @@ impl ShardHost {
                 .map(|actor| (actor.inbound.get_length() + actor.outbound.get_length()) as u64)
                 .sum(),
             mailbox_count: self.arrivals.get_length() as u64
-                + self.cells.iter().map(|cell| cell.mailbox.get_length() as u64).sum::<u64>(),
+                + self
+                    .cells
+                    .iter()
+                    .map(|cell| cell.inputs.get_counts().message_count as u64)
+                    .sum::<u64>(),
             outbox_bytes: log.get_outbox_bytes() as u64,
             parked_bytes: log.image.get_inbox_bytes() as u64,
             uncommitted_records: log.get_covering_index() - log.commit_index,

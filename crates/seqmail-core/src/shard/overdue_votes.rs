@@ -39,7 +39,7 @@ impl ShardHost {
         min_age: Duration,
     ) -> usize {
         let cell = &mut self.cells[slot as usize];
-        let mailbox = &mut cell.mailbox;
+        let mailbox = cell.inputs.open_mailbox();
         // An ordinary actor, a running turn and a held duplicate all depend on the mailbox's order.
         if cell.step.is_none()
             || cell.schedule.state == TurnState::Running

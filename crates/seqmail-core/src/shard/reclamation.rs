@@ -16,7 +16,8 @@ use rustc_hash::FxHashMap;
 
 use super::ShardHost;
 use super::inbox::Origin;
-use super::mailbox::{Envelope, Mailbox};
+use super::inputs::ActorInputs;
+use super::mailbox::Envelope;
 use crate::config::NodeConfig;
 use crate::format::chunk::{ChunkView, ChunkWriter};
 use crate::format::message::Message;
@@ -70,13 +71,13 @@ impl PairMoves {
         self.original_indexes.insert(to_index, original_index);
     }
 
-    fn apply(self, mailbox: &mut Mailbox) {
+    fn apply(self, inputs: &mut ActorInputs) {
         if self.original_indexes.is_empty() {
             return;
         }
         let moves = self.original_indexes.into_iter().map(|(index, original)| (original, index));
         let indexes: FxHashMap<_, _> = moves.collect();
-        for Envelope { pair_index, .. } in &mut mailbox.envelopes {
+        for Envelope { pair_index, .. } in &mut inputs.open_mailbox().envelopes {
             *pair_index = *indexes.get(pair_index).unwrap_or(pair_index);
         }
     }
@@ -147,7 +148,7 @@ impl ShardHost {
             if self.cells[slot].step.is_some() {
                 self.remove_former_voters(slot as Slot, log);
             }
-            self.cells[slot].mailbox.free_if_unused();
+            self.cells[slot].inputs.free_if_unused();
             if self.cells[slot].schedule.is_waiting_for_room {
                 self.cells[slot].failures.iter_mut().for_each(|it| it.expire_blockers());
                 self.room_waiters.request_check();
@@ -223,17 +224,18 @@ impl ShardHost {
         for index in indexes.into_iter().rev() {
             remove_pair(slot, index, Some(&mut moves), log);
         }
-        moves.apply(&mut self.cells[slot as usize].mailbox);
+        moves.apply(&mut self.cells[slot as usize].inputs);
         log.forget_oldest_voters(slot);
     }
 
     /// Forgets the receiving end of a pair once its messages are handled, unless it is used again.
     pub(super) fn close_pair(&mut self, close: PairClose, log: &mut ShardLog) {
         // Many closes would each search a long mailbox, so they wait for the sweep, which does it once.
-        let is_short = self.cells[close.slot as usize].mailbox.get_length() <= MAX_SEARCHED_LENGTH;
+        let is_short = self.cells[close.slot as usize].inputs.get_counts().message_count
+            <= MAX_SEARCHED_LENGTH;
         let mut moves = PairMoves::default();
         if self.apply_close(close, is_short.then_some(&mut moves), log) {
-            return moves.apply(&mut self.cells[close.slot as usize].mailbox);
+            return moves.apply(&mut self.cells[close.slot as usize].inputs);
         }
         let PairClose { slot, sender, last_sequence, table_version } = close;
         let tag = DeliveryTag::new(
@@ -287,7 +289,7 @@ impl ShardHost {
         let (mut chunk_ids, mut distances_by_recipient) = (BTreeSet::new(), FxHashMap::default());
         while let Some((slot, distances)) = self.reclamation.shifts.pop_first() {
             let ActorImage { id: recipient, ref inbound, .. } = log.image.actors[slot as usize];
-            let mailbox = &self.cells[slot as usize].mailbox;
+            let mailbox = self.cells[slot as usize].inputs.open_mailbox();
             let mailbox_chunk_ids = (mailbox.envelopes.range(..mailbox.parked_count as usize))
                 .filter(|envelope| {
                     distances.contains_key(&inbound.get_peer(envelope.pair_index as usize))
@@ -373,7 +375,7 @@ impl ShardHost {
                     self.reclamation.deferred.insert((slot, close.sender), (close, chunk_id));
                 }
             }
-            moves.apply(&mut self.cells[slot as usize].mailbox);
+            moves.apply(&mut self.cells[slot as usize].inputs);
         }
     }
 }

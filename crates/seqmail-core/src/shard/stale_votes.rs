@@ -88,7 +88,8 @@ impl ShardHost {
         let base_counts = &actor.get_vote_history().base_counts;
         let (next_step, mut stale_indexes, mut has_irregular_vote) =
             (progress.next_step, Vec::new(), false);
-        for (index, envelope) in (0..).zip(&cell.mailbox.envelopes) {
+        let mailbox = cell.inputs.open_mailbox();
+        for (index, envelope) in (0..).zip(&mailbox.envelopes) {
             let section = &self.inbox.sections[envelope.section as usize];
             let Message { actor: voter, payload } =
                 Message::read_validated(&section.bytes, envelope.offset);
@@ -149,7 +150,7 @@ impl ShardHost {
         state.scan = VoteScan { is_due: false, has_irregular_vote, has_no_voters, ..state.scan };
         if !stale_indexes.is_empty() {
             state.forget_present_votes();
-            cell.mailbox.mark_handled(&stale_indexes);
+            mailbox.mark_handled(&stale_indexes);
             self.record_receipts(slot, limits, log);
         }
         Ok(())
@@ -173,7 +174,8 @@ impl ShardHost {
                 .voters
                 .iter()
                 .map(|index| actor.inbound.get_pending_count(*index as usize) as usize);
-            counts.sum::<usize>() + state.get_ordinary_count() < cell.mailbox.get_length()
+            counts.sum::<usize>() + state.get_ordinary_count()
+                < cell.inputs.get_counts().message_count
         };
         let is_due =
             is_rewired || (is_step && (state.scan.has_irregular_vote || has_other_votes()));

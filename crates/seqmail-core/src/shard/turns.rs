@@ -22,7 +22,7 @@ use crate::prefetch::prefetch;
 use crate::time::{Instant, Now, WallTime};
 use crate::turn::{
     Admission, InputBuffers, MESSAGE_PREFETCH_DISTANCE, Pacing, SaveFormat, Timer, Turn, TurnBatch,
-    TurnOwner, prefetch_message,
+    TurnOwner,
 };
 
 /// Bounds a turn, so that one busy actor cannot hold a thread or its own timers for long.
@@ -192,8 +192,8 @@ impl ShardHost {
             || is_isolating
             || self.inbox.is_congested()
             || cell.step.is_some()
-            || cell.mailbox.parked_count > 0
-            || cell.mailbox.handled_count as usize >= MAX_TURN_MESSAGE_COUNT;
+            || cell.inputs.get_counts().parked_count > 0
+            || cell.inputs.get_counts().handled_count >= MAX_TURN_MESSAGE_COUNT;
         turn.timer =
             if cell.schedule.is_timer_due { self.take_timer(now, slot, room, log) } else { None };
         self.cells[slot as usize].schedule.was_timer_turn = turn.timer.is_some();
@@ -232,20 +232,21 @@ impl ShardHost {
         let slot = turn.owner.slot;
         let cell = &mut self.cells[slot as usize];
         cell.schedule.state = TurnState::Idle;
-        cell.mailbox.running_count = 0;
+        let mailbox = cell.inputs.open_mailbox();
+        mailbox.running_count = 0;
         if let Some(error) = turn.error.take().or_else(|| find_patch_error(turn, log)) {
             self.roll_back(slot, error, turn);
         } else {
             cell.behavior = turn.behavior.take();
             match &mut cell.step {
-                None => cell.mailbox.handled_count += turn.handled_count as u32,
+                None => mailbox.handled_count += turn.handled_count as u32,
                 Some(step) => {
                     if turn.is_step {
                         let (actor, started_at) =
                             (&log.image.actors[slot as usize], cell.schedule.started_at);
-                        step.record_lag(now, started_at, &cell.mailbox, actor);
+                        step.record_lag(now, started_at, mailbox, actor);
                     }
-                    step.finish_turn(turn.is_step, turn.handled_count, &mut cell.mailbox);
+                    step.finish_turn(turn.is_step, turn.handled_count, mailbox);
                     // New voters do not end a wait that has begun.
                     let is_waiting =
                         || iter_missing_pairs(&log.image.actors[slot as usize]).next().is_some();
@@ -291,7 +292,7 @@ impl ShardHost {
         }
         if let Some((cell, actor)) = find_actor(1) {
             cell.behavior.as_deref().into_iter().for_each(prefetch);
-            prefetch(cell.mailbox.envelopes.as_slices().0);
+            cell.inputs.prefetch_front();
             if will_record(cell) {
                 actor.prefetch_tables();
             }
@@ -304,16 +305,11 @@ impl ShardHost {
             if will_record(cell) {
                 actor.prefetch_state();
             }
-            let unhandled = cell.mailbox.envelopes.range(cell.mailbox.handled_count as usize..);
+
             // A step takes its votes in another order.
             let max_count =
                 if cell.step.is_some() { MAX_PREFETCHED_VOTES } else { MESSAGE_PREFETCH_DISTANCE };
-            for envelope in unhandled.take(max_count) {
-                prefetch_message(
-                    &self.inbox.sections[envelope.section as usize].bytes,
-                    envelope.offset,
-                );
-            }
+            cell.inputs.prefetch_messages(max_count, &self.inbox);
         }
     }
 
@@ -352,7 +348,7 @@ impl ShardHost {
         buffers: &mut InputBuffers,
     ) {
         let (cell, actor) = (&mut self.cells[slot as usize], &log.image.actors[slot as usize]);
-        let mut message_count = cell.mailbox.get_length() - cell.mailbox.handled_count as usize;
+        let mut message_count = cell.inputs.get_counts().get_unhandled_count();
         if let Some(step) = &mut cell.step {
             message_count = step.count_earlier_messages(actor);
             // A scan that is still due has waited for earlier messages.
@@ -360,11 +356,9 @@ impl ShardHost {
                 turn.is_step = room.poll_step_room(actor, &mut cell.blockers);
                 step.is_waiting_for_room = !turn.is_step;
                 if turn.is_step {
-                    for index in
-                        step.select_votes(&mut cell.mailbox, actor, &mut self.scratch_indexes)
-                    {
-                        let Envelope { section, offset, .. } =
-                            cell.mailbox.envelopes[*index as usize];
+                    let mailbox = cell.inputs.open_mailbox();
+                    for index in step.select_votes(mailbox, actor, &mut self.scratch_indexes) {
+                        let Envelope { section, offset, .. } = mailbox.envelopes[*index as usize];
                         let bytes = &self.inbox.sections[section as usize].bytes;
                         turn.context.typed_votes.push(Message::read_validated(bytes, offset));
                     }
@@ -390,7 +384,7 @@ impl ShardHost {
         if message_count > 0 {
             cell.prepare_message_retry(&mut turn.context);
         }
-        let (mailbox, message_count) = (&mut cell.mailbox, message_count.min(max_count));
+        let (mailbox, message_count) = (cell.inputs.open_mailbox(), message_count.min(max_count));
         let to_input = |envelope: &Envelope| {
             buffers.retain(envelope.section, &self.inbox.sections[envelope.section as usize].bytes);
             (envelope.section, envelope.offset)
@@ -421,7 +415,7 @@ impl ShardHost {
     /// Records the receipts of the handled messages, and removes them from the mailbox.
     #[inline]
     pub(super) fn record_receipts(&mut self, slot: Slot, limits: &Limits, log: &mut ShardLog) {
-        let mailbox = &mut self.cells[slot as usize].mailbox;
+        let mailbox = self.cells[slot as usize].inputs.open_mailbox();
         let handled_count = mailbox.handled_count as usize;
         if handled_count == 0 {
             return;
@@ -508,7 +502,7 @@ impl ShardHost {
     #[cold]
     fn roll_back(&mut self, slot: Slot, error: String, turn: &mut Turn) {
         let undone_count =
-            self.cells[slot as usize].mailbox.handled_count as usize + turn.inputs.len();
+            self.cells[slot as usize].inputs.get_counts().handled_count + turn.inputs.len();
         let cell = self.undo_turn(turn);
         if cell.failures.get_or_insert_default().record_failure(turn, &error, undone_count) {
             self.suspend_actor(slot, error);

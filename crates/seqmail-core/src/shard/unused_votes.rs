@@ -91,13 +91,16 @@ impl ShardHost {
         let slots =
             self.voterless_actors.keys().filter(|slot| self.flow.is_restricting_actor(**slot));
         let cells = slots.map(|slot| &self.cells[*slot as usize]);
-        Some((cells.max_by_key(|cell| cell.mailbox.parked_bytes)?.schedule.id, full_since))
+        Some((
+            cells.max_by_key(|cell| cell.inputs.get_counts().parked_bytes)?.schedule.id,
+            full_since,
+        ))
     }
 
     /// Returns whether the queues may grow.
     fn measure_voterless_queues(&mut self, now: Instant, limits: &Limits, log: &ShardLog) -> bool {
         let cells = self.voterless_actors.keys().map(|slot| &self.cells[*slot as usize]);
-        let parked_bytes: usize = cells.map(|cell| cell.mailbox.parked_bytes).sum();
+        let parked_bytes: usize = cells.map(|cell| cell.inputs.get_counts().parked_bytes).sum();
         // Each recipient counts a shared multicast in full.
         let stored_bytes = parked_bytes.min(log.image.get_inbox_bytes());
         let is_full = stored_bytes >= get_growth_limit(limits, false);
@@ -148,7 +151,8 @@ impl ShardHost {
         };
         let mut excess_counts: Vec<_> = (0..actor.inbound.get_length()).map(count_excess).collect();
         let mut indexes = Vec::new();
-        for (index, envelope) in (0..).zip(&cell.mailbox.envelopes) {
+        let mailbox = cell.inputs.open_mailbox();
+        for (index, envelope) in (0..).zip(&mailbox.envelopes) {
             let bytes = &self.inbox.sections[envelope.section as usize].bytes;
             let vote = Vote::decode(Message::read_validated(bytes, envelope.offset).payload);
             let count = &mut excess_counts[envelope.pair_index as usize];
@@ -164,7 +168,7 @@ impl ShardHost {
         } else if !actor.get_vote_history().summary.is_discarding {
             tracing::warn!(actor = %actor.id, "an actor without voters has exceeded timeouts.unused_votes; it keeps only its newest votes");
         }
-        cell.mailbox.mark_handled(&indexes);
+        mailbox.mark_handled(&indexes);
         log.record_vote_summary(slot, |summary| summary.is_discarding = true);
         self.record_receipts(slot, limits, log);
         true

@@ -88,7 +88,9 @@ impl Allowances {
             return initial;
         }
         let of_group = (self.groups.get(&(recipient.group, sender.group)).into_iter().flatten())
-            .filter(|it| !self.are_groups_full && cell.mailbox.parked_bytes < it.max_parked_bytes)
+            .filter(|it| {
+                !self.are_groups_full && cell.inputs.get_counts().parked_bytes < it.max_parked_bytes
+            })
             .map(|allowance| allowance.message_count);
         let of_cycle = self.find_cycle_allowance(recipient, sender).map(|it| it.message_count);
         of_group.chain(of_cycle).fold(initial, u32::max)
@@ -125,9 +127,9 @@ impl Allowances {
         cell: &mut Cell,
         actor: &mut ActorImage,
     ) -> Vec<Envelope> {
-        let mut envelopes = std::mem::take(&mut cell.mailbox.envelopes);
-        let min_count =
-            min_count.max((cell.mailbox.handled_count + cell.mailbox.running_count) as usize);
+        let mailbox = cell.inputs.open_mailbox();
+        let mut envelopes = std::mem::take(&mut mailbox.envelopes);
+        let min_count = min_count.max((mailbox.handled_count + mailbox.running_count) as usize);
         let running = cell.step.as_ref().filter(|_| cell.schedule.state == TurnState::Running);
         let mut selection = running.map(|step| step.selection.clone()).unwrap_or_default();
         let mut selected: FxHashMap<_, _> =
@@ -156,7 +158,7 @@ impl Allowances {
             index += 1;
             is_kept
         });
-        cell.mailbox.envelopes = envelopes;
+        cell.inputs.open_mailbox().envelopes = envelopes;
         if let Some(step) = &mut cell.step {
             (step.selection, step.ordinary_count) = (selection, ordinary_count);
         }
@@ -197,7 +199,8 @@ impl ShardHost {
             let sizes = (0..inbound.get_length()).filter_map(estimate_pair_bytes);
             sizes.inspect(|bytes| cycle_queue_count += usize::from(*bytes > 0)).sum()
         };
-        let get_parked_bytes = |slot: Slot| self.cells[slot as usize].mailbox.parked_bytes;
+        let get_parked_bytes =
+            |slot: Slot| self.cells[slot as usize].inputs.get_counts().parked_bytes;
         let parked_bytes: usize = slots.clone().map(get_parked_bytes).sum();
         // Each recipient counts a shared multicast in full.
         let stored_bytes = parked_bytes.min(log.image.get_inbox_bytes());
@@ -218,7 +221,7 @@ impl ShardHost {
     /// Whether `queue` has less than an equal share of the bound for uncertain cycles, and so may grow
     /// although other queues have reached it. Those may be outside the cycle, and drain only after it ends.
     pub(super) fn has_unused_share(
-        &self,
+        &mut self,
         slot: Slot,
         queue: FullQueue,
         limits: &Limits,
@@ -233,10 +236,10 @@ impl ShardHost {
     }
 
     /// Returns the mean cost of the messages from `sender` in the actor's mailbox.
-    fn measure_message_bytes(&self, slot: Slot, sender: ActorId, log: &ShardLog) -> usize {
+    fn measure_message_bytes(&mut self, slot: Slot, sender: ActorId, log: &ShardLog) -> usize {
         let inbound = &log.image.actors[slot as usize].inbound;
         let (mut message_count, mut byte_count) = (0, 0);
-        for envelope in &self.cells[slot as usize].mailbox.envelopes {
+        for envelope in &self.cells[slot as usize].inputs.open_mailbox().envelopes {
             if inbound.get_peer(envelope.pair_index as usize) == sender {
                 let bytes = &self.inbox.sections[envelope.section as usize].bytes;
                 byte_count += Message::read_validated(bytes, envelope.offset).get_cost();

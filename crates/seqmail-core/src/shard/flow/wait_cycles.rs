@@ -212,7 +212,7 @@ impl ShardHost {
             Some(step) => {
                 step.has_ordinary_message() || !log.image.actors[slot as usize].voters.is_empty()
             }
-            None => cell.mailbox.has_unhandled(),
+            None => cell.inputs.get_counts().get_unhandled_count() > 0,
         };
         cell.schedule.state == TurnState::Idle && !has_input
     }

@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 
 use self::plan::{MessageKey, ParkingPlan, PlannedDelivery};
 use super::flow::get_backlog_limit;
-use super::inbox::{Origin, Section};
+use super::inbox::{Inbox, Origin, Section};
 use super::mailbox::{Envelope, SectionKey};
 use super::reclamation::PairClose;
 use super::{Cell, ShardHost};
@@ -92,12 +92,15 @@ impl ShardHost {
         let mut overdue = Vec::new();
         for (slot, cell) in (0..).zip(&self.cells) {
             // An actor that only waits for its turn is part of an ordinary backlog.
-            let is_stalled = cell.is_slow() || cell.mailbox.parked_count > 0;
-            let Some(envelope) = cell.mailbox.get_first_unparked().filter(|_| is_stalled) else {
+            let parked_count = cell.inputs.get_counts().parked_count;
+            if !cell.is_slow() && parked_count == 0 {
+                continue;
+            }
+            let Some(first_unparked) = cell.inputs.find_arrival(parked_count, &self.inbox) else {
                 continue;
             };
-            let age = now - self.inbox.sections[envelope.section as usize].received_at;
-            let is_urgent = cell.mailbox.parked_count > 0 || is_congested;
+            let age = now - first_unparked.received_at;
+            let is_urgent = parked_count > 0 || is_congested;
             let urgent_delay = match cell.step {
                 Some(_) => vote_delay,
                 None if cell.schedule.has_blocked_messages => min_vote_delay,
@@ -141,18 +144,20 @@ impl ShardHost {
             let cell = &self.cells[slot as usize];
             // A client drains only what is parked.
             let is_exempt = cell.schedule.id.group == CLIENT_GROUP
-                && cell.mailbox.parked_bytes < self.get_client_allowance(slot, &config.limits);
+                && cell.inputs.get_counts().parked_bytes
+                    < self.get_client_allowance(slot, &config.limits);
+            let message_count = cell.inputs.get_counts().message_count;
             let parkable_count = self.count_parkable(now, slot, &plan, config, log);
-            let end = if is_exempt || parkable_count == cell.mailbox.get_length() {
+            let end = if is_exempt || parkable_count == message_count {
                 self.gather_overdue_pairs(now, slot, min_age)
             } else if self.holds_pairs(slot) {
                 self.return_excess(slot, parkable_count, log);
-                self.cells[slot as usize].mailbox.get_length()
+                self.cells[slot as usize].inputs.get_counts().message_count
             } else {
                 if !planted_bug!(FullInboxBlocksLane) {
                     self.return_messages(slot, parkable_count, log);
                 }
-                if self.cells[slot as usize].mailbox.get_length() != parkable_count {
+                if self.cells[slot as usize].inputs.get_counts().message_count != parkable_count {
                     continue;
                 }
                 parkable_count
@@ -165,7 +170,7 @@ impl ShardHost {
             self.write_chunk(&deliveries, &mut sources, log);
         }
         for (slot, sources) in sources {
-            let mailbox = &mut self.cells[slot as usize].mailbox;
+            let mailbox = self.cells[slot as usize].inputs.open_mailbox();
             mailbox.release_duplicates(|section| self.inbox.release_section(section));
             self.pause_senders(now, slot, sources, config, log);
         }
@@ -176,7 +181,7 @@ impl ShardHost {
     /// Large backlogs leave the last quarter of the inbox to small ones, so that stalled actors do
     /// not get a neighbor held that is only in a long turn.
     fn count_parkable(
-        &self,
+        &mut self,
         now: Instant,
         slot: Slot,
         plan: &ParkingPlan,
@@ -184,7 +189,8 @@ impl ShardHost {
         log: &ShardLog,
     ) -> usize {
         let limits = &config.limits;
-        let Cell { mailbox, schedule, .. } = &self.cells[slot as usize];
+        let Cell { inputs, schedule, .. } = &mut self.cells[slot as usize];
+        let mailbox = inputs.open_mailbox();
         let parked_count = mailbox.parked_count as usize;
         let (inbox_bytes, quarter_bytes) =
             (log.image.get_inbox_bytes() + plan.byte_count, limits.shard_inbox_bytes / 4);
@@ -199,7 +205,7 @@ impl ShardHost {
             .max((limits.shard_inbox_bytes - quarter_bytes).saturating_sub(inbox_bytes));
         let mut added_bytes = 0;
         let has_room = |envelope: &&Envelope| {
-            let (message, payload_bytes) = self.locate_message(envelope);
+            let (message, payload_bytes) = locate_message(envelope, &self.inbox);
             added_bytes += plan.get_added_bytes(message, payload_bytes);
             added_bytes <= room_bytes
         };
@@ -208,9 +214,9 @@ impl ShardHost {
 
     /// Plans to park every message before the index `end`, handled or not, so that the durable part
     /// of each pair stays contiguous. The pairs that it parks must have no message after `end`.
-    fn plan_messages(&self, slot: Slot, end: usize, plan: &mut ParkingPlan, log: &ShardLog) {
+    fn plan_messages(&mut self, slot: Slot, end: usize, plan: &mut ParkingPlan, log: &ShardLog) {
         let (actor, mailbox) =
-            (&log.image.actors[slot as usize], &self.cells[slot as usize].mailbox);
+            (&log.image.actors[slot as usize], self.cells[slot as usize].inputs.open_mailbox());
         let envelopes = mailbox.envelopes.range(mailbox.parked_count as usize..end);
         // Envelopes carry no sequence number. Count back from each pair's last pending message.
         let mut later_counts = FxHashMap::<u32, u32>::default();
@@ -224,16 +230,9 @@ impl ShardHost {
             let distance = actor.inbound.get_pending_count(pair_index) - *later_count;
             let sequence = actor.inbound.get_last_recorded(pair_index).add_count(distance);
             let tag = DeliveryTag::new(actor.id, sequence, DeliveryKind::Next);
-            let (message, payload_bytes) = self.locate_message(envelope);
+            let (message, payload_bytes) = locate_message(envelope, &self.inbox);
             plan.push(PlannedDelivery { slot, tag, message, payload_bytes });
         }
-    }
-
-    /// Also returns the length of its payload.
-    fn locate_message(&self, &Envelope { section, offset, .. }: &Envelope) -> (MessageKey, usize) {
-        let Section { bytes, received_at, .. } = &self.inbox.sections[section as usize];
-        let payload_bytes = Message::read_validated(bytes, offset).payload.len();
-        (MessageKey { received_at: *received_at, section, offset }, payload_bytes)
     }
 
     /// Parks `deliveries`, which are the first unparked ones of their mailboxes, in one chunk. Adds
@@ -253,7 +252,7 @@ impl ShardHost {
             let offset = chunk.write_message(message, run.iter().map(|delivery| delivery.tag));
             let cost = message.get_cost();
             for delivery in run {
-                let mailbox = &mut self.cells[delivery.slot as usize].mailbox;
+                let mailbox = self.cells[delivery.slot as usize].inputs.open_mailbox();
                 let envelope = &mut mailbox.envelopes[mailbox.parked_count as usize];
                 (envelope.section, envelope.offset) = (key, offset);
                 if let Origin::Lane(lane) = origin {
@@ -293,7 +292,7 @@ impl ShardHost {
                 if inbound.classify_arrival(pair_index, tag.get_sequence()) == Arrival::Next {
                     let envelope = Envelope { section, offset, pair_index: pair_index as u32 };
                     self.push_envelope(slot, envelope, message, log);
-                    let mailbox = &mut self.cells[slot as usize].mailbox;
+                    let mailbox = self.cells[slot as usize].inputs.open_mailbox();
                     mailbox.parked_count += 1;
                     mailbox.parked_bytes += message.get_cost();
                     reference_count += 1;
@@ -306,4 +305,14 @@ impl ShardHost {
         }
         closes.into_iter().for_each(|close| self.close_pair(close, log));
     }
+}
+
+/// Also returns the length of its payload.
+fn locate_message(
+    &Envelope { section, offset, .. }: &Envelope,
+    inbox: &Inbox,
+) -> (MessageKey, usize) {
+    let Section { bytes, received_at, .. } = &inbox.sections[section as usize];
+    let payload_bytes = Message::read_validated(bytes, offset).payload.len();
+    (MessageKey { received_at: *received_at, section, offset }, payload_bytes)
 }
