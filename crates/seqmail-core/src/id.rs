@@ -108,6 +108,26 @@ pub struct Position {
     pub index: u64,
 }
 
+impl Position {
+    #[inline(always)]
+    pub(crate) fn get_record_index(self) -> RecordIndex {
+        RecordIndex(self.index)
+    }
+}
+
+/// Numbers a shard's records, from 1 and across epochs. The default precedes the first record.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct RecordIndex(pub u64);
+
+impl RecordIndex {
+    pub const MAX: Self = Self(u64::MAX);
+
+    #[inline(always)]
+    pub fn get_next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
 /// Numbers the messages of one pair. The default precedes the first message of a new pair.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct SequenceNumber(pub u64);

@@ -318,6 +318,11 @@ impl InboundPairs {
         { self.entries[index].received }.wrapping_sub(self.get_last_recorded(index).0 as u32)
     }
 
+    /// Returns the sum of the pending counts. It visits every pair.
+    pub fn count_pending_messages(&self) -> usize {
+        (0..self.entries.len()).map(|index| self.get_pending_count(index) as usize).sum()
+    }
+
     fn set_pending_count(&mut self, index: usize, pending_count: u32) {
         self.entries[index].received =
             (self.get_last_recorded(index).0 as u32).wrapping_add(pending_count);

@@ -23,7 +23,7 @@ use crate::format::codec::{Reader, Writer};
 use crate::format::message::Message;
 use crate::format::patch::PatchWriter;
 use crate::format::tag::{DeliveryKind, DeliveryTag};
-use crate::id::{ActorId, CLIENT_GROUP, Epoch, Position, SequenceNumber};
+use crate::id::{ActorId, CLIENT_GROUP, Epoch, Position, RecordIndex, SequenceNumber};
 use crate::prefetch::prefetch_range;
 use crate::turn::{StepProgress, Timer, TimerId, TurnContext, Vote};
 
@@ -34,8 +34,7 @@ const MAX_PREFERRED_DELTA_BYTES: usize = 16 << 20;
 pub(crate) struct ShardLog {
     /// Includes the open record's changes.
     pub image: ShardImage,
-    /// Records up to this index are committed. 0 until the primary's first commit.
-    pub commit_index: u64,
+
     operations: Vec<u8>,
     /// The open record's sends.
     outbox_chunk: ChunkWriter,
@@ -78,8 +77,8 @@ impl ShardLog {
     }
 
     /// Returns the index whose commit makes every receipt, state and send so far durable.
-    pub fn get_covering_index(&self) -> u64 {
-        self.image.position.index + u64::from(self.is_awaited)
+    pub fn get_covering_index(&self) -> RecordIndex {
+        RecordIndex(self.image.position.index + u64::from(self.is_awaited))
     }
 
     /// Asks for the open record to commit soon, even if it is empty.

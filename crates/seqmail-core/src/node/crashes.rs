@@ -13,7 +13,7 @@ use super::Node;
 use crate::crash_ledger::{CrashLedger, Verdict};
 use crate::format::crash::{Crash, CrashMessage};
 use crate::format::peer::PeerMessage;
-use crate::id::{ActorId, Epoch, NodeId, ShardId};
+use crate::id::{ActorId, Epoch, NodeId, RecordIndex, ShardId};
 use crate::link::Links;
 use crate::placement::Table;
 use crate::storage::Storage;
@@ -33,7 +33,7 @@ pub(super) struct Crashes {
     ledger: CrashLedger,
     holds: BTreeMap<ActorId, Hold>,
     /// The suspects that have handled a source that they crashed on, with the record to commit.
-    successes: BTreeMap<(ActorId, Option<NonZeroU64>), (TurnOwner, u64)>,
+    successes: BTreeMap<(ActorId, Option<NonZeroU64>), (TurnOwner, RecordIndex)>,
     /// The primary and the start of each.
     probations: BTreeMap<ActorId, (Epoch, Instant)>,
     /// This node's own, which the driver has yet to delete.
@@ -224,8 +224,9 @@ impl Node {
     fn clear_innocent_actors(&mut self) {
         let mut committed = Vec::new();
         self.crashes.successes.retain(|key, (owner, index)| {
-            let host = self.shards.get_owner(*owner);
-            let is_committed = host.map(|(_, log)| log.commit_index >= *index);
+            let is_running = self.shards.get_owner(*owner).is_some();
+            let is_committed = is_running
+                .then(|| self.shards[owner.shard].replica.get_commit_index().covers(*index));
             committed.extend((is_committed == Some(true)).then_some(*key));
             is_committed == Some(false)
         });

@@ -161,7 +161,7 @@ impl Node {
             local.flushed_at = self.now;
             local.is_committing = local.replica.is_committing(self.now);
             self.is_report_due |= local.replica.get_report().is_some();
-            self.release_output(shard);
+            self.publish_output(shard);
         }
     }
 
@@ -196,13 +196,14 @@ impl Node {
         }
     }
 
-    /// Starts the host of a new primary, and releases what its commits cover.
-    fn release_output(&mut self, shard: ShardId) {
+    /// Starts the host of a new primary, and publishes what its commits cover.
+    fn publish_output(&mut self, shard: ShardId) {
         let (now, local) = (self.now, &mut self.shards[shard]);
         let table = self.tables.table.as_ref().filter(|table| !table.run.is_restoring());
         let Some((table, primary_epoch)) = table.zip(local.replica.get_primary_epoch()) else {
             return;
         };
+        let commit_index = local.replica.get_commit_index();
         let log = &mut local.replica.copy.log;
         let host = local.host.get_or_insert_with(|| {
             tracing::debug!(%shard, epoch = primary_epoch.0, "started a primary");
@@ -217,7 +218,7 @@ impl Node {
         });
         host.set_window_budget(self.window_budget);
         let (outbox, links) = (&mut self.outbox, &mut self.links);
-        host.release_committed(now, log, &table.shard_map, outbox, links);
+        host.publish_committed_output(now, commit_index, log, &table.shard_map, outbox, links);
     }
 
     fn send_report(&mut self) {

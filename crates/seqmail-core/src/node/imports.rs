@@ -9,7 +9,7 @@ use super::Node;
 use crate::checkpoint::{ImportBatch, decode_records};
 use crate::format::client::{RequestId, Response};
 use crate::format::{DecodeError, encode_value};
-use crate::id::{ConnectionId, Epoch};
+use crate::id::{ConnectionId, Epoch, RecordIndex};
 use crate::placement::RunPhase;
 
 /// One primary's progress.
@@ -17,7 +17,7 @@ pub(super) struct ShardImport {
     primary_epoch: Epoch,
     item_count: u64,
     /// Each request with the record index that its response waits for, in order.
-    uncommitted: VecDeque<(u64, ConnectionId, RequestId)>,
+    uncommitted: VecDeque<(RecordIndex, ConnectionId, RequestId)>,
 }
 
 impl Node {
@@ -62,8 +62,11 @@ impl Node {
         }
         log.import_records(&records);
         import.item_count = import.item_count.max(item_count);
-        let index =
-            if planted_bug!(CheckpointImportBeforeCommit) { 0 } else { log.get_covering_index() };
+        let index = if planted_bug!(CheckpointImportBeforeCommit) {
+            RecordIndex::default()
+        } else {
+            log.get_covering_index()
+        };
         import.uncommitted.push_back((index, connection, request_id));
         Ok(())
     }
@@ -73,10 +76,10 @@ impl Node {
             let replica = self.shards.get_mut(shard).map(|local| &mut local.replica);
             let replica =
                 replica.filter(|replica| replica.get_primary_epoch() == Some(import.primary_epoch));
-            let commit_index = replica.map(|replica| replica.copy.log.commit_index);
+            let commit_index = replica.map(|replica| replica.get_commit_index());
             while let Some(&(index, connection, request_id)) = import.uncommitted.front() {
                 let response = match commit_index {
-                    Some(commit_index) if index > commit_index => break,
+                    Some(commit_index) if !commit_index.covers(index) => break,
                     Some(_) => Response::Imported { request_id },
                     None => Response::NotPrimary { request_id },
                 };

@@ -377,8 +377,13 @@ impl Node {
             metrics: Box::new(self.get_metrics()),
             shards: (self.shards.iter())
                 .filter_map(|local| {
-                    let standby_lag = local.replica.get_standby_lag(self.now);
-                    Some(local.host.as_ref()?.get_status(&local.replica.copy.log, standby_lag))
+                    let (host, replica) = (local.host.as_ref()?, &local.replica);
+                    let standby_lag = replica.get_standby_lag(self.now);
+                    Some(host.get_status(
+                        &replica.copy.log,
+                        replica.get_commit_index(),
+                        standby_lag,
+                    ))
                 })
                 .collect(),
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::update_queue::{Fragment, UpdateQueue};
 use super::{LocalCopy, Transmit};
 use crate::format::peer::ReplicationMessage;
-use crate::id::{NodeId, Position};
+use crate::id::{NodeId, Position, RecordIndex};
 use crate::image::{PendingTransfer, ShardImage, Update};
 use crate::rate_limit::RateLimit;
 use crate::time::Instant;
@@ -26,7 +26,7 @@ pub(super) struct Feed {
     pub pending_transfer: Option<PendingTransfer>,
     /// The primary's position when it queued a standby's update. A chunk that the update omits is
     /// released only in histories that reach this record, so the update waits for its commit.
-    queued_at_index: u64,
+    queued_at_index: RecordIndex,
     /// When the next background fragment, which is charged already, may be sent.
     reserved_at: Option<Instant>,
 }
@@ -40,7 +40,7 @@ impl Feed {
             durable: Position::default(),
             queue: UpdateQueue::default(),
             pending_transfer: None,
-            queued_at_index: 0,
+            queued_at_index: RecordIndex(0),
             reserved_at: None,
         }
     }
@@ -62,7 +62,7 @@ impl Feed {
     /// Queues `pending_transfer`. Every change to `image` must be in a sealed record.
     pub fn push_pending_transfer(&mut self, image: &ShardImage) {
         if let Some(pending_transfer) = self.pending_transfer.take() {
-            self.queued_at_index = image.position.index;
+            self.queued_at_index = image.position.get_record_index();
             self.push_update(pending_transfer.finish(image));
         }
     }
@@ -108,7 +108,7 @@ impl Feed {
     ) -> Option<Transmit> {
         let part_bytes = copy.config.limits.part_bytes;
         let can_send = !self.queue.is_empty()
-            && (self.queued_at_index <= copy.log.commit_index
+            && (copy.commit_index.covers(self.queued_at_index)
                 || planted_bug!(StandbyAheadOfCommit))
             && get_backlog(self.peer) < part_bytes;
         if !can_send {

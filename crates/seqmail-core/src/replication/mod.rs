@@ -6,6 +6,7 @@
 //!
 //! A replica touches no link and no journal. It queues an [`Effect`] for each send and write.
 
+mod commit_index;
 mod disk_marks;
 mod effect;
 mod evidence;
@@ -22,6 +23,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+pub(crate) use self::commit_index::CommitIndex;
 pub(crate) use self::effect::{Effect, Transmit};
 pub(crate) use self::evidence::Evidence;
 
@@ -48,6 +50,8 @@ pub(crate) struct Replica {
 pub(crate) struct LocalCopy {
     pub shard: ShardId,
     pub log: ShardLog,
+    /// Valid while this replica is the primary.
+    commit_index: CommitIndex,
     config: Arc<NodeConfig>,
     effects: VecDeque<Effect>,
     /// `None` while the node is not an admitted member.
@@ -83,6 +87,7 @@ impl Replica {
             shard,
             durable: image.position,
             log: ShardLog::new(image),
+            commit_index: CommitIndex::INITIAL,
             config,
             effects: VecDeque::new(),
             assignment: None,
@@ -125,6 +130,11 @@ impl Replica {
     pub fn get_primary_epoch(&self) -> Option<Epoch> {
         let assignment = self.copy.assignment.as_ref()?;
         matches!(self.role, Role::Primary(_)).then_some(assignment.primary_epoch)
+    }
+
+    /// Call only on the running primary.
+    pub fn get_commit_index(&self) -> CommitIndex {
+        self.copy.commit_index
     }
 
     /// Whether commits keep up, so that more turns may start.

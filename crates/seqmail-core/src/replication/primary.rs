@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use super::feed::{Feed, poll_urgent_fragment};
 use super::witness::Witnessing;
-use super::{Effect, LocalCopy, Transmit};
+use super::{CommitIndex, Effect, LocalCopy, Transmit};
 use crate::config::NodeConfig;
 use crate::format::peer::{ReplicationMessage, ShardReport};
-use crate::id::{Epoch, NodeId, Position};
+use crate::id::{Epoch, NodeId, Position, RecordIndex};
 use crate::rate_limit::RateLimit;
 use crate::time::Instant;
 
@@ -46,14 +46,14 @@ pub(super) struct Primary {
 }
 
 struct UncommittedRecord {
-    index: u64,
+    index: RecordIndex,
     byte_count: usize,
     sealed_at: Instant,
 }
 
 impl Primary {
     pub fn start(now: Instant, copy: &mut LocalCopy) -> Self {
-        copy.log.commit_index = 0;
+        copy.commit_index = CommitIndex::INITIAL;
         let mut primary = Self { is_new: true, ..Self::default() };
         primary.handle_assignment(now, copy);
         primary
@@ -143,12 +143,15 @@ impl Primary {
         {
             copy.effects.push_back(Effect::StoreFloor { witness, position: self.replicated });
         }
-        if position > self.committed {
+        // The floor of an earlier epoch comes from another node, and may not be in this history.
+        let is_in_history =
+            (self.committed.index..=self.replicated.index).contains(&position.index);
+        if position > self.committed && is_in_history {
             copy.effects.push_back(Effect::Committed(position));
             self.committed = position;
-            copy.log.commit_index = self.committed.index;
+            copy.commit_index.advance_to(position.get_record_index());
             while let Some(record) = self.uncommitted.front()
-                && record.index <= position.index
+                && copy.commit_index.covers(record.index)
             {
                 self.uncommitted_bytes -= record.byte_count;
                 copy.effects.push_back(Effect::CommitLatency(now - record.sealed_at));
@@ -211,7 +214,8 @@ impl Primary {
         let update = copy.log.seal_record(epoch);
         let byte_count = update.get_length();
         self.uncommitted_bytes += byte_count;
-        let record = UncommittedRecord { index: update.end.index, byte_count, sealed_at: now };
+        let record =
+            UncommittedRecord { index: update.end.get_record_index(), byte_count, sealed_at: now };
         self.uncommitted.push_back(record);
         if let Some(backup) = self.backup.as_mut().filter(|feed| feed.queued.is_some()) {
             backup.push_update(update.clone());

@@ -269,7 +269,26 @@ fn durable_report_of_another_epoch_commits_nothing() {
         let report = ReplicationMessage::Durable { position };
         fixture.replica.handle_message(fixture.now, backup, epoch, report, Bytes::new()).unwrap();
         fixture.flush();
-        assert_eq!(fixture.replica.copy.log.commit_index == position.index, should_commit);
+        assert_eq!(
+            fixture.replica.get_commit_index().get_record_index() == position.get_record_index(),
+            should_commit
+        );
+    }
+}
+
+#[test]
+fn floor_beyond_the_history_commits_nothing() {
+    let mut fixture = Fixture::start();
+    let witness = fixture.table.assignments[0].standby.unwrap();
+    fixture.table.assignments[0].witness = Some(witness);
+    fixture.apply_table();
+    fixture.flush();
+    let position = fixture.replica.copy.log.image.position;
+    let foreign_position = Position { epoch: Epoch(0), index: position.index + 1 };
+    for (floor, expected_index) in [(foreign_position, 0), (position, position.index)] {
+        fixture.replica.handle_floor_stored(witness, floor);
+        fixture.flush();
+        assert_eq!(fixture.replica.get_commit_index().get_record_index().0, expected_index);
     }
 }
 

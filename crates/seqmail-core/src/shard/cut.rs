@@ -9,7 +9,7 @@ use std::mem;
 use super::scheduler::TurnState;
 use super::{Cell, ShardHost};
 use crate::format::client::{RequestId, Response, SnapshotReply};
-use crate::id::ConnectionId;
+use crate::id::{ConnectionId, RecordIndex};
 use crate::image::{ShardLog, Slot};
 use crate::time::Instant;
 use crate::turn::Turn;
@@ -18,7 +18,7 @@ use crate::turn::Turn;
 pub(super) struct OutputHold {
     connection: ConnectionId,
     snapshot_id: RequestId,
-    index: u64,
+    index: RecordIndex,
     expires_at: Instant,
 }
 
@@ -32,9 +32,9 @@ impl ShardHost {
         log: &ShardLog,
     ) {
         let index = if planted_bug!(CheckpointOutputNotWithheld) {
-            u64::MAX
+            RecordIndex::MAX
         } else {
-            log.image.position.index
+            log.image.position.get_record_index()
         };
         self.holds.push(OutputHold { connection, snapshot_id, index, expires_at });
     }
@@ -65,9 +65,9 @@ impl ShardHost {
     }
 
     /// Returns the last record whose output no hold withholds.
-    pub(super) fn get_releasable_index(&mut self, now: Instant) -> u64 {
+    pub(super) fn get_publishable_index(&mut self, now: Instant) -> RecordIndex {
         self.holds.retain(|hold| now < hold.expires_at || planted_bug!(CheckpointHoldNeverExpires));
-        self.holds.iter().map(|hold| hold.index).min().unwrap_or(u64::MAX)
+        self.holds.iter().map(|hold| hold.index).min().unwrap_or(RecordIndex::MAX)
     }
 
     /// Keeps clients from sending, receiving and acknowledging.

@@ -71,6 +71,7 @@ struct InboundLane {
     id: LaneId,
     /// Unique in this inbox. `id` is not: a sender that restarts counts from 1 again.
     opening: u64,
+    received_count: u64,
     acked_count: u64,
     /// The sender has no room until this many sections are acknowledged.
     requested_count: u64,
@@ -128,6 +129,7 @@ impl Inbox {
     /// Adds a section of `cost` bytes to the open lane from `peer`.
     pub fn extend_lane(&mut self, peer: NodeId, cost: usize) -> LaneSection {
         let lane = self.lanes.get_mut(&peer).expect("the lane is open");
+        lane.received_count += 1;
         lane.unacked.push_back((cost, false));
         lane.unacked_bytes += cost;
         self.has_blocked_sender |= lane.unacked_bytes >= lane.window_bytes;
@@ -137,11 +139,7 @@ impl Inbox {
         if lane.is_congested {
             lane.schedule_ack(peer, &mut self.ack_due);
         }
-        LaneSection {
-            peer,
-            opening: lane.opening,
-            number: lane.acked_count + lane.unacked.len() as u64 - 1,
-        }
+        LaneSection { peer, opening: lane.opening, number: lane.received_count - 1 }
     }
 
     /// Whether the lane that carried `section` has not been closed since.
@@ -172,6 +170,11 @@ impl Inbox {
                 lane.unacked_bytes -= cost;
                 lane.unflushed_bytes += cost;
             }
+            assert_eq!(
+                lane.acked_count + lane.unacked.len() as u64,
+                lane.received_count,
+                "shard {shard} must acknowledge each section that node {peer} has sent at most once"
+            );
             let window_bytes = self.window_budget.get_window_bytes(
                 lane.recent_bytes.get_bytes(self.tick),
                 self.recent_bytes.get_bytes(self.tick),
@@ -246,6 +249,7 @@ impl ShardHost {
         let lane = InboundLane {
             id,
             opening: self.inbox.opening_count,
+            received_count: 0,
             acked_count: 0,
             requested_count: 0,
             unacked: VecDeque::new(),
@@ -265,7 +269,7 @@ impl ShardHost {
     pub fn handle_ack_request(&mut self, peer: NodeId, id: LaneId, links: &mut Links) {
         let Inbox { lanes, congested_count, has_blocked_sender, .. } = &mut self.inbox;
         let Some(lane) = lanes.get_mut(&peer).filter(|lane| lane.id == id) else { return };
-        lane.requested_count = lane.acked_count + lane.unacked.len() as u64;
+        lane.requested_count = lane.received_count;
         lane.update_congestion(congested_count);
         *has_blocked_sender |= lane.is_congested;
         // An earlier acknowledgement may be waiting for a frame.

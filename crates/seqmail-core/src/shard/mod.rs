@@ -1,7 +1,7 @@
 //! A shard that runs on this node: its actors, their mailboxes and its connected clients.
 //!
 //! Everything here is volatile and is rebuilt from the shard's image. Output commit is enforced in
-//! one place: [`ShardHost::release_committed`] is the only way out for a send, an ack or a response.
+//! one place: [`ShardHost::publish_committed_output`] is the only way out for a send, an ack or a response.
 
 mod arrivals;
 mod batch_budget;
@@ -53,6 +53,7 @@ pub(crate) use self::requests::NameOwner;
 pub(crate) use self::source_pacing::PacingProperties;
 pub(crate) use self::step_cohorts::CohortId;
 pub(crate) use self::window::WindowBudget;
+use crate::replication::CommitIndex;
 
 use self::arrivals::Arrivals;
 use self::cut::OutputHold;
@@ -72,7 +73,7 @@ use self::steps::StepState;
 use self::unused_votes::VoterlessActors;
 use crate::format::client::Response;
 use crate::format::encode_value;
-use crate::id::{ActorId, Epoch, ShardId};
+use crate::id::{ActorId, Epoch, RecordIndex, ShardId};
 use crate::image::{ActorImage, ShardLog, Slot};
 use crate::link::Links;
 use crate::migration::migrate_step_actors;
@@ -99,10 +100,10 @@ pub(crate) struct ShardHost {
     inbox: Inbox,
     arrivals: Arrivals,
     /// Each with the record index that it waits for, in order.
-    acks: VecDeque<(u64, LaneSection)>,
+    acks: VecDeque<(RecordIndex, LaneSection)>,
     responses: VecDeque<QueuedResponse>,
     /// Outbox chunks before this record index are in the node's outbox.
-    next_routed_index: u64,
+    next_routed_index: RecordIndex,
     holds: Vec<OutputHold>,
     sessions: BTreeMap<Slot, Session>,
     /// Clients with messages that are not parked yet.
@@ -179,7 +180,7 @@ impl ShardHost {
             arrivals: Arrivals::default(),
             acks: VecDeque::new(),
             responses: VecDeque::new(),
-            next_routed_index: 0,
+            next_routed_index: RecordIndex::default(),
             holds: Vec::new(),
             sessions: BTreeMap::new(),
             unparked_clients: BTreeSet::new(),
@@ -204,33 +205,41 @@ impl ShardHost {
         host
     }
 
-    /// Releases everything that the shard's commit index now covers.
-    pub fn release_committed(
+    /// Publishes the sends, acks and responses of the records that `commit_index` covers.
+    pub fn publish_committed_output(
         &mut self,
         now: Instant,
-        log: &mut ShardLog,
+        commit_index: CommitIndex,
+        log: &ShardLog,
         shard_map: &ShardMap,
         outbox: &mut Outbox,
         links: &mut Links,
     ) {
-        let commit_index = if planted_bug!(OutputBeforeCommit) {
-            log.image.position.index
+        let sealed_index = log.image.position.get_record_index();
+        let committed_index = if planted_bug!(OutputBeforeCommit) {
+            sealed_index
         } else {
-            log.commit_index
+            commit_index.get_record_index()
         };
-        let commit_index = commit_index.min(self.get_releasable_index(now));
-        if self.next_routed_index <= commit_index {
-            let chunks = log.image.iter_chunks(self.next_routed_index);
+        let last_index = committed_index.min(self.get_publishable_index(now));
+        if self.next_routed_index <= last_index {
+            let chunks = log.image.iter_chunks(self.next_routed_index.0);
             let chunks = chunks
-                .take_while(|(id, _)| id.index <= commit_index)
+                .take_while(|(id, _)| RecordIndex(id.index) <= last_index)
                 .filter(|(id, _)| id.is_outbox());
             for (id, bytes) in chunks {
                 outbox.add_chunk(now, (self.shard, id), bytes, shard_map);
             }
-            self.next_routed_index = commit_index + 1;
+            self.next_routed_index = last_index.get_next();
         }
+        assert!(
+            self.next_routed_index <= committed_index.get_next() && committed_index <= sealed_index,
+            "shard {} has published the records before {:?}, committed {committed_index:?} and sealed {sealed_index:?}",
+            self.shard,
+            self.next_routed_index,
+        );
         while let Some(&(index, section)) = self.acks.front()
-            && index <= commit_index
+            && index <= last_index
         {
             self.inbox.mark_committed(section);
             self.acks.pop_front();
@@ -238,7 +247,7 @@ impl ShardHost {
         self.inbox.send_acks(now, self.shard, links);
         self.flow.send_messages(links);
         while let Some(next) = self.responses.front()
-            && next.index <= commit_index
+            && next.index <= last_index
         {
             links.send_to_client(next.connection, encode_value(&next.response));
             self.responses.pop_front();
@@ -261,7 +270,12 @@ impl ShardHost {
         }
     }
 
-    pub fn get_status(&self, log: &ShardLog, standby_lag: Duration) -> ShardStatus {
+    pub fn get_status(
+        &self,
+        log: &ShardLog,
+        commit_index: CommitIndex,
+        standby_lag: Duration,
+    ) -> ShardStatus {
         ShardStatus {
             shard: self.shard,
             actor_count: self.cells.len() as u64,
@@ -280,7 +294,7 @@ impl ShardHost {
                     .sum::<u64>(),
             outbox_bytes: log.get_outbox_bytes() as u64,
             parked_bytes: log.image.get_inbox_bytes() as u64,
-            uncommitted_records: log.get_covering_index() - log.commit_index,
+            uncommitted_records: log.get_covering_index().0 - commit_index.get_record_index().0,
             standby_lag,
             faults: (self.iter_suspensions().chain(self.iter_unknown_steps(log)))
                 .chain(self.gaps.values().cloned())

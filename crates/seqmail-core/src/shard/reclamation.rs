@@ -133,6 +133,11 @@ impl ShardHost {
         for slot in self.reclamation.next_slot..end_slot {
             let actor = &mut log.image.actors[slot];
             let sender = actor.id;
+            assert_eq!(
+                actor.inbound.count_pending_messages(),
+                self.cells[slot].inputs.get_counts().message_count,
+                "actor {sender} must have a message for each number between its pairs' last recorded and last received ones"
+            );
             let pair_count =
                 if sender.group == CLIENT_GROUP { 0 } else { actor.outbound.get_length() };
             // A paused pair stays, because a paced timer waits only for the pairs that exist.

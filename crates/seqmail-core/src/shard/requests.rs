@@ -12,7 +12,7 @@ use crate::format::client::{PairCounts, ReadKind, RequestId, Response, SessionId
 use crate::format::codec::Reader;
 use crate::format::message::Message;
 use crate::format::{DecodeError, decode_value, encode_value};
-use crate::id::{ActorId, CLIENT_GROUP, ConnectionId};
+use crate::id::{ActorId, CLIENT_GROUP, ConnectionId, RecordIndex};
 use crate::image::{ShardLog, Slot};
 use crate::time::Now;
 use crate::turn::TurnContext;
@@ -34,7 +34,7 @@ pub(super) struct Session {
 
 pub(super) struct QueuedResponse {
     /// The record whose commit it waits for.
-    pub index: u64,
+    pub index: RecordIndex,
     pub connection: ConnectionId,
     pub response: Response,
 }

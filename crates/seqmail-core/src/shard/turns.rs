@@ -433,6 +433,16 @@ impl ShardHost {
             envelope.pair_index
         });
         log.record_receipts(slot, pair_indexes);
+        // A receipt too many wraps the pending count. The idle pairs' sweep checks all pairs.
+        let (actor, last) =
+            (&log.image.actors[slot as usize], mailbox.envelopes[handled_count - 1]);
+        assert!(
+            actor.inbound.get_pending_count(last.pair_index as usize) as usize
+                <= mailbox.get_length() - handled_count,
+            "actor {} has pending numbers without a message on pair {}",
+            actor.id,
+            last.pair_index
+        );
         if self.flow.is_restricting() {
             let handled = mailbox.envelopes.range(..handled_count);
             self.flow.record_handled_pairs(slot, handled.map(|envelope| envelope.pair_index));
