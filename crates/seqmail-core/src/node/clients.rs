@@ -12,7 +12,7 @@ use crate::format::peer::PeerMessage;
 use crate::format::{DecodeError, decode_value, encode_value};
 use crate::id::{ActorId, ConnectionId, GroupId, ShardId};
 use crate::image::Slot;
-use crate::shard::Room;
+use crate::shard::SendCredit;
 use crate::turn::Placement;
 
 impl Node {
@@ -142,7 +142,8 @@ impl Node {
             self.links.close_connection(connection);
             return Ok(());
         };
-        let room_bytes = Room::new(admission, &self.config.limits, host.shard, log).outbox_bytes;
+        let room_bytes =
+            SendCredit::new(admission, &self.config.limits, host.shard, log).outbox_bytes;
         self.client_context.reset(log.image.actors[slot as usize].id, admission, room_bytes);
         let result = host.accept_sends(slot, first_number, messages, &mut self.client_context, log);
         self.meter.count_sends(&mut self.client_context);

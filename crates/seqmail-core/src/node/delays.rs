@@ -6,7 +6,7 @@ use super::Node;
 use crate::config::Timeouts;
 use crate::id::{ActorId, Incarnation, NodeId, ShardId};
 use crate::metrics::{Delay, DelayCause, Severity, WorstDelays};
-use crate::shard::{DelayContext, DownstreamProgress, Room};
+use crate::shard::{DelayContext, DownstreamProgress, SendCredit};
 
 /// A node is normally evicted well within this multiple of `Timeouts::failure`.
 const UNREACHABLE_FACTOR: u32 = 4;
@@ -65,12 +65,12 @@ impl Node {
         for local in self.shards.iter() {
             let Some(host) = &local.host else { continue };
             let log = &local.replica.copy.log;
-            let room = Room::new(admission, &self.config.limits, local.id, log);
+            let credit = SendCredit::new(admission, &self.config.limits, local.id, log);
             host.visit_delays(
                 DelayContext {
                     stall_timeout: self.config.timeouts.stall,
                     now,
-                    room,
+                    credit,
                     application,
                     downstream,
                     has_vote_backlog: &self.source_pacing.has_vote_backlog,

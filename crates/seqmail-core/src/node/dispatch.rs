@@ -6,7 +6,7 @@ use super::shards::LocalShard;
 use super::{Node, Output};
 use crate::format::peer::{LaneMessage, PeerMessage};
 use crate::format::waits::WaitMessage;
-use crate::shard::{Room, ShardHost};
+use crate::shard::{SendCredit, ShardHost};
 use crate::time::{Instant, WallTime};
 
 impl Node {
@@ -36,8 +36,8 @@ impl Node {
                 }
                 return;
             };
-            let room = Room::new(admission, limits, shard, log);
-            match host.handle_wait_message(message, now, room, &self.config, log) {
+            let credit = SendCredit::new(admission, limits, shard, log);
+            match host.handle_wait_message(message, now, credit, &self.config, log) {
                 Some(next) => message = next,
                 None => return,
             }
@@ -87,7 +87,7 @@ impl Node {
         let is_full = |local: &&LocalShard| {
             let log = &local.replica.copy.log;
             local.host.is_some()
-                && Room::new(admission, &config.limits, local.id, log).outbox_bytes == 0
+                && SendCredit::new(admission, &config.limits, local.id, log).outbox_bytes == 0
         };
         let full_shards: Vec<_> =
             self.shards.iter_present().filter(is_full).map(|local| local.id).collect();
@@ -115,8 +115,8 @@ impl Node {
         let (now, Some(admission)) = (self.get_now(), &self.admission) else { return };
         let mut probes = Vec::new();
         for (host, log) in self.shards.iter_present_mut().filter_map(LocalShard::get_host) {
-            let room = Room::new(admission, &self.config.limits, host.shard, log);
-            probes.extend(host.start_probes(now, room, log));
+            let credit = SendCredit::new(admission, &self.config.limits, host.shard, log);
+            probes.extend(host.start_probes(now, credit, log));
         }
         probes.into_iter().for_each(|probe| self.route_wait_message(probe));
     }
@@ -143,8 +143,8 @@ impl Node {
             }
             next_timer = next_timer.min(host.get_next_timer().unwrap_or(WallTime::MAX));
             if let Some(admission) = &self.admission {
-                let room = Room::new(admission, &self.config.limits, host.shard, log);
-                self.deadline = self.deadline.min(host.wake_room_waiters(now, room, log));
+                let credit = SendCredit::new(admission, &self.config.limits, host.shard, log);
+                self.deadline = self.deadline.min(host.wake_room_waiters(now, credit, log));
             }
         }
         if timer_count > 0 {

@@ -100,7 +100,7 @@ impl ShardHost {
     pub fn release_arrivals(&mut self) {
         self.arrivals.is_released = !self.arrivals.sections.is_empty();
         if self.inbox.is_congested() {
-            self.scheduler.wake_unrecorded(Instant::NEVER, &mut self.cells);
+            self.scheduler.wake_unrecorded(Instant::NEVER, &mut self.runtimes);
         }
     }
 
@@ -129,7 +129,7 @@ impl ShardHost {
                 prefetch(layout.get_runs(body));
                 prefetch(layout.get_offsets(body).as_slice());
             }
-            let (lane, actor_count) = (sections[index].lane, self.cells.len());
+            let (lane, actor_count) = (sections[index].lane, self.runtimes.len());
             // A lane that has closed sends its sections again, and may have lost an earlier one.
             if self.inbox.is_awaiting_ack(lane) {
                 match self.stage_section(&sections[index], index as u32, batch, routes, log) {
@@ -139,10 +139,10 @@ impl ShardHost {
                 }
             }
             *pass_cost += sections[index].delivery_count as usize
-                + NEW_ACTOR_COST * (self.cells.len() - actor_count);
+                + NEW_ACTOR_COST * (self.runtimes.len() - actor_count);
             index += 1;
             if batch.is_full() || index == sections.len() || *pass_cost >= MAX_PASS_COST {
-                self.deliver_batch(batch.sort(self.cells.len()), sections, log);
+                self.deliver_batch(batch.sort(self.runtimes.len()), sections, log);
                 batch.clear();
             }
         }

@@ -1,6 +1,6 @@
 //! Decides which ready actors join a batch of turns.
 
-use super::Cell;
+use super::ActorRuntime;
 use crate::config::MAX_TURN_SEND_BYTES;
 use crate::id::GroupId;
 use crate::image::Slot;
@@ -22,7 +22,7 @@ pub(super) struct BatchBudget {
 }
 
 impl BatchBudget {
-    pub fn new(first: &Cell, max_length: usize) -> Self {
+    pub fn new(first: &ActorRuntime, max_length: usize) -> Self {
         Self {
             group: first.schedule.id.group,
             length: 1,
@@ -41,14 +41,14 @@ impl BatchBudget {
 
     /// Returns false if the actor is skipped.
     #[inline]
-    pub fn try_add(&mut self, slot: Slot, cell: &Cell) -> bool {
-        let max_length = self.max_length.min(get_max_length(cell));
-        if cell.schedule.id.group != self.group || self.length >= max_length {
+    pub fn try_add(&mut self, slot: Slot, runtime: &ActorRuntime) -> bool {
+        let max_length = self.max_length.min(get_max_length(runtime));
+        if runtime.schedule.id.group != self.group || self.length >= max_length {
             self.skipped_slots.push(slot);
             return false;
         }
         (self.length, self.max_length) = (self.length + 1, max_length);
-        self.expected_bytes += get_expected_bytes(cell);
+        self.expected_bytes += get_expected_bytes(runtime);
         true
     }
 
@@ -58,18 +58,18 @@ impl BatchBudget {
 }
 
 #[inline]
-pub(super) fn record_output_bytes(cell: &mut Cell, turn: &Turn) {
+pub(super) fn record_output_bytes(runtime: &mut ActorRuntime, turn: &Turn) {
     if let Some(log2) = turn.get_output_bytes().checked_ilog2() {
-        cell.schedule.output_bit_length = log2 as u8 + 1;
+        runtime.schedule.output_bit_length = log2 as u8 + 1;
     }
 }
 
 #[inline]
-fn get_expected_bytes(cell: &Cell) -> usize {
-    1 << cell.schedule.output_bit_length
+fn get_expected_bytes(runtime: &ActorRuntime) -> usize {
+    1 << runtime.schedule.output_bit_length
 }
 
 #[inline]
-fn get_max_length(cell: &Cell) -> usize {
-    cell.failures.as_ref().map_or(usize::MAX, |failures| failures.get_max_batch_length())
+fn get_max_length(runtime: &ActorRuntime) -> usize {
+    runtime.failures.as_ref().map_or(usize::MAX, |failures| failures.get_max_batch_length())
 }

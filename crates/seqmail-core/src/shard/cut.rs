@@ -7,7 +7,7 @@
 use std::mem;
 
 use super::scheduler::TurnState;
-use super::{Cell, ShardHost};
+use super::{ActorRuntime, ShardHost};
 use crate::format::client::{RequestId, Response, SnapshotReply};
 use crate::id::{ConnectionId, RecordIndex};
 use crate::image::{ShardLog, Slot};
@@ -89,20 +89,20 @@ impl ShardHost {
     /// Returns a running actor to its last record, and queues it again.
     pub(super) fn restart_turn(&mut self, slot: Slot, is_timer: bool) {
         self.reset_actor(slot, is_timer).schedule.state = TurnState::Idle;
-        self.scheduler.wake_actor(slot, &mut self.cells[slot as usize].schedule);
+        self.scheduler.wake_actor(slot, &mut self.runtimes[slot as usize].schedule);
     }
 
-    pub(super) fn undo_turn(&mut self, turn: &mut Turn) -> &mut Cell {
+    pub(super) fn undo_turn(&mut self, turn: &mut Turn) -> &mut ActorRuntime {
         turn.drop_actor();
         self.reset_actor(turn.owner.slot, turn.timer.is_some())
     }
 
-    fn reset_actor(&mut self, slot: Slot, is_timer: bool) -> &mut Cell {
-        let cell = &mut self.cells[slot as usize];
-        let mailbox = cell.inputs.open_mailbox();
+    fn reset_actor(&mut self, slot: Slot, is_timer: bool) -> &mut ActorRuntime {
+        let runtime = &mut self.runtimes[slot as usize];
+        let mailbox = runtime.inputs.open_mailbox();
         (mailbox.running_count, mailbox.handled_count) = (0, 0);
-        (cell.schedule.unrecorded_since, cell.schedule.is_save_due) = (None, false);
-        cell.schedule.is_timer_due |= is_timer;
-        cell
+        (runtime.schedule.unrecorded_since, runtime.schedule.is_save_due) = (None, false);
+        runtime.schedule.is_timer_due |= is_timer;
+        runtime
     }
 }

@@ -6,7 +6,7 @@ use super::inputs::InputArrival;
 use super::inspection::iter_missing_pairs;
 use super::scheduler::TurnState;
 use super::steps::StepState;
-use super::{Cell, DownstreamProgress, Room, ShardHost};
+use super::{ActorRuntime, DownstreamProgress, SendCredit, ShardHost};
 use crate::id::CLIENT_GROUP;
 use crate::image::{ActorImage, ShardLog};
 use crate::metrics::DelayCause;
@@ -20,7 +20,7 @@ const OVERDUE_STEP_FACTOR: u32 = 3;
 #[derive(Clone, Copy)]
 pub(crate) struct DelayContext<'a> {
     pub now: Now,
-    pub room: Room<'a>,
+    pub credit: SendCredit<'a>,
     pub application: &'a Application,
     pub downstream: &'a DownstreamProgress,
     pub stall_timeout: Duration,
@@ -36,15 +36,15 @@ impl ShardHost {
         log: &ShardLog,
         visit: &mut impl FnMut(DelayCause, Duration, Duration),
     ) {
-        for (cell, actor) in self.cells.iter().zip(&log.image.actors) {
+        for (runtime, actor) in self.runtimes.iter().zip(&log.image.actors) {
             // A suspension is a fault, and a client reads when it chooses to.
-            if cell.schedule.state != TurnState::Suspended && actor.id.group != CLIENT_GROUP {
-                self.visit_actor_delays(context, cell, actor, visit);
+            if runtime.schedule.state != TurnState::Suspended && actor.id.group != CLIENT_GROUP {
+                self.visit_actor_delays(context, runtime, actor, visit);
             }
         }
         for (slot, since) in &self.flow.idle_clients {
             let (client, idle_time) =
-                (self.cells[*slot as usize].schedule.id, context.now.monotonic - *since);
+                (self.runtimes[*slot as usize].schedule.id, context.now.monotonic - *since);
             visit(DelayCause::Client { client }, idle_time, idle_time);
         }
         if let Some((actor, since)) = self.find_full_voterless_actor() {
@@ -56,19 +56,19 @@ impl ShardHost {
     fn visit_actor_delays(
         &self,
         context: DelayContext<'_>,
-        cell: &Cell,
+        runtime: &ActorRuntime,
         actor: &ActorImage,
         visit: &mut impl FnMut(DelayCause, Duration, Duration),
     ) {
         let DelayContext { now, application, downstream, .. } = context;
-        let turn_age = Duration::from_micros(now.wall.saturating_sub(cell.schedule.started_at))
+        let turn_age = Duration::from_micros(now.wall.saturating_sub(runtime.schedule.started_at))
             .min(now.monotonic - self.started_at);
-        let is_running = cell.schedule.state == TurnState::Running;
+        let is_running = runtime.schedule.state == TurnState::Running;
         // A running turn's timer and messages are as late as they were at its start.
         let running_time = if is_running { turn_age } else { Duration::ZERO };
         // A source that outruns a step rate is meant to wait, and its timer is no schedule.
         let is_rate_limited =
-            cell.schedule.is_waiting_for_room && downstream.is_rate_limited(actor.id.group);
+            runtime.schedule.is_waiting_for_room && downstream.is_rate_limited(actor.id.group);
         if let Some(due) = actor.timers.find_next_due(0)
             && due < now.wall
             && !is_rate_limited
@@ -76,17 +76,17 @@ impl ShardHost {
             let lateness = Duration::from_micros(now.wall - due).saturating_sub(running_time);
             visit(DelayCause::Timer { actor: actor.id }, lateness, Duration::ZERO);
         }
-        let step = cell.step.as_deref();
+        let step = runtime.step.as_deref();
         let overdue_time = step.map_or(Duration::ZERO, |step| get_overdue_time(step, actor));
-        let is_ahead = is_rate_limited || is_ahead_of_steps(context, cell, actor);
+        let is_ahead = is_rate_limited || is_ahead_of_steps(context, runtime, actor);
         if (step.is_some() || !is_ahead)
-            && let Some(arrival_time) = self.find_oldest_arrival(now.monotonic, cell, actor)
+            && let Some(arrival_time) = self.find_oldest_arrival(now.monotonic, runtime, actor)
             && let age = (now.monotonic - arrival_time).saturating_sub(running_time)
             && age > overdue_time
         {
             visit(DelayCause::Mailbox { actor: actor.id }, age, Duration::ZERO);
         }
-        if let Some(age) = self.find_clock_vote_age(context, cell, actor) {
+        if let Some(age) = self.find_clock_vote_age(context, runtime, actor) {
             visit(
                 DelayCause::Mailbox { actor: actor.id },
                 age.saturating_sub(running_time),
@@ -96,7 +96,7 @@ impl ShardHost {
         if let Some(step) = step.filter(|_| !actor.voters.is_empty())
             && let period @ 1.. = actor.get_step_period()
         {
-            let next_start = if is_running { cell.schedule.started_at } else { now.wall };
+            let next_start = if is_running { runtime.schedule.started_at } else { now.wall };
             let wait_time = self.get_wait_time(now.monotonic, step);
             // A step may start at the end of its period, and the next at the end of the following one.
             let overrun = running_time.saturating_sub(Duration::from_micros(period) * 2);
@@ -107,7 +107,7 @@ impl ShardHost {
         if is_running {
             let idle_time = if turn_age > overdue_time { turn_age } else { Duration::ZERO };
             visit(DelayCause::Turn { actor: actor.id }, turn_age, idle_time);
-        } else if cell.schedule.is_waiting_for_room {
+        } else if runtime.schedule.is_waiting_for_room {
             // A recipient that has no voters takes no vote, and reports no delay of its own.
             let is_stopped =
                 step.is_some() && !is_rate_limited && turn_age >= context.stall_timeout;
@@ -131,11 +131,11 @@ impl ShardHost {
     fn find_clock_vote_age(
         &self,
         context: DelayContext<'_>,
-        cell: &Cell,
+        runtime: &ActorRuntime,
         actor: &ActorImage,
     ) -> Option<Duration> {
-        let step = cell.step.as_deref().filter(|step| is_paced_by_votes(step, actor))?;
-        let (inputs, overdue_time) = (&cell.inputs, get_overdue_time(step, actor));
+        let step = runtime.step.as_deref().filter(|step| is_paced_by_votes(step, actor))?;
+        let (inputs, overdue_time) = (&runtime.inputs, get_overdue_time(step, actor));
         let get_age = |arrival: InputArrival| context.now.monotonic - arrival.received_at;
         let mut backlog = (inputs.iter_arrivals(inputs.get_counts().handled_count, &self.inbox))
             .take_while(|arrival| get_age(*arrival) > overdue_time)
@@ -170,14 +170,14 @@ impl ShardHost {
     fn find_oldest_arrival(
         &self,
         now: Instant,
-        cell: &Cell,
+        runtime: &ActorRuntime,
         actor: &ActorImage,
     ) -> Option<Instant> {
         let has_late_votes =
             |step: &StepState| is_paced_by_votes(step, actor) && step.backlog_trend.is_growing(now);
         let mut unhandled =
-            cell.inputs.iter_arrivals(cell.inputs.get_counts().handled_count, &self.inbox);
-        let arrival = match cell.step.as_deref().filter(|step| !has_late_votes(step)) {
+            runtime.inputs.iter_arrivals(runtime.inputs.get_counts().handled_count, &self.inbox);
+        let arrival = match runtime.step.as_deref().filter(|step| !has_late_votes(step)) {
             Some(step) if !step.has_ordinary_message() => None,
             Some(step) => unhandled.find(|arrival| !step.is_vote(arrival.pair_index, actor)),
             None => unhandled.next(),
@@ -199,12 +199,18 @@ pub(super) fn get_overdue_time(step: &StepState, actor: &ActorImage) -> Duration
 
 /// Whether the actor's step or messages are held back only because their sends would be input for
 /// later steps. If those steps are slow, their own actors report it.
-fn is_ahead_of_steps(context: DelayContext<'_>, cell: &Cell, actor: &ActorImage) -> bool {
-    let blocker = match &cell.step {
-        _ if cell.schedule.has_blocked_messages => context.room.find_relay_blocker(actor, cell),
-        Some(step) if step.is_waiting_for_room => context.room.find_step_blocker(actor, cell),
-        _ => return cell.is_relay(),
+fn is_ahead_of_steps(
+    context: DelayContext<'_>,
+    runtime: &ActorRuntime,
+    actor: &ActorImage,
+) -> bool {
+    let blocker = match &runtime.step {
+        _ if runtime.schedule.has_blocked_messages => {
+            context.credit.find_relay_blocker(actor, runtime)
+        }
+        Some(step) if step.is_waiting_for_room => context.credit.find_step_blocker(actor, runtime),
+        _ => return runtime.is_relay(),
     };
-    let is_voter = cell.step.is_some() || cell.is_relay();
+    let is_voter = runtime.step.is_some() || runtime.is_relay();
     blocker.map_or(is_voter, |blocker| context.application.takes_step_input(blocker.group))
 }

@@ -4,7 +4,7 @@ use super::arrivals::ArrivedSection;
 use super::delivery_batch::{SortedBatch, StagedDelivery};
 use super::mailbox::{Envelope, SectionKey};
 use super::reclamation::PairClose;
-use super::{Cell, ShardHost};
+use super::{ActorRuntime, ShardHost};
 use crate::format::codec::Reader;
 use crate::format::message::Message;
 use crate::format::tag::{DeliveryKind, DeliveryTag};
@@ -62,22 +62,22 @@ impl ShardHost {
     fn prefetch_recipients(&self, slots: &[Slot], rank: usize, log: &ShardLog) {
         let find_actor = |level: usize| {
             let slot = *slots.get(rank.wrapping_add(level * ACTOR_PREFETCH_DISTANCE))? as usize;
-            Some((&self.cells[slot], &log.image.actors[slot]))
+            Some((&self.runtimes[slot], &log.image.actors[slot]))
         };
-        if let Some((cell, actor)) = find_actor(2) {
-            prefetch(cell);
+        if let Some((runtime, actor)) = find_actor(2) {
+            prefetch(runtime);
             prefetch(&actor.inbound);
         }
-        if let Some((cell, actor)) = find_actor(1) {
+        if let Some((runtime, actor)) = find_actor(1) {
             actor.inbound.prefetch();
-            cell.inputs.prefetch_tail();
-            if let Some(step) = cell.step.as_deref() {
+            runtime.inputs.prefetch_tail();
+            if let Some(step) = runtime.step.as_deref() {
                 prefetch(step);
                 prefetch(actor);
             }
         }
         if let Some(slot) = slots.get(rank.wrapping_add(1))
-            && self.cells[*slot as usize].step.is_some()
+            && self.runtimes[*slot as usize].step.is_some()
         {
             log.image.actors[*slot as usize].prefetch_voters();
         }
@@ -94,11 +94,12 @@ impl ShardHost {
         sections: &mut [ArrivedSection],
         log: &mut ShardLog,
     ) -> usize {
-        let (cell, actor) = (&mut self.cells[slot as usize], &mut log.image.actors[slot as usize]);
-        if cell.schedule.id.group == CLIENT_GROUP {
+        let (runtime, actor) =
+            (&mut self.runtimes[slot as usize], &mut log.image.actors[slot as usize]);
+        if runtime.schedule.id.group == CLIENT_GROUP {
             return positions.start;
         }
-        let Cell { inputs, step, .. } = cell;
+        let ActorRuntime { inputs, step, .. } = runtime;
         let mailbox = inputs.open_mailbox();
         let mut step = step.as_deref_mut().map(|step| (step, actor.get_next_step()));
         let mut position = positions.start;
@@ -139,18 +140,19 @@ impl ShardHost {
         message: Message<'_>,
         log: &ShardLog,
     ) {
-        let (cell, actor) = (&mut self.cells[slot as usize], &log.image.actors[slot as usize]);
-        cell.inputs.open_mailbox().envelopes.push_back(envelope);
-        if cell.schedule.id.group == CLIENT_GROUP {
+        let (runtime, actor) =
+            (&mut self.runtimes[slot as usize], &log.image.actors[slot as usize]);
+        runtime.inputs.open_mailbox().envelopes.push_back(envelope);
+        if runtime.schedule.id.group == CLIENT_GROUP {
             self.unparked_clients.insert(slot);
             return;
-        } else if let Some(step) = &mut cell.step {
+        } else if let Some(step) = &mut runtime.step {
             let pending_count = actor.inbound.get_pending_count(envelope.pair_index as usize);
             let sequence = actor.inbound.get_last_received(envelope.pair_index as usize);
             step.count_arrival(message, sequence, pending_count, actor.get_next_step(), actor);
         }
-        if cell.has_runnable_message(actor) {
-            self.scheduler.wake_actor(slot, &mut cell.schedule);
+        if runtime.has_runnable_message(actor) {
+            self.scheduler.wake_actor(slot, &mut runtime.schedule);
         }
     }
 
@@ -163,7 +165,7 @@ impl ShardHost {
     ) {
         let (slot, offset, (sequence, kind)) =
             (target.slot, target.message_index, target.get_sequence());
-        let tag = DeliveryTag::new(self.cells[slot as usize].schedule.id, sequence, kind);
+        let tag = DeliveryTag::new(self.runtimes[slot as usize].schedule.id, sequence, kind);
         let message = match Message::read(&mut Reader::with_offset(&section.body, offset as usize))
         {
             Ok(message) => message,
@@ -205,7 +207,7 @@ impl ShardHost {
                 Outcome::Referenced
             }
             Arrival::InMailbox
-                if self.cells[slot as usize].inputs.open_mailbox().hold_duplicate(section) =>
+                if self.runtimes[slot as usize].inputs.open_mailbox().hold_duplicate(section) =>
             {
                 Outcome::Referenced
             }

@@ -35,8 +35,9 @@ impl DownstreamProgress {
         let mut upstream_groups = BTreeMap::new();
         let mut groups = BTreeMap::<_, BTreeMap<_, _>>::new();
         for (host, log) in shards {
-            for (cell, actor) in host.cells.iter().zip(&log.image.actors) {
-                let Some(step) = cell.step.as_deref().filter(|_| !actor.voters.is_empty()) else {
+            for (runtime, actor) in host.runtimes.iter().zip(&log.image.actors) {
+                let Some(step) = runtime.step.as_deref().filter(|_| !actor.voters.is_empty())
+                else {
                     continue;
                 };
                 let wait_time = host.get_wait_time(now, step);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashSet;
 
-use super::Cell;
+use super::ActorRuntime;
 use super::blockers::prune_blockers;
 use crate::id::ActorId;
 use crate::status::summarize_error;
@@ -95,7 +95,7 @@ impl Attempts {
     }
 }
 
-impl Cell {
+impl ActorRuntime {
     #[inline]
     pub fn is_relay(&self) -> bool {
         self.failures.as_ref().is_some_and(|failures| failures.is_relay) && self.step.is_none()

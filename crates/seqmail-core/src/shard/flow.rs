@@ -144,15 +144,15 @@ impl ShardHost {
 
     /// Whether the actor has single pairs held, and not all its senders.
     pub(super) fn holds_pairs(&self, slot: Slot) -> bool {
-        let cell = &self.cells[slot as usize];
-        cell.step.is_some() || self.flow.allowances.is_raised(cell.schedule.id)
+        let runtime = &self.runtimes[slot as usize];
+        runtime.step.is_some() || self.flow.allowances.is_raised(runtime.schedule.id)
     }
 
     /// Call once for each tick of the node. Only monitoring reads the result.
     pub(super) fn update_idle_clients(&mut self, now: Instant) {
         let FlowControl { paused, holders, idle_clients, .. } = &mut self.flow;
         let is_client =
-            |slot: &&Slot| self.cells[**slot as usize].schedule.id.group == CLIENT_GROUP;
+            |slot: &&Slot| self.runtimes[**slot as usize].schedule.id.group == CLIENT_GROUP;
         let clients = paused.keys().chain(holders.keys()).filter(is_client);
         *idle_clients =
             clients.map(|slot| (*slot, *idle_clients.get(slot).unwrap_or(&now))).collect();
@@ -177,7 +177,8 @@ impl ShardHost {
         config: &NodeConfig,
         log: &ShardLog,
     ) {
-        let (actor, inputs) = (&log.image.actors[slot as usize], &self.cells[slot as usize].inputs);
+        let (actor, inputs) =
+            (&log.image.actors[slot as usize], &self.runtimes[slot as usize].inputs);
         let (counts, oldest) = (inputs.get_counts(), inputs.find_arrival(0, &self.inbox));
         if actor.id.group != CLIENT_GROUP {
             let rate = self.flow.drain_rates.entry(slot).or_insert_with(|| DrainRate::new(now));
@@ -192,7 +193,8 @@ impl ShardHost {
         }
         for (pair_index, peer) in sources {
             let sender = actor.inbound.get_peer(pair_index as usize);
-            let allowance = self.flow.allowances.get_allowance(&self.cells[slot as usize], sender);
+            let allowance =
+                self.flow.allowances.get_allowance(&self.runtimes[slot as usize], sender);
             if actor.inbound.get_pending_count(pair_index as usize) > allowance
                 && self.flow.paused.entry(slot).or_default().insert((sender, peer))
             {
@@ -208,7 +210,7 @@ impl ShardHost {
     /// Lifts the pauses and holds that the actor's latest receipts have made unnecessary.
     pub(super) fn resume_senders(&mut self, slot: Slot, limits: &Limits, log: &ShardLog) {
         let (actor, counts) =
-            (&log.image.actors[slot as usize], self.cells[slot as usize].inputs.get_counts());
+            (&log.image.actors[slot as usize], self.runtimes[slot as usize].inputs.get_counts());
         let (shard, primary_epoch, recipient) = (self.shard, self.primary_epoch, actor.id);
         let has_parked_work = match recipient.group {
             CLIENT_GROUP => counts.parked_bytes >= self.get_client_allowance(slot, limits),
@@ -219,7 +221,7 @@ impl ShardHost {
         } else if let Some(rate) = self.flow.drain_rates.get_mut(&slot) {
             rate.set_parked_bytes(counts.parked_bytes);
         }
-        let cell = &self.cells[slot as usize];
+        let runtime = &self.runtimes[slot as usize];
         let handled_pairs = mem::take(&mut self.flow.handled_pairs);
         self.flow.idle_clients.remove(&slot);
         let FlowControl { paused, holders, messages, allowances, .. } = &mut self.flow;
@@ -237,7 +239,7 @@ impl ShardHost {
             for pair_index in handled_pairs.into_iter().map(|index| index as usize) {
                 let sender = actor.inbound.get_peer(pair_index);
                 if actor.inbound.get_pending_count(pair_index)
-                    < allowances.get_allowance(cell, sender)
+                    < allowances.get_allowance(runtime, sender)
                 {
                     let entries = (sender, NodeId(0))..=(sender, NodeId(u64::MAX));
                     while let Some(&entry) = senders.range(entries.clone()).next() {
@@ -253,7 +255,7 @@ impl ShardHost {
         if let Some(holds) = holders.get_mut(&slot) {
             holds.retain(|&(hold, peer)| {
                 let is_held = match hold.sender {
-                    Some(sender) => allowances.is_exhausted(cell, actor, sender),
+                    Some(sender) => allowances.is_exhausted(runtime, actor, sender),
                     None => has_parked_work,
                 };
                 if !is_held {
@@ -270,7 +272,7 @@ impl ShardHost {
     /// Drops the actor's messages after the first `min_count`, which include every parked one, and
     /// has their senders hold them. At least one message stays, and its receipt ends the hold.
     pub(super) fn return_messages(&mut self, slot: Slot, min_count: usize, log: &mut ShardLog) {
-        let mailbox = self.cells[slot as usize].inputs.open_mailbox();
+        let mailbox = self.runtimes[slot as usize].inputs.open_mailbox();
         let unparked = mailbox
             .envelopes
             .range(mailbox.parked_count as usize..)
@@ -289,7 +291,7 @@ impl ShardHost {
             self.inbox.release_section(envelope.section);
         }
         duplicates.into_iter().for_each(|key| self.inbox.release_section(key));
-        let hold = Hold { recipient: self.cells[slot as usize].schedule.id, sender: None };
+        let hold = Hold { recipient: self.runtimes[slot as usize].schedule.id, sender: None };
         self.record_returns(slot, origins.into_iter().map(|origin| (origin, Some(hold))));
         self.retire_sections(log);
     }
@@ -297,8 +299,9 @@ impl ShardHost {
     /// Drops the messages after the first `min_count` that exceed their pairs' allowances, and has
     /// those pairs held. A message stays whose receipt can end each hold.
     pub(super) fn return_excess(&mut self, slot: Slot, min_count: usize, log: &mut ShardLog) {
-        let (cell, actor) = (&mut self.cells[slot as usize], &mut log.image.actors[slot as usize]);
-        let excess = self.flow.allowances.remove_excess(min_count, cell, actor);
+        let (runtime, actor) =
+            (&mut self.runtimes[slot as usize], &mut log.image.actors[slot as usize]);
+        let excess = self.flow.allowances.remove_excess(min_count, runtime, actor);
         if excess.is_empty() {
             return;
         }
@@ -316,7 +319,7 @@ impl ShardHost {
         }
         // A duplicate of a dropped message must not be acknowledged either. Its lane takes the
         // holds of the closed lanes, or two actors could rewind it in turn forever.
-        for key in cell.inputs.open_mailbox().take_duplicates() {
+        for key in runtime.inputs.open_mailbox().take_duplicates() {
             let origin = self.inbox.sections[key as usize].origin;
             let holds = unsent_holds.iter().copied().map(Some).chain([None]);
             origins.extend(holds.map(|hold| (origin, hold)));

@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::scheduler::TurnState;
 use super::steps::StepState;
-use super::{Cell, ShardHost};
+use super::{ActorRuntime, ShardHost};
 use crate::id::ActorId;
 use crate::image::{ActorImage, ShardLog, Slot};
 use crate::inspection::{Activity, ActorInspection, InboundPair, StepInspection};
@@ -28,7 +28,7 @@ impl ShardHost {
         log: &mut ShardLog,
     ) -> Option<ActorInspection> {
         let slot = *self.slots.get(&id)? as usize;
-        let (cell, actor) = (&self.cells[slot], &mut log.image.actors[slot]);
+        let (runtime, actor) = (&self.runtimes[slot], &mut log.image.actors[slot]);
         let state = actor.state.as_mut().map(|state| Bytes::copy_from_slice(state.get_bytes()));
         let mut senders: Vec<_> = (actor.inbound.iter_pairs().enumerate())
             .map(|(index, (sender, sequence))| {
@@ -40,18 +40,20 @@ impl ShardHost {
         let mut recipients: Vec<_> = actor.outbound.iter_pairs().collect();
         recipients.sort_unstable();
         let get_peer = |index: usize| actor.inbound.get_peer(index);
-        let step = cell.step.as_deref().map(|step| StepInspection {
+        let step = runtime.step.as_deref().map(|step| StepInspection {
             next_step: actor.estimate_next_step(),
             voters: actor.voters.iter().map(|index| get_peer(*index as usize)).collect(),
             missing_voters: iter_missing_pairs(actor).map(get_peer).collect(),
             wait_time: self.get_wait_time(now.monotonic, step),
         });
-        let error = cell.failures.as_ref().and_then(|failures| failures.suspension_error.clone());
+        let error =
+            runtime.failures.as_ref().and_then(|failures| failures.suspension_error.clone());
         let suspension = error.map(|error| ActorFault::Suspended { actor: id, error });
         let gaps = self.gaps.iter().filter(|((_, recipient), _)| *recipient == id);
-        let (counts, oldest) = (cell.inputs.get_counts(), cell.inputs.find_arrival(0, &self.inbox));
+        let (counts, oldest) =
+            (runtime.inputs.get_counts(), runtime.inputs.find_arrival(0, &self.inbox));
         Some(ActorInspection {
-            activity: get_activity(now.wall, cell),
+            activity: get_activity(now.wall, runtime),
             state,
             mailbox_count: counts.message_count as u64,
             parked_count: counts.parked_count as u64,
@@ -62,7 +64,7 @@ impl ShardHost {
             handled_total: actor.handled_total,
             senders,
             recipients,
-            faults: (suspension.into_iter().chain(find_unknown_step(cell, actor)))
+            faults: (suspension.into_iter().chain(find_unknown_step(runtime, actor)))
                 .chain(gaps.map(|(_, gap)| gap.clone()))
                 .collect(),
         })
@@ -71,19 +73,19 @@ impl ShardHost {
     /// Returns when message `input_index` of the actor's running turn arrived. The mailbox is
     /// consulted, and not the turn, because parking replaces the section during a long turn.
     pub fn get_arrival_time(&self, slot: Slot, input_index: usize) -> Instant {
-        let cell = &self.cells[slot as usize];
-        let index = match &cell.step {
+        let runtime = &self.runtimes[slot as usize];
+        let index = match &runtime.step {
             Some(step) => step.selection[input_index] as usize,
-            None => cell.inputs.get_counts().handled_count + input_index,
+            None => runtime.inputs.get_counts().handled_count + input_index,
         };
-        let arrival = cell.inputs.find_arrival(index, &self.inbox);
+        let arrival = runtime.inputs.find_arrival(index, &self.inbox);
         arrival.expect("the input of a running turn is in the mailbox").received_at
     }
 
     /// One bug can suspend every actor, so only the first few keep their whole error.
     pub(super) fn iter_suspensions(&self) -> impl Iterator<Item = ActorFault> {
-        let errors = self.cells.iter().filter_map(|cell| {
-            Some((cell.schedule.id, cell.failures.as_ref()?.suspension_error.as_deref()?))
+        let errors = self.runtimes.iter().filter_map(|runtime| {
+            Some((runtime.schedule.id, runtime.failures.as_ref()?.suspension_error.as_deref()?))
         });
         errors.enumerate().map(|(index, (actor, error))| {
             let error =
@@ -93,14 +95,14 @@ impl ShardHost {
     }
 
     pub(super) fn iter_unknown_steps(&self, log: &ShardLog) -> impl Iterator<Item = ActorFault> {
-        let actors = self.cells.iter().zip(&log.image.actors);
-        actors.filter_map(|(cell, actor)| find_unknown_step(cell, actor))
+        let actors = self.runtimes.iter().zip(&log.image.actors);
+        actors.filter_map(|(runtime, actor)| find_unknown_step(runtime, actor))
     }
 
     pub fn iter_running_turns(&self, now: WallTime) -> impl Iterator<Item = SlowTurn> {
-        self.cells.iter().filter_map(move |cell| match get_activity(now, cell) {
+        self.runtimes.iter().filter_map(move |runtime| match get_activity(now, runtime) {
             Activity::Running(duration) if duration >= MIN_RUNNING_TIME => {
-                Some(SlowTurn { actor: cell.schedule.id, duration, is_running: true })
+                Some(SlowTurn { actor: runtime.schedule.id, duration, is_running: true })
             }
             _ => None,
         })
@@ -112,10 +114,11 @@ impl ShardHost {
         now: Instant,
         log: &ShardLog,
     ) -> impl Iterator<Item = MissingVote> {
-        let waiters = self.cells.iter().zip(&log.image.actors).filter_map(move |(cell, actor)| {
-            let wait_time = self.get_wait_time(now, cell.step.as_deref()?);
-            (wait_time >= MIN_VOTE_WAIT).then_some((actor, wait_time))
-        });
+        let waiters =
+            self.runtimes.iter().zip(&log.image.actors).filter_map(move |(runtime, actor)| {
+                let wait_time = self.get_wait_time(now, runtime.step.as_deref()?);
+                (wait_time >= MIN_VOTE_WAIT).then_some((actor, wait_time))
+            });
         waiters.flat_map(|(actor, wait_time)| {
             iter_missing_pairs(actor).map(move |index| MissingVote {
                 voter: actor.inbound.get_peer(index),
@@ -132,19 +135,19 @@ impl ShardHost {
     }
 }
 
-fn find_unknown_step(cell: &Cell, actor: &ActorImage) -> Option<ActorFault> {
-    (cell.step.is_some() && actor.get_step_progress().is_none())
+fn find_unknown_step(runtime: &ActorRuntime, actor: &ActorImage) -> Option<ActorFault> {
+    (runtime.step.is_some() && actor.get_step_progress().is_none())
         .then_some(ActorFault::UnknownStep { actor: actor.id })
 }
 
-fn get_activity(now: WallTime, cell: &Cell) -> Activity {
-    match cell.schedule.state {
+fn get_activity(now: WallTime, runtime: &ActorRuntime) -> Activity {
+    match runtime.schedule.state {
         TurnState::Suspended => Activity::Suspended,
-        TurnState::Running => {
-            Activity::Running(Duration::from_micros(now.saturating_sub(cell.schedule.started_at)))
-        }
+        TurnState::Running => Activity::Running(Duration::from_micros(
+            now.saturating_sub(runtime.schedule.started_at),
+        )),
         TurnState::Queued => Activity::Queued,
-        TurnState::Idle if cell.schedule.is_waiting_for_room => Activity::WaitingForRoom,
+        TurnState::Idle if runtime.schedule.is_waiting_for_room => Activity::WaitingForRoom,
         TurnState::Idle => Activity::Idle,
     }
 }

@@ -48,7 +48,7 @@ use rustc_hash::FxHashMap;
 use self::blockers::Blockers;
 pub(crate) use self::delays::DelayContext;
 pub(crate) use self::downstream_progress::{DownstreamProgress, find_rate_limited_groups};
-pub(crate) use self::pacing::Room;
+pub(crate) use self::pacing::SendCredit;
 pub(crate) use self::requests::NameOwner;
 pub(crate) use self::source_pacing::PacingProperties;
 pub(crate) use self::step_cohorts::CohortId;
@@ -91,7 +91,7 @@ pub(crate) struct ShardHost {
     clock_stepped_at: WallTime,
     slots: FxHashMap<ActorId, Slot>,
     /// Indexed by slot, like the image's actors.
-    cells: Vec<Cell>,
+    runtimes: Vec<ActorRuntime>,
     scheduler: Scheduler,
     running_batches: Vec<RunningBatch>,
     pub step_cohorts: StepCohorts,
@@ -121,7 +121,7 @@ pub(crate) struct ShardHost {
 /// The volatile part of one actor. The fields that a delivery uses share the second cache line.
 #[derive(Default)]
 #[repr(C, align(64))]
-struct Cell {
+struct ActorRuntime {
     behavior: Option<Box<dyn Behavior>>,
     inputs: ActorInputs,
     /// Present on a step actor.
@@ -131,7 +131,7 @@ struct Cell {
     blockers: Blockers,
 }
 
-impl Cell {
+impl ActorRuntime {
     #[inline(always)]
     fn has_runnable_message(&mut self, actor: &ActorImage) -> bool {
         match &mut self.step {
@@ -170,7 +170,7 @@ impl ShardHost {
             started_at: now,
             clock_stepped_at: 0,
             slots: FxHashMap::default(),
-            cells: Vec::new(),
+            runtimes: Vec::new(),
             scheduler: Scheduler::default(),
             running_batches: Vec::new(),
             step_cohorts: StepCohorts::default(),
@@ -193,13 +193,13 @@ impl ShardHost {
             gaps: BTreeMap::new(),
         };
         for actor in &mut log.image.actors {
-            let slot = host.add_cell(actor.id);
-            let cell = &mut host.cells[slot as usize];
-            cell.step.iter_mut().for_each(|step| step.scan = VoteScan::new(actor));
+            let slot = host.add_runtime(actor.id);
+            let runtime = &mut host.runtimes[slot as usize];
+            runtime.step.iter_mut().for_each(|step| step.scan = VoteScan::new(actor));
             actor.inbound.update_hash_index();
             actor.outbound.update_hash_index();
             actor.inbound.clear_pending_counts();
-            host.scheduler.watch_timers(slot, &mut cell.schedule, &actor.timers);
+            host.scheduler.watch_timers(slot, &mut runtime.schedule, &actor.timers);
         }
         host.load_parked_messages(now, log);
         host
@@ -278,7 +278,7 @@ impl ShardHost {
     ) -> ShardStatus {
         ShardStatus {
             shard: self.shard,
-            actor_count: self.cells.len() as u64,
+            actor_count: self.runtimes.len() as u64,
             groups: log.image.actors.iter().map(|actor| actor.id.group).collect(),
             step_actor_count: (log.image.actors.iter())
                 .filter(|actor| !actor.voters.is_empty())
@@ -288,9 +288,9 @@ impl ShardHost {
                 .sum(),
             mailbox_count: self.arrivals.get_length() as u64
                 + self
-                    .cells
+                    .runtimes
                     .iter()
-                    .map(|cell| cell.inputs.get_counts().message_count as u64)
+                    .map(|runtime| runtime.inputs.get_counts().message_count as u64)
                     .sum::<u64>(),
             outbox_bytes: log.get_outbox_bytes() as u64,
             parked_bytes: log.image.get_inbox_bytes() as u64,
@@ -309,18 +309,22 @@ impl ShardHost {
             Some(slot) => *slot,
             None => {
                 log.create_actor(id);
-                self.add_cell(id)
+                self.add_runtime(id)
             }
         }
     }
 
     #[cold]
-    fn add_cell(&mut self, id: ActorId) -> Slot {
-        let slot = self.cells.len() as Slot;
+    fn add_runtime(&mut self, id: ActorId) -> Slot {
+        let slot = self.runtimes.len() as Slot;
         let group =
             self.application.groups.get(&id.group).filter(|group| !group.voter_groups.is_empty());
         let step = group.map(|group| Box::new(StepState::new(group)));
-        self.cells.push(Cell { schedule: Schedule::new(id), step, ..Cell::default() });
+        self.runtimes.push(ActorRuntime {
+            schedule: Schedule::new(id),
+            step,
+            ..ActorRuntime::default()
+        });
         self.slots.insert(id, slot);
         slot
     }

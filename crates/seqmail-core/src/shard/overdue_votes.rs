@@ -38,11 +38,11 @@ impl ShardHost {
         slot: Slot,
         min_age: Duration,
     ) -> usize {
-        let cell = &mut self.cells[slot as usize];
-        let mailbox = cell.inputs.open_mailbox();
+        let runtime = &mut self.runtimes[slot as usize];
+        let mailbox = runtime.inputs.open_mailbox();
         // An ordinary actor, a running turn and a held duplicate all depend on the mailbox's order.
-        if cell.step.is_none()
-            || cell.schedule.state == TurnState::Running
+        if runtime.step.is_none()
+            || runtime.schedule.state == TurnState::Running
             || mailbox.has_duplicates()
         {
             return mailbox.get_length();

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::blockers::Blockers;
 use super::scheduler::Schedule;
-use super::{Cell, ShardHost};
+use super::{ActorRuntime, ShardHost};
 use crate::config::Limits;
 use crate::id::{ActorId, ShardId};
 use crate::image::{ActorImage, ShardLog, Slot};
@@ -20,7 +20,7 @@ const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The room that a shard's turns have for sends.
 #[derive(Clone, Copy)]
-pub(crate) struct Room<'a> {
+pub(crate) struct SendCredit<'a> {
     pub admission: &'a Admission,
     pub outbox_bytes: usize,
 }
@@ -34,7 +34,7 @@ pub(super) struct RoomWaiters {
     next_check_at: Instant,
 }
 
-impl<'a> Room<'a> {
+impl<'a> SendCredit<'a> {
     #[inline]
     pub fn new(admission: &'a Admission, limits: &Limits, shard: ShardId, log: &ShardLog) -> Self {
         let (max_bytes, used_bytes) = (limits.shard_outbox_bytes, log.get_outbox_bytes());
@@ -61,11 +61,11 @@ impl<'a> Room<'a> {
 
     /// Like `poll_step_room`, for the messages of a relay, or one that has failed on a refusal. They
     /// are handled under any run limits.
-    pub(super) fn poll_relay_room(self, actor: &ActorImage, cell: &mut Cell) -> bool {
-        cell.failures.iter_mut().for_each(|it| it.update_blockers(actor.id, self.admission));
-        let recipients = iter_relay_pairs(actor, cell);
-        cell.blockers.update_wait(TurnKind::Messages, actor.id, recipients, self.admission);
-        self.has_room_for(actor, self.iter_relay_recipients(actor, cell))
+    pub(super) fn poll_relay_room(self, actor: &ActorImage, runtime: &mut ActorRuntime) -> bool {
+        runtime.failures.iter_mut().for_each(|it| it.update_blockers(actor.id, self.admission));
+        let recipients = iter_relay_pairs(actor, runtime);
+        runtime.blockers.update_wait(TurnKind::Messages, actor.id, recipients, self.admission);
+        self.has_room_for(actor, self.iter_relay_recipients(actor, runtime))
     }
 
     /// Unlike the other checks, this includes the pairs that have long been unused.
@@ -78,10 +78,10 @@ impl<'a> Room<'a> {
         self,
         now: WallTime,
         actor: &ActorImage,
-        cell: &mut Cell,
+        runtime: &mut ActorRuntime,
     ) -> Option<Timer> {
-        cell.failures.iter_mut().for_each(|it| it.update_blockers(actor.id, self.admission));
-        let blockers = cell.get_timer_blockers();
+        runtime.failures.iter_mut().for_each(|it| it.update_blockers(actor.id, self.admission));
+        let blockers = runtime.get_timer_blockers();
         if blockers.is_some_and(|blockers| !self.has_room_for(actor, blockers.iter().copied())) {
             return None;
         }
@@ -94,37 +94,50 @@ impl<'a> Room<'a> {
                     Pacing::None => true,
                     Pacing::Recipient(recipient) => self.has_room_for(actor, [recipient]),
                     Pacing::AllRecipients => *has_paced_room.get_or_init(|| {
-                        self.has_room_for(actor, self.iter_awaited(actor, cell, TurnKind::Timer))
+                        self.has_room_for(actor, self.iter_awaited(actor, runtime, TurnKind::Timer))
                     }),
                 }
         });
         if has_paced_room.get().is_some() {
             let recipients = self.iter_recipients(actor);
-            cell.blockers.update_wait(TurnKind::Timer, actor.id, recipients, self.admission);
+            runtime.blockers.update_wait(TurnKind::Timer, actor.id, recipients, self.admission);
         } else {
-            cell.blockers.end_wait(TurnKind::Timer);
+            runtime.blockers.end_wait(TurnKind::Timer);
         }
         timer
     }
 
     /// Returns a recipient whose own backlog defers the actor's step.
-    pub(super) fn find_step_blocker(self, actor: &ActorImage, cell: &Cell) -> Option<ActorId> {
-        self.find_backlogged(actor, self.iter_awaited(actor, cell, TurnKind::Step))
+    pub(super) fn find_step_blocker(
+        self,
+        actor: &ActorImage,
+        runtime: &ActorRuntime,
+    ) -> Option<ActorId> {
+        self.find_backlogged(actor, self.iter_awaited(actor, runtime, TurnKind::Step))
     }
 
     /// Returns a recipient whose own backlog defers a timer with `pacing`.
-    fn find_blocker(self, actor: &ActorImage, cell: &Cell, pacing: Pacing) -> Option<ActorId> {
+    fn find_blocker(
+        self,
+        actor: &ActorImage,
+        runtime: &ActorRuntime,
+        pacing: Pacing,
+    ) -> Option<ActorId> {
         match pacing {
             Pacing::None => None,
             Pacing::Recipient(recipient) => self.find_backlogged(actor, [recipient]),
             Pacing::AllRecipients => {
-                self.find_backlogged(actor, self.iter_awaited(actor, cell, TurnKind::Timer))
+                self.find_backlogged(actor, self.iter_awaited(actor, runtime, TurnKind::Timer))
             }
         }
     }
 
-    pub(super) fn find_relay_blocker(self, actor: &ActorImage, cell: &Cell) -> Option<ActorId> {
-        self.find_backlogged(actor, self.iter_relay_recipients(actor, cell))
+    pub(super) fn find_relay_blocker(
+        self,
+        actor: &ActorImage,
+        runtime: &ActorRuntime,
+    ) -> Option<ActorId> {
+        self.find_backlogged(actor, self.iter_relay_recipients(actor, runtime))
     }
 
     /// Returns the distinct blockers of the actor's due timers.
@@ -132,15 +145,15 @@ impl<'a> Room<'a> {
         self,
         now: WallTime,
         actor: &ActorImage,
-        cell: &Cell,
+        runtime: &ActorRuntime,
     ) -> Vec<ActorId> {
-        let retry_blockers = cell.get_timer_blockers().into_iter().flatten().copied();
+        let retry_blockers = runtime.get_timer_blockers().into_iter().flatten().copied();
         if let Some(blocker) = self.find_backlogged(actor, retry_blockers) {
             return vec![blocker];
         }
         let pacings = actor.timers.list_due_pacings(now).into_iter();
         let mut blockers: Vec<_> =
-            pacings.filter_map(|pacing| self.find_blocker(actor, cell, pacing)).collect();
+            pacings.filter_map(|pacing| self.find_blocker(actor, runtime, pacing)).collect();
         blockers.sort_unstable();
         blockers.dedup();
         blockers
@@ -155,10 +168,10 @@ impl<'a> Room<'a> {
     fn iter_awaited(
         self,
         actor: &ActorImage,
-        cell: &Cell,
+        runtime: &ActorRuntime,
         kind: TurnKind,
     ) -> impl Iterator<Item = ActorId> {
-        cell.blockers.iter_awaited(kind, self.iter_recipients(actor))
+        runtime.blockers.iter_awaited(kind, self.iter_recipients(actor))
     }
 
     #[inline]
@@ -201,10 +214,11 @@ impl<'a> Room<'a> {
     fn iter_relay_recipients(
         self,
         actor: &ActorImage,
-        cell: &Cell,
+        runtime: &ActorRuntime,
     ) -> impl Iterator<Item = ActorId> {
-        let retry_blockers = cell.get_message_blockers();
-        let awaited = cell.blockers.iter_awaited(TurnKind::Messages, iter_relay_pairs(actor, cell));
+        let retry_blockers = runtime.get_message_blockers();
+        let awaited =
+            runtime.blockers.iter_awaited(TurnKind::Messages, iter_relay_pairs(actor, runtime));
         (retry_blockers.into_iter().flatten().copied())
             .chain(awaited.take_while(move |_| retry_blockers.is_none()))
     }
@@ -218,9 +232,9 @@ impl<'a> Room<'a> {
 /// stop its replies to all others. A turn that does send there is refused, and then waits.
 fn iter_relay_pairs<'a>(
     actor: &'a ActorImage,
-    cell: &Cell,
+    runtime: &ActorRuntime,
 ) -> impl Iterator<Item = ActorId> + use<'a> {
-    let pair_count = if cell.is_relay() { actor.outbound.get_length() } else { 0 };
+    let pair_count = if runtime.is_relay() { actor.outbound.get_length() } else { 0 };
     let indexes = (0..pair_count).filter(|index| !actor.outbound.is_dormant(*index));
     indexes.map(|index| actor.outbound.get_peer(index))
 }
@@ -235,43 +249,50 @@ impl RoomWaiters {
         self.checked_room = None;
     }
 
-    pub fn push(&mut self, slot: Slot, schedule: &mut Schedule, room: Room<'_>) {
+    pub fn push(&mut self, slot: Slot, schedule: &mut Schedule, credit: SendCredit<'_>) {
         if !mem::replace(&mut schedule.is_waiting_for_room, true) {
             self.slots.push(slot);
         }
-        self.checked_room.take_if(|checked| *checked != room.get_fingerprint());
+        self.checked_room.take_if(|checked| *checked != credit.get_fingerprint());
     }
 }
 
 impl ShardHost {
     /// Queues the waiting actors that now have room. Returns when to call again at the latest.
-    pub fn wake_room_waiters(&mut self, now: Now, room: Room<'_>, log: &ShardLog) -> Instant {
+    pub fn wake_room_waiters(
+        &mut self,
+        now: Now,
+        credit: SendCredit<'_>,
+        log: &ShardLog,
+    ) -> Instant {
         let waiters = &mut self.room_waiters;
-        if waiters.slots.is_empty() || waiters.checked_room == Some(room.get_fingerprint()) {
+        if waiters.slots.is_empty() || waiters.checked_room == Some(credit.get_fingerprint()) {
             return Instant::NEVER;
         } else if now.monotonic < waiters.next_check_at {
             return waiters.next_check_at;
         }
-        waiters.checked_room = Some(room.get_fingerprint());
+        waiters.checked_room = Some(credit.get_fingerprint());
         let interval = CHECK_INTERVAL_PER_ACTOR * waiters.slots.len() as u32;
         waiters.next_check_at = now.monotonic + interval.min(MAX_CHECK_INTERVAL);
         waiters.slots.retain(|&slot| {
-            let (cell, actor) = (&mut self.cells[slot as usize], &log.image.actors[slot as usize]);
-            let is_step_due = cell.step.as_mut().is_some_and(|step| step.has_all_votes(actor));
+            let (runtime, actor) =
+                (&mut self.runtimes[slot as usize], &log.image.actors[slot as usize]);
+            let is_step_due = runtime.step.as_mut().is_some_and(|step| step.has_all_votes(actor));
             // If the clock has stepped back, the actor's turn watches its timers again.
-            let has_messages = cell.schedule.has_blocked_messages;
+            let has_messages = runtime.schedule.has_blocked_messages;
             let is_blocked = is_step_due || has_messages || actor.timers.has_due_timer(now.wall);
             // No short circuit: each call updates a wait.
-            let can_run = room.choose_timer(now.wall, actor, cell).is_some()
-                | (is_step_due && room.poll_step_room(actor, &mut cell.blockers))
-                | (has_messages && room.poll_relay_room(actor, cell));
-            cell.schedule.is_waiting_for_room = is_blocked && !can_run;
-            if !cell.schedule.is_waiting_for_room {
-                cell.step.iter_mut().for_each(|step| step.is_waiting_for_room = false);
-                (cell.schedule.is_timer_due, cell.schedule.has_blocked_messages) = (true, false);
-                self.scheduler.wake_actor(slot, &mut cell.schedule);
+            let can_run = credit.choose_timer(now.wall, actor, runtime).is_some()
+                | (is_step_due && credit.poll_step_room(actor, &mut runtime.blockers))
+                | (has_messages && credit.poll_relay_room(actor, runtime));
+            runtime.schedule.is_waiting_for_room = is_blocked && !can_run;
+            if !runtime.schedule.is_waiting_for_room {
+                runtime.step.iter_mut().for_each(|step| step.is_waiting_for_room = false);
+                (runtime.schedule.is_timer_due, runtime.schedule.has_blocked_messages) =
+                    (true, false);
+                self.scheduler.wake_actor(slot, &mut runtime.schedule);
             }
-            cell.schedule.is_waiting_for_room
+            runtime.schedule.is_waiting_for_room
         });
         Instant::NEVER
     }

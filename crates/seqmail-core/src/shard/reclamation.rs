@@ -129,13 +129,13 @@ impl ShardHost {
     ) {
         let progress =
             (now - self.reclamation.sweep_started_at).div_duration_f64(config.timeouts.idle_pair);
-        let end_slot = (self.cells.len() as f64 * progress.min(1.0)) as usize;
+        let end_slot = (self.runtimes.len() as f64 * progress.min(1.0)) as usize;
         for slot in self.reclamation.next_slot..end_slot {
             let actor = &mut log.image.actors[slot];
             let sender = actor.id;
             assert_eq!(
                 actor.inbound.count_pending_messages(),
-                self.cells[slot].inputs.get_counts().message_count,
+                self.runtimes[slot].inputs.get_counts().message_count,
                 "actor {sender} must have a message for each number between its pairs' last recorded and last received ones"
             );
             let pair_count =
@@ -150,12 +150,12 @@ impl ShardHost {
             let idle: Vec<_> = (0..pair_count).rev().filter(is_closable).collect();
             self.reclamation.postponed.remove(&(slot as Slot));
             self.reclamation.postponed.extend((!idle.is_empty()).then_some((slot as Slot, idle)));
-            if self.cells[slot].step.is_some() {
+            if self.runtimes[slot].step.is_some() {
                 self.remove_former_voters(slot as Slot, log);
             }
-            self.cells[slot].inputs.free_if_unused();
-            if self.cells[slot].schedule.is_waiting_for_room {
-                self.cells[slot].failures.iter_mut().for_each(|it| it.expire_blockers());
+            self.runtimes[slot].inputs.free_if_unused();
+            if self.runtimes[slot].schedule.is_waiting_for_room {
+                self.runtimes[slot].failures.iter_mut().for_each(|it| it.expire_blockers());
                 self.room_waiters.request_check();
             }
         }
@@ -211,7 +211,10 @@ impl ShardHost {
         if base >= SequenceNumber::FIRST
             && self.may_carry_votes(sender, log.image.actors[slot as usize].id)
         {
-            self.cells[slot as usize].step.iter_mut().for_each(|it| it.scan.has_base_counts = true);
+            self.runtimes[slot as usize]
+                .step
+                .iter_mut()
+                .for_each(|it| it.scan.has_base_counts = true);
             log.record_edge_change(slot, EdgeChange::SetSenderBase(sender, base.0));
         }
     }
@@ -229,18 +232,18 @@ impl ShardHost {
         for index in indexes.into_iter().rev() {
             remove_pair(slot, index, Some(&mut moves), log);
         }
-        moves.apply(&mut self.cells[slot as usize].inputs);
+        moves.apply(&mut self.runtimes[slot as usize].inputs);
         log.forget_oldest_voters(slot);
     }
 
     /// Forgets the receiving end of a pair once its messages are handled, unless it is used again.
     pub(super) fn close_pair(&mut self, close: PairClose, log: &mut ShardLog) {
         // Many closes would each search a long mailbox, so they wait for the sweep, which does it once.
-        let is_short = self.cells[close.slot as usize].inputs.get_counts().message_count
+        let is_short = self.runtimes[close.slot as usize].inputs.get_counts().message_count
             <= MAX_SEARCHED_LENGTH;
         let mut moves = PairMoves::default();
         if self.apply_close(close, is_short.then_some(&mut moves), log) {
-            return moves.apply(&mut self.cells[close.slot as usize].inputs);
+            return moves.apply(&mut self.runtimes[close.slot as usize].inputs);
         }
         let PairClose { slot, sender, last_sequence, table_version } = close;
         let tag = DeliveryTag::new(
@@ -294,7 +297,7 @@ impl ShardHost {
         let (mut chunk_ids, mut distances_by_recipient) = (BTreeSet::new(), FxHashMap::default());
         while let Some((slot, distances)) = self.reclamation.shifts.pop_first() {
             let ActorImage { id: recipient, ref inbound, .. } = log.image.actors[slot as usize];
-            let mailbox = self.cells[slot as usize].inputs.open_mailbox();
+            let mailbox = self.runtimes[slot as usize].inputs.open_mailbox();
             let mailbox_chunk_ids = (mailbox.envelopes.range(..mailbox.parked_count as usize))
                 .filter(|envelope| {
                     distances.contains_key(&inbound.get_peer(envelope.pair_index as usize))
@@ -380,7 +383,7 @@ impl ShardHost {
                     self.reclamation.deferred.insert((slot, close.sender), (close, chunk_id));
                 }
             }
-            moves.apply(&mut self.cells[slot as usize].inputs);
+            moves.apply(&mut self.runtimes[slot as usize].inputs);
         }
     }
 }

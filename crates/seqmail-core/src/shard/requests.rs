@@ -196,7 +196,7 @@ impl ShardHost {
         log: &mut ShardLog,
     ) {
         let Some(session) = self.sessions.get_mut(&slot) else { return };
-        let mailbox = self.cells[slot as usize].inputs.open_mailbox();
+        let mailbox = self.runtimes[slot as usize].inputs.open_mailbox();
         let new_count =
             count.saturating_sub(session.consumed_count).min(mailbox.parked_count.into());
         mailbox.handled_count = new_count as u32;
@@ -207,7 +207,7 @@ impl ShardHost {
         self.record_receipts(slot, limits, log);
         if let Some(session) = self.sessions.get_mut(&slot) {
             let consumed_bytes =
-                previous_bytes - self.cells[slot as usize].inputs.get_counts().parked_bytes;
+                previous_bytes - self.runtimes[slot as usize].inputs.get_counts().parked_bytes;
             session.streamed_bytes = session.streamed_bytes.saturating_sub(consumed_bytes);
         }
         self.respond(log, connection, Response::Consumed { count });
@@ -217,7 +217,7 @@ impl ShardHost {
     /// Sends the connected client its next parked messages, once their parking has committed.
     pub(super) fn stream_messages(&mut self, slot: Slot, log: &ShardLog) {
         let Some(session) = self.sessions.get_mut(&slot) else { return };
-        let mailbox = self.cells[slot as usize].inputs.open_mailbox();
+        let mailbox = self.runtimes[slot as usize].inputs.open_mailbox();
         let first_number = session.consumed_count + session.streamed_count as u64 + 1;
         let mut messages = Vec::new();
         for envelope in

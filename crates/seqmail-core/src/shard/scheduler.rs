@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use super::Cell;
+use super::ActorRuntime;
 use super::timer_queue::TimerQueue;
 use crate::id::ActorId;
 use crate::image::{Slot, TimerSet};
@@ -126,14 +126,14 @@ impl Scheduler {
     }
 
     /// Returns the number of actors queued. If a timer has been replaced, its turn does nothing.
-    pub fn wake_due_timers(&mut self, now: WallTime, cells: &mut [Cell]) -> usize {
-        self.remove_stale_timers(cells);
+    pub fn wake_due_timers(&mut self, now: WallTime, runtimes: &mut [ActorRuntime]) -> usize {
+        self.remove_stale_timers(runtimes);
         let queued_count = self.run_queue.len();
         while let Some((due, slot)) = self.timers.pop_due(now) {
             if let Some(next) = self.timers.peek_slot(TIMER_PREFETCH_DISTANCE) {
-                prefetch(&cells[next as usize].schedule);
+                prefetch(&runtimes[next as usize].schedule);
             }
-            let schedule = &mut cells[slot as usize].schedule;
+            let schedule = &mut runtimes[slot as usize].schedule;
             if schedule.watched_due.take_if(|watched| *watched == due).is_some() {
                 schedule.is_timer_due = true;
                 self.wake_actor(slot, schedule);
@@ -144,11 +144,15 @@ impl Scheduler {
     }
 
     /// A distant timer gets another entry after each earlier timer of its actor.
-    fn remove_stale_timers(&mut self, cells: &[Cell]) {
-        if self.timers.get_length() > 2 * cells.len() + MAX_SPARE_TIMER_COUNT {
+    fn remove_stale_timers(&mut self, runtimes: &[ActorRuntime]) {
+        if self.timers.get_length() > 2 * runtimes.len() + MAX_SPARE_TIMER_COUNT {
             self.timers = TimerQueue::default();
-            for (slot, cell) in (0..).zip(cells) {
-                cell.schedule.watched_due.into_iter().for_each(|due| self.timers.push(due, slot));
+            for (slot, runtime) in (0..).zip(runtimes) {
+                runtime
+                    .schedule
+                    .watched_due
+                    .into_iter()
+                    .for_each(|due| self.timers.push(due, slot));
             }
         }
     }
@@ -163,9 +167,9 @@ impl Scheduler {
         }
     }
 
-    pub fn wake_late_actors(&mut self, cells: &mut [Cell]) {
+    pub fn wake_late_actors(&mut self, runtimes: &mut [ActorRuntime]) {
         for slot in std::mem::take(&mut self.late) {
-            let schedule = &mut cells[slot as usize].schedule;
+            let schedule = &mut runtimes[slot as usize].schedule;
             (schedule.is_late, schedule.is_timer_due) = (false, true);
             self.wake_actor(slot, schedule);
         }
@@ -180,13 +184,13 @@ impl Scheduler {
     }
 
     /// Schedules a save of each actor that has had an unrecorded receipt since `cutoff` or earlier.
-    pub fn wake_unrecorded(&mut self, cutoff: Instant, cells: &mut [Cell]) {
+    pub fn wake_unrecorded(&mut self, cutoff: Instant, runtimes: &mut [ActorRuntime]) {
         let queued_count = self.run_queue.len();
         while let Some(&(since, slot)) = self.unrecorded.front()
             && since <= cutoff
         {
             self.unrecorded.pop_front();
-            let schedule = &mut cells[slot as usize].schedule;
+            let schedule = &mut runtimes[slot as usize].schedule;
             if schedule.unrecorded_since == Some(since) {
                 schedule.is_save_due = true;
                 self.wake_actor(slot, schedule);
@@ -203,16 +207,16 @@ mod tests {
     #[test]
     fn short_timers_leave_no_entries_of_a_distant_one() {
         const DISTANT_DUE: WallTime = 1 << 40;
-        let (mut scheduler, mut cells) = (Scheduler::default(), [Cell::default()]);
+        let (mut scheduler, mut runtimes) = (Scheduler::default(), [ActorRuntime::default()]);
         for now in 1..10_000 {
-            scheduler.watch_due_time(0, &mut cells[0].schedule, Some(DISTANT_DUE));
-            scheduler.watch_due_time(0, &mut cells[0].schedule, Some(now));
-            assert_eq!(scheduler.wake_due_timers(now, &mut cells), 1);
+            scheduler.watch_due_time(0, &mut runtimes[0].schedule, Some(DISTANT_DUE));
+            scheduler.watch_due_time(0, &mut runtimes[0].schedule, Some(now));
+            assert_eq!(scheduler.wake_due_timers(now, &mut runtimes), 1);
             assert_eq!(scheduler.pop_ready_actor(), Some(0));
-            cells[0].schedule.state = TurnState::Idle;
+            runtimes[0].schedule.state = TurnState::Idle;
             assert!(scheduler.timers.get_length() < 100);
         }
-        scheduler.watch_due_time(0, &mut cells[0].schedule, Some(DISTANT_DUE));
-        assert_eq!(scheduler.wake_due_timers(DISTANT_DUE, &mut cells), 1);
+        scheduler.watch_due_time(0, &mut runtimes[0].schedule, Some(DISTANT_DUE));
+        assert_eq!(scheduler.wake_due_timers(DISTANT_DUE, &mut runtimes), 1);
     }
 }

@@ -15,9 +15,9 @@ pub(crate) type PacingProperties = BTreeSet<(GroupId, PacingProperty)>;
 impl ShardHost {
     /// Visits every actor.
     pub fn collect_pacing_properties(&self, log: &ShardLog, properties: &mut PacingProperties) {
-        for (cell, actor) in self.cells.iter().zip(&log.image.actors) {
+        for (runtime, actor) in self.runtimes.iter().zip(&log.image.actors) {
             let group = actor.id.group;
-            if cell.step.is_some() && !actor.voters.is_empty() {
+            if runtime.step.is_some() && !actor.voters.is_empty() {
                 if actor.get_step_period() > 0 {
                     properties.insert((group, PacingProperty::StepRate));
                 }
@@ -25,7 +25,7 @@ impl ShardHost {
                 && actor.get_vote_history().summary.source == Some(VoteSource::Timer)
             {
                 properties.insert((group, PacingProperty::VoteTimer));
-                if cell.schedule.is_waiting_for_room {
+                if runtime.schedule.is_waiting_for_room {
                     properties.insert((group, PacingProperty::BlockedVoteTimer));
                 }
             }
@@ -40,8 +40,9 @@ impl ShardHost {
         log: &ShardLog,
     ) -> impl Iterator<Item = GroupId> {
         self.room_waiters.get_slots().iter().filter_map(move |&slot| {
-            let (cell, actor) = (&self.cells[slot as usize], &log.image.actors[slot as usize]);
-            (cell.schedule.started_at <= deadline || actor.timers.has_due_timer(deadline))
+            let (runtime, actor) =
+                (&self.runtimes[slot as usize], &log.image.actors[slot as usize]);
+            (runtime.schedule.started_at <= deadline || actor.timers.has_due_timer(deadline))
                 .then_some(actor.id.group)
         })
     }

@@ -71,8 +71,10 @@ impl ShardHost {
         limits: &Limits,
         log: &mut ShardLog,
     ) -> Result<(), String> {
-        let cell = &mut self.cells[slot as usize];
-        let Some(state) = cell.step.as_mut().filter(|step| step.scan.is_due) else { return Ok(()) };
+        let runtime = &mut self.runtimes[slot as usize];
+        let Some(state) = runtime.step.as_mut().filter(|step| step.scan.is_due) else {
+            return Ok(());
+        };
         let actor = &log.image.actors[slot as usize];
         if state.count_earlier_messages(actor) > 0 {
             return Ok(());
@@ -88,7 +90,7 @@ impl ShardHost {
         let base_counts = &actor.get_vote_history().base_counts;
         let (next_step, mut stale_indexes, mut has_irregular_vote) =
             (progress.next_step, Vec::new(), false);
-        let mailbox = cell.inputs.open_mailbox();
+        let mailbox = runtime.inputs.open_mailbox();
         for (index, envelope) in (0..).zip(&mailbox.envelopes) {
             let section = &self.inbox.sections[envelope.section as usize];
             let Message { actor: voter, payload } =
@@ -164,8 +166,8 @@ impl ShardHost {
         is_step: bool,
         log: &mut ShardLog,
     ) {
-        let cell = &mut self.cells[slot as usize];
-        let Some(state) = &mut cell.step else { return };
+        let runtime = &mut self.runtimes[slot as usize];
+        let Some(state) = &mut runtime.step else { return };
         let old_period = log.image.actors[slot as usize].get_step_period();
         let is_rewired = log.record_step_changes(slot, context, is_step);
         let actor = &log.image.actors[slot as usize];
@@ -175,7 +177,7 @@ impl ShardHost {
                 .iter()
                 .map(|index| actor.inbound.get_pending_count(*index as usize) as usize);
             counts.sum::<usize>() + state.get_ordinary_count()
-                < cell.inputs.get_counts().message_count
+                < runtime.inputs.get_counts().message_count
         };
         let is_due =
             is_rewired || (is_step && (state.scan.has_irregular_vote || has_other_votes()));

@@ -117,31 +117,31 @@ impl ShardHost {
             if !self.try_hold_step(slot, log) {
                 return Some(slot);
             }
-            self.cells[slot as usize].schedule.state = TurnState::Idle;
+            self.runtimes[slot as usize].schedule.state = TurnState::Idle;
         }
     }
 
     /// Queues an idle actor that has a runnable message, unless its cohort holds it.
     #[inline(always)]
     pub(super) fn wake_runnable_actor(&mut self, slot: Slot, log: &ShardLog) {
-        let cell = &mut self.cells[slot as usize];
-        if cell.schedule.state == TurnState::Idle
-            && cell.has_runnable_message(&log.image.actors[slot as usize])
+        let runtime = &mut self.runtimes[slot as usize];
+        if runtime.schedule.state == TurnState::Idle
+            && runtime.has_runnable_message(&log.image.actors[slot as usize])
             && !self.try_hold_step(slot, log)
         {
-            self.scheduler.wake_actor(slot, &mut self.cells[slot as usize].schedule);
+            self.scheduler.wake_actor(slot, &mut self.runtimes[slot as usize].schedule);
         }
     }
 
     /// Returns true if the actor has only a step to run, and its cohort now holds it.
     #[inline]
     fn try_hold_step(&mut self, slot: Slot, log: &ShardLog) -> bool {
-        let cell = &mut self.cells[slot as usize];
-        let Some(step) = &mut cell.step else { return false };
+        let runtime = &mut self.runtimes[slot as usize];
+        let Some(step) = &mut runtime.step else { return false };
         let has_other_work = step.has_ordinary_message()
             || step.scan.is_due
-            || cell.schedule.is_timer_due
-            || cell.schedule.is_save_due;
+            || runtime.schedule.is_timer_due
+            || runtime.schedule.is_save_due;
         !has_other_work
             && step.has_all_votes(&log.image.actors[slot as usize])
             && self.step_cohorts.try_hold(slot)
@@ -158,7 +158,7 @@ impl ShardHost {
     /// Queues the held actors of cohort `id`.
     pub fn release_cohort(&mut self, id: CohortId) {
         for slot in self.step_cohorts.release_cohort(id) {
-            self.scheduler.wake_actor(slot, &mut self.cells[slot as usize].schedule);
+            self.scheduler.wake_actor(slot, &mut self.runtimes[slot as usize].schedule);
         }
     }
 }

@@ -55,7 +55,7 @@ impl StepState {
 impl ShardHost {
     /// Call when the run continues: the periods in which it was stopped are not lost.
     pub fn reset_rate_lags(&mut self, now: WallTime) {
-        for step in self.cells.iter_mut().filter_map(|cell| cell.step.as_deref_mut()) {
+        for step in self.runtimes.iter_mut().filter_map(|runtime| runtime.step.as_deref_mut()) {
             (step.rate_lag.last_step.0, step.rate_lag.lost_time) = (now, Duration::ZERO);
         }
     }

@@ -16,9 +16,9 @@ impl ShardHost {
     /// Call when the primary starts. An earlier one may have run a step in the current period.
     pub fn defer_first_steps(&mut self, now: WallTime, log: &ShardLog) {
         for (slot, actor) in (0..).zip(&log.image.actors) {
-            let (cell, period) = (&mut self.cells[slot as usize], actor.get_step_period());
-            if cell.step.is_some() && period > 0 && actor.get_next_step() > Some(0) {
-                cell.schedule.started_at = now;
+            let (runtime, period) = (&mut self.runtimes[slot as usize], actor.get_step_period());
+            if runtime.step.is_some() && period > 0 && actor.get_next_step() > Some(0) {
+                runtime.schedule.started_at = now;
                 self.defer_next_step(slot, period);
             }
         }
@@ -26,9 +26,9 @@ impl ShardHost {
 
     /// Call after each step of the actor in `slot`, if it has a `period`.
     pub(super) fn defer_next_step(&mut self, slot: Slot, period: u64) {
-        let cell = &mut self.cells[slot as usize];
-        let step = cell.step.as_mut().expect("only a step actor has a step period");
-        let due = (cell.schedule.started_at / period + 1).saturating_mul(period);
+        let runtime = &mut self.runtimes[slot as usize];
+        let step = runtime.step.as_mut().expect("only a step actor has a step period");
+        let due = (runtime.schedule.started_at / period + 1).saturating_mul(period);
         step.deferred_until = Some(due);
         self.rate_waiters.entry((due, period)).or_default().push(slot);
     }
@@ -43,8 +43,8 @@ impl ShardHost {
                 return Some(due);
             }
             for slot in entry.remove() {
-                let cell = &mut self.cells[slot as usize];
-                let step = cell.step.as_mut().expect("only a step actor has a step period");
+                let runtime = &mut self.runtimes[slot as usize];
+                let step = runtime.step.as_mut().expect("only a step actor has a step period");
                 if step.deferred_until.take_if(|until| *until == due).is_some() {
                     self.wake_runnable_actor(slot, log);
                 }

@@ -9,22 +9,22 @@ use crate::turn::Turn;
 impl ShardHost {
     /// Suspends the actor of a turn that has been started, instead of running it.
     pub fn suspend_turn(&mut self, turn: &mut Turn, error: String) {
-        let cell = self.undo_turn(turn);
-        cell.schedule.state = TurnState::Suspended;
-        cell.failures.get_or_insert_default().suspension_error = Some(error);
+        let runtime = self.undo_turn(turn);
+        runtime.schedule.state = TurnState::Suspended;
+        runtime.failures.get_or_insert_default().suspension_error = Some(error);
     }
 
     /// The actor must be neither queued nor running.
     pub(super) fn suspend_actor(&mut self, slot: Slot, error: String) {
-        let cell = &mut self.cells[slot as usize];
-        tracing::error!(actor = %cell.schedule.id, error, "suspended an actor");
-        cell.schedule.state = TurnState::Suspended;
-        cell.failures.get_or_insert_default().suspension_error = Some(error);
+        let runtime = &mut self.runtimes[slot as usize];
+        tracing::error!(actor = %runtime.schedule.id, error, "suspended an actor");
+        runtime.schedule.state = TurnState::Suspended;
+        runtime.failures.get_or_insert_default().suspension_error = Some(error);
     }
 
     /// Limits a turn that has been started, and the actor's next, to one message.
     pub fn isolate_message(&mut self, turn: &mut Turn) {
-        self.cells[turn.owner.slot as usize].failures.get_or_insert_default().isolated_count = 2;
+        self.runtimes[turn.owner.slot as usize].failures.get_or_insert_default().isolated_count = 2;
         if !turn.is_step {
             // The rest stay in the mailbox, as when a batch yields.
             turn.inputs.truncate(1);
@@ -36,7 +36,7 @@ impl ShardHost {
     }
 
     pub fn is_actor_idle(&self, actor: ActorId) -> bool {
-        let cell = self.slots.get(&actor).map(|slot| &self.cells[*slot as usize]);
-        cell.is_none_or(|cell| cell.schedule.state == TurnState::Idle)
+        let runtime = self.slots.get(&actor).map(|slot| &self.runtimes[*slot as usize]);
+        runtime.is_none_or(|runtime| runtime.schedule.state == TurnState::Idle)
     }
 }

@@ -12,7 +12,7 @@ use super::inbox::Origin;
 use super::inspection::iter_missing_pairs;
 use super::mailbox::Envelope;
 use super::scheduler::TurnState;
-use super::{Cell, Room, ShardHost};
+use super::{ActorRuntime, SendCredit, ShardHost};
 use crate::config::{Limits, NodeConfig};
 use crate::format::codec::Reader;
 use crate::format::message::Message;
@@ -43,14 +43,14 @@ impl ShardHost {
 
     /// Returns the number of actors that it queued.
     pub fn wake_due_timers(&mut self, now: WallTime) -> usize {
-        self.scheduler.wake_due_timers(now, &mut self.cells)
+        self.scheduler.wake_due_timers(now, &mut self.runtimes)
     }
 
     /// Converts the schedule to a clock that has jumped to `now`. The timers of `log` already follow it.
     pub fn follow_clock_step(&mut self, step_micros: i64, now: WallTime, log: &ShardLog) {
         self.clock_stepped_at = now;
-        for ((slot, Cell { schedule, .. }), actor) in
-            (0..).zip(&mut self.cells).zip(&log.image.actors)
+        for ((slot, ActorRuntime { schedule, .. }), actor) in
+            (0..).zip(&mut self.runtimes).zip(&log.image.actors)
         {
             schedule.started_at = schedule.started_at.saturating_add_signed(step_micros).min(now);
             self.scheduler.watch_timers(slot, schedule, &actor.timers);
@@ -63,14 +63,14 @@ impl ShardHost {
 
     /// Lets each actor that is behind its timers fire one more.
     pub fn wake_late_timers(&mut self) {
-        self.scheduler.wake_late_actors(&mut self.cells);
+        self.scheduler.wake_late_actors(&mut self.runtimes);
     }
 
     /// Queues the actors whose receipts or batches have waited long enough. Call once for each tick.
     pub fn wake_overdue_actors(&mut self, now: Instant, config: &NodeConfig) {
         self.abandon_overdue_batches(now, &config.timeouts);
         if let Some(cutoff) = now.0.checked_sub(config.timeouts.receipt_delay.as_micros() as u64) {
-            self.scheduler.wake_unrecorded(Instant(cutoff), &mut self.cells);
+            self.scheduler.wake_unrecorded(Instant(cutoff), &mut self.runtimes);
         }
     }
 
@@ -88,7 +88,7 @@ impl ShardHost {
     ) -> bool {
         self.deliver_arrivals(&mut 0, log);
         let Some(mut slot) = self.pop_ready_actor(log) else { return false };
-        let first = &self.cells[slot as usize];
+        let first = &self.runtimes[slot as usize];
         let mut budget = (admission.get_max_batch_length(first.schedule.id.group))
             .map(|max_length| BatchBudget::new(first, if may_batch { max_length } else { 1 }));
         batch.clear();
@@ -133,11 +133,14 @@ impl ShardHost {
             let turn = &mut turns[index];
             if turn.is_batched {
                 self.adapt_batch_length(turn, length);
-                batch_budget::record_output_bytes(&mut self.cells[turn.owner.slot as usize], turn);
+                batch_budget::record_output_bytes(
+                    &mut self.runtimes[turn.owner.slot as usize],
+                    turn,
+                );
             }
             if turn.context.is_dry_run && turn.error.is_none() {
-                let cell = &mut self.cells[turn.owner.slot as usize];
-                cell.failures.get_or_insert_default().confirm_blocker(turn);
+                let runtime = &mut self.runtimes[turn.owner.slot as usize];
+                runtime.failures.get_or_insert_default().confirm_blocker(turn);
                 self.discard_turn(turn);
             } else if log.get_open_bytes() > max_open_bytes && turn.error.is_none() {
                 self.discard_turn(turn);
@@ -153,7 +156,7 @@ impl ShardHost {
         while !budget.is_exhausted()
             && let Some(slot) = self.pop_ready_actor(log)
         {
-            if budget.try_add(slot, &self.cells[slot as usize]) {
+            if budget.try_add(slot, &self.runtimes[slot as usize]) {
                 return Some(slot);
             }
         }
@@ -173,11 +176,11 @@ impl ShardHost {
     ) {
         let slot = turn.owner.slot;
         self.prefetch_next_actors(log);
-        let room = Room::new(admission, limits, self.shard, log);
-        let cell = &mut self.cells[slot as usize];
-        (cell.schedule.state, cell.schedule.started_at) = (TurnState::Running, now);
-        turn.context.reset(cell.schedule.id, admission, room.outbox_bytes);
-        turn.behavior = cell.behavior.take();
+        let credit = SendCredit::new(admission, limits, self.shard, log);
+        let runtime = &mut self.runtimes[slot as usize];
+        (runtime.schedule.state, runtime.schedule.started_at) = (TurnState::Running, now);
+        turn.context.reset(runtime.schedule.id, admission, credit.outbox_bytes);
+        turn.behavior = runtime.behavior.take();
         if turn.behavior.is_none() {
             turn.saved_state =
                 log.image.actors[slot as usize].state.as_mut().map(SavedState::share_bytes);
@@ -185,38 +188,42 @@ impl ShardHost {
         turn.inputs.clear();
         (turn.is_step, turn.error, turn.failed_batch_length) = (false, None, 0);
         // Also for a timer's turn, since `remove_excess` keeps the selection of any running turn.
-        cell.step.iter_mut().for_each(|step| step.selection.clear());
+        runtime.step.iter_mut().for_each(|step| step.selection.clear());
         let is_isolating =
-            cell.failures.as_ref().is_some_and(|failures| failures.isolated_count > 0);
-        turn.should_save = mem::take(&mut cell.schedule.is_save_due)
+            runtime.failures.as_ref().is_some_and(|failures| failures.isolated_count > 0);
+        turn.should_save = mem::take(&mut runtime.schedule.is_save_due)
             || is_isolating
             || self.inbox.is_congested()
-            || cell.step.is_some()
-            || cell.inputs.get_counts().parked_count > 0
-            || cell.inputs.get_counts().handled_count >= MAX_TURN_MESSAGE_COUNT;
-        turn.timer =
-            if cell.schedule.is_timer_due { self.take_timer(now, slot, room, log) } else { None };
-        self.cells[slot as usize].schedule.was_timer_turn = turn.timer.is_some();
+            || runtime.step.is_some()
+            || runtime.inputs.get_counts().parked_count > 0
+            || runtime.inputs.get_counts().handled_count >= MAX_TURN_MESSAGE_COUNT;
+        turn.timer = if runtime.schedule.is_timer_due {
+            self.take_timer(now, slot, credit, log)
+        } else {
+            None
+        };
+        self.runtimes[slot as usize].schedule.was_timer_turn = turn.timer.is_some();
         match turn.timer {
             Some(timer) => {
                 turn.should_save = true;
                 match timer.pacing {
                     Pacing::AllRecipients => turn.context.reserve_room(),
-                    _ => self.cells[slot as usize].prepare_timer_retry(timer.id, &mut turn.context),
+                    _ => self.runtimes[slot as usize]
+                        .prepare_timer_retry(timer.id, &mut turn.context),
                 }
             }
             None => match self.discard_stale_votes(slot, limits, log) {
                 Ok(()) => {
                     let max_count = if is_isolating { 1 } else { MAX_TURN_MESSAGE_COUNT };
-                    self.take_messages(slot, max_count, room, log, turn, buffers);
+                    self.take_messages(slot, max_count, credit, log, turn, buffers);
                 }
                 Err(error) => turn.error = Some(error),
             },
         }
-        if let Some(failures) = &self.cells[slot as usize].failures {
+        if let Some(failures) = &self.runtimes[slot as usize].failures {
             turn.should_save |= failures.is_split(turn);
         }
-        if self.cells[slot as usize].step.is_some() {
+        if self.runtimes[slot as usize].step.is_some() {
             let actor = &log.image.actors[slot as usize];
             let initial_votes = &actor.get_vote_history().initial_votes;
             turn.context.numbering.start_turn(
@@ -230,20 +237,20 @@ impl ShardHost {
     #[inline(always)]
     fn finish_turn(&mut self, now: Now, limits: &Limits, log: &mut ShardLog, turn: &mut Turn) {
         let slot = turn.owner.slot;
-        let cell = &mut self.cells[slot as usize];
-        cell.schedule.state = TurnState::Idle;
-        let mailbox = cell.inputs.open_mailbox();
+        let runtime = &mut self.runtimes[slot as usize];
+        runtime.schedule.state = TurnState::Idle;
+        let mailbox = runtime.inputs.open_mailbox();
         mailbox.running_count = 0;
         if let Some(error) = turn.error.take().or_else(|| find_patch_error(turn, log)) {
             self.roll_back(slot, error, turn);
         } else {
-            cell.behavior = turn.behavior.take();
-            match &mut cell.step {
+            runtime.behavior = turn.behavior.take();
+            match &mut runtime.step {
                 None => mailbox.handled_count += turn.handled_count as u32,
                 Some(step) => {
                     if turn.is_step {
                         let (actor, started_at) =
-                            (&log.image.actors[slot as usize], cell.schedule.started_at);
+                            (&log.image.actors[slot as usize], runtime.schedule.started_at);
                         step.record_lag(now, started_at, mailbox, actor);
                     }
                     step.finish_turn(turn.is_step, turn.handled_count, mailbox);
@@ -255,24 +262,24 @@ impl ShardHost {
                     }
                 }
             }
-            cell.schedule.is_behind = turn.handled_count < turn.inputs.len()
+            runtime.schedule.is_behind = turn.handled_count < turn.inputs.len()
                 || turn.handled_count == MAX_TURN_MESSAGE_COUNT;
-            cell.blockers.record_success(turn);
-            if let Some(failures) = &mut cell.failures {
+            runtime.blockers.record_success(turn);
+            if let Some(failures) = &mut runtime.failures {
                 failures.record_success(turn);
             }
             if turn.should_save {
                 self.record_turn(now.wall, slot, limits, log, turn);
             } else if turn.handled_count > 0 {
-                self.scheduler.watch_receipts(now.monotonic, slot, &mut cell.schedule);
+                self.scheduler.watch_receipts(now.monotonic, slot, &mut runtime.schedule);
             }
         }
-        let cell = &mut self.cells[slot as usize];
-        if cell.schedule.is_timer_due
-            || cell.schedule.is_save_due
-            || cell.has_runnable_message(&log.image.actors[slot as usize])
+        let runtime = &mut self.runtimes[slot as usize];
+        if runtime.schedule.is_timer_due
+            || runtime.schedule.is_save_due
+            || runtime.has_runnable_message(&log.image.actors[slot as usize])
         {
-            self.scheduler.wake_actor(slot, &mut cell.schedule);
+            self.scheduler.wake_actor(slot, &mut runtime.schedule);
         }
     }
 
@@ -281,35 +288,38 @@ impl ShardHost {
     fn prefetch_next_actors(&self, log: &ShardLog) {
         let find_actor = |distance| {
             let slot = self.scheduler.peek_ready_actor(distance)? as usize;
-            Some((&self.cells[slot], &log.image.actors[slot]))
+            Some((&self.runtimes[slot], &log.image.actors[slot]))
         };
-        let will_record = |cell: &Cell| {
-            cell.schedule.is_timer_due || cell.schedule.is_save_due || cell.step.is_some()
+        let will_record = |runtime: &ActorRuntime| {
+            runtime.schedule.is_timer_due || runtime.schedule.is_save_due || runtime.step.is_some()
         };
-        if let Some((cell, actor)) = find_actor(2) {
-            prefetch(cell);
+        if let Some((runtime, actor)) = find_actor(2) {
+            prefetch(runtime);
             prefetch(actor);
         }
-        if let Some((cell, actor)) = find_actor(1) {
-            cell.behavior.as_deref().into_iter().for_each(prefetch);
-            cell.inputs.prefetch_front();
-            if will_record(cell) {
+        if let Some((runtime, actor)) = find_actor(1) {
+            runtime.behavior.as_deref().into_iter().for_each(prefetch);
+            runtime.inputs.prefetch_front();
+            if will_record(runtime) {
                 actor.prefetch_tables();
             }
-            if let Some(step) = cell.step.as_deref() {
+            if let Some(step) = runtime.step.as_deref() {
                 prefetch(step);
                 actor.prefetch_voters();
             }
         }
-        if let Some((cell, actor)) = find_actor(0) {
-            if will_record(cell) {
+        if let Some((runtime, actor)) = find_actor(0) {
+            if will_record(runtime) {
                 actor.prefetch_state();
             }
 
             // A step takes its votes in another order.
-            let max_count =
-                if cell.step.is_some() { MAX_PREFETCHED_VOTES } else { MESSAGE_PREFETCH_DISTANCE };
-            cell.inputs.prefetch_messages(max_count, &self.inbox);
+            let max_count = if runtime.step.is_some() {
+                MAX_PREFETCHED_VOTES
+            } else {
+                MESSAGE_PREFETCH_DISTANCE
+            };
+            runtime.inputs.prefetch_messages(max_count, &self.inbox);
         }
     }
 
@@ -318,21 +328,22 @@ impl ShardHost {
         &mut self,
         now: WallTime,
         slot: Slot,
-        room: Room<'_>,
+        credit: SendCredit<'_>,
         log: &ShardLog,
     ) -> Option<Timer> {
-        let (cell, actor) = (&mut self.cells[slot as usize], &log.image.actors[slot as usize]);
-        if cell.schedule.was_timer_turn && cell.has_runnable_message(actor) {
+        let (runtime, actor) =
+            (&mut self.runtimes[slot as usize], &log.image.actors[slot as usize]);
+        if runtime.schedule.was_timer_turn && runtime.has_runnable_message(actor) {
             return None;
         }
-        cell.schedule.is_timer_due = false;
-        let timer = room.choose_timer(now, actor, cell);
+        runtime.schedule.is_timer_due = false;
+        let timer = credit.choose_timer(now, actor, runtime);
         if timer.is_none() {
             if actor.timers.has_due_timer(now) {
-                self.room_waiters.push(slot, &mut cell.schedule, room);
+                self.room_waiters.push(slot, &mut runtime.schedule, credit);
             }
             let next_due = actor.timers.find_next_due(now.saturating_add(1));
-            self.scheduler.watch_due_time(slot, &mut cell.schedule, next_due);
+            self.scheduler.watch_due_time(slot, &mut runtime.schedule, next_due);
         }
         timer
     }
@@ -342,21 +353,22 @@ impl ShardHost {
         &mut self,
         slot: Slot,
         max_count: usize,
-        room: Room<'_>,
+        credit: SendCredit<'_>,
         log: &ShardLog,
         turn: &mut Turn,
         buffers: &mut InputBuffers,
     ) {
-        let (cell, actor) = (&mut self.cells[slot as usize], &log.image.actors[slot as usize]);
-        let mut message_count = cell.inputs.get_counts().get_unhandled_count();
-        if let Some(step) = &mut cell.step {
+        let (runtime, actor) =
+            (&mut self.runtimes[slot as usize], &log.image.actors[slot as usize]);
+        let mut message_count = runtime.inputs.get_counts().get_unhandled_count();
+        if let Some(step) = &mut runtime.step {
             message_count = step.count_earlier_messages(actor);
             // A scan that is still due has waited for earlier messages.
             if message_count == 0 && !step.scan.is_due && step.has_all_votes(actor) {
-                turn.is_step = room.poll_step_room(actor, &mut cell.blockers);
+                turn.is_step = credit.poll_step_room(actor, &mut runtime.blockers);
                 step.is_waiting_for_room = !turn.is_step;
                 if turn.is_step {
-                    let mailbox = cell.inputs.open_mailbox();
+                    let mailbox = runtime.inputs.open_mailbox();
                     for index in step.select_votes(mailbox, actor, &mut self.scratch_indexes) {
                         let Envelope { section, offset, .. } = mailbox.envelopes[*index as usize];
                         let bytes = &self.inbox.sections[section as usize].bytes;
@@ -364,32 +376,34 @@ impl ShardHost {
                     }
                     turn.context.reserve_room();
                 } else {
-                    self.room_waiters.push(slot, &mut cell.schedule, room);
+                    self.room_waiters.push(slot, &mut runtime.schedule, credit);
                 }
             }
             if message_count == 0 && !turn.is_step {
                 message_count = step.ordinary_count;
             }
         }
-        cell.schedule.has_blocked_messages = false;
-        let retry = cell.get_message_retry();
-        if message_count > 0 && retry.map_or(cell.is_relay(), |retry| retry == Retry::AfterRoom) {
-            if !room.poll_relay_room(actor, cell) {
-                (cell.schedule.has_blocked_messages, message_count) = (true, 0);
-                self.room_waiters.push(slot, &mut cell.schedule, room);
-            } else if cell.is_relay() && room.has_room_on_all_pairs(actor) {
+        runtime.schedule.has_blocked_messages = false;
+        let retry = runtime.get_message_retry();
+        if message_count > 0 && retry.map_or(runtime.is_relay(), |retry| retry == Retry::AfterRoom)
+        {
+            if !credit.poll_relay_room(actor, runtime) {
+                (runtime.schedule.has_blocked_messages, message_count) = (true, 0);
+                self.room_waiters.push(slot, &mut runtime.schedule, credit);
+            } else if runtime.is_relay() && credit.has_room_on_all_pairs(actor) {
                 turn.context.reserve_room();
             }
         }
         if message_count > 0 {
-            cell.prepare_message_retry(&mut turn.context);
+            runtime.prepare_message_retry(&mut turn.context);
         }
-        let (mailbox, message_count) = (cell.inputs.open_mailbox(), message_count.min(max_count));
+        let (mailbox, message_count) =
+            (runtime.inputs.open_mailbox(), message_count.min(max_count));
         let to_input = |envelope: &Envelope| {
             buffers.retain(envelope.section, &self.inbox.sections[envelope.section as usize].bytes);
             (envelope.section, envelope.offset)
         };
-        let Some(step) = &mut cell.step else {
+        let Some(step) = &mut runtime.step else {
             let start = mailbox.handled_count as usize;
             turn.inputs.extend(mailbox.envelopes.range(start..start + message_count).map(to_input));
             mailbox.running_count = message_count as u32;
@@ -404,18 +418,18 @@ impl ShardHost {
     }
 
     pub(super) fn resume_actor(&mut self, slot: Slot) {
-        let cell = &mut self.cells[slot as usize];
-        if cell.schedule.state == TurnState::Suspended {
-            (cell.failures, cell.schedule.has_blocked_messages) = (None, false);
-            cell.schedule.state = TurnState::Idle;
-            self.scheduler.wake_actor(slot, &mut cell.schedule);
+        let runtime = &mut self.runtimes[slot as usize];
+        if runtime.schedule.state == TurnState::Suspended {
+            (runtime.failures, runtime.schedule.has_blocked_messages) = (None, false);
+            runtime.schedule.state = TurnState::Idle;
+            self.scheduler.wake_actor(slot, &mut runtime.schedule);
         }
     }
 
     /// Records the receipts of the handled messages, and removes them from the mailbox.
     #[inline]
     pub(super) fn record_receipts(&mut self, slot: Slot, limits: &Limits, log: &mut ShardLog) {
-        let mailbox = self.cells[slot as usize].inputs.open_mailbox();
+        let mailbox = self.runtimes[slot as usize].inputs.open_mailbox();
         let handled_count = mailbox.handled_count as usize;
         if handled_count == 0 {
             return;
@@ -476,7 +490,7 @@ impl ShardHost {
         if turn.is_step {
             self.join_next_cohort(slot, log);
         }
-        let schedule = &mut self.cells[slot as usize].schedule;
+        let schedule = &mut self.runtimes[slot as usize].schedule;
         (schedule.unrecorded_since, schedule.is_save_due) = (None, false);
         let fired = turn.timer.map(|timer| (timer.id, None));
         if fired.is_some() || !turn.context.timer_changes.is_empty() {
@@ -512,9 +526,9 @@ impl ShardHost {
     #[cold]
     fn roll_back(&mut self, slot: Slot, error: String, turn: &mut Turn) {
         let undone_count =
-            self.cells[slot as usize].inputs.get_counts().handled_count + turn.inputs.len();
-        let cell = self.undo_turn(turn);
-        if cell.failures.get_or_insert_default().record_failure(turn, &error, undone_count) {
+            self.runtimes[slot as usize].inputs.get_counts().handled_count + turn.inputs.len();
+        let runtime = self.undo_turn(turn);
+        if runtime.failures.get_or_insert_default().record_failure(turn, &error, undone_count) {
             self.suspend_actor(slot, error);
         }
     }

@@ -52,7 +52,7 @@ impl ShardHost {
         log: &mut ShardLog,
     ) {
         let is_voterless = |slot: &Slot| {
-            self.cells[*slot as usize].step.is_some()
+            self.runtimes[*slot as usize].step.is_some()
                 && log.image.actors[*slot as usize].voters.is_empty()
         };
         let mut slots: Vec<_> = self.flow.iter_restricting_slots().filter(is_voterless).collect();
@@ -66,11 +66,12 @@ impl ShardHost {
             if !self.flow.is_restricting_actor(slot) {
                 continue;
             }
-            let (cell, actor) = (&self.cells[slot as usize], &log.image.actors[slot as usize]);
+            let (runtime, actor) =
+                (&self.runtimes[slot as usize], &log.image.actors[slot as usize]);
             // A turn may be about to set the voters.
-            let is_idle = cell.schedule.state == TurnState::Idle
-                && !cell.schedule.is_waiting_for_room
-                && cell.step.as_ref().is_some_and(|step| !step.has_ordinary_message());
+            let is_idle = runtime.schedule.state == TurnState::Idle
+                && !runtime.schedule.is_waiting_for_room
+                && runtime.step.as_ref().is_some_and(|step| !step.has_ordinary_message());
             let is_overdue = actor.get_vote_history().summary.is_discarding
                 || now - since >= config.timeouts.unused_votes;
             while is_idle && is_overdue && self.discard_older_votes(slot, &config.limits, log) {}
@@ -90,17 +91,18 @@ impl ShardHost {
         let full_since = self.flow.get_voterless_queues().full_since?;
         let slots =
             self.voterless_actors.keys().filter(|slot| self.flow.is_restricting_actor(**slot));
-        let cells = slots.map(|slot| &self.cells[*slot as usize]);
+        let runtimes = slots.map(|slot| &self.runtimes[*slot as usize]);
         Some((
-            cells.max_by_key(|cell| cell.inputs.get_counts().parked_bytes)?.schedule.id,
+            runtimes.max_by_key(|runtime| runtime.inputs.get_counts().parked_bytes)?.schedule.id,
             full_since,
         ))
     }
 
     /// Returns whether the queues may grow.
     fn measure_voterless_queues(&mut self, now: Instant, limits: &Limits, log: &ShardLog) -> bool {
-        let cells = self.voterless_actors.keys().map(|slot| &self.cells[*slot as usize]);
-        let parked_bytes: usize = cells.map(|cell| cell.inputs.get_counts().parked_bytes).sum();
+        let runtimes = self.voterless_actors.keys().map(|slot| &self.runtimes[*slot as usize]);
+        let parked_bytes: usize =
+            runtimes.map(|runtime| runtime.inputs.get_counts().parked_bytes).sum();
         // Each recipient counts a shared multicast in full.
         let stored_bytes = parked_bytes.min(log.image.get_inbox_bytes());
         let is_full = stored_bytes >= get_growth_limit(limits, false);
@@ -142,7 +144,8 @@ impl ShardHost {
 
     /// Discards the older half of each pair that is paused or held. Returns whether there was any.
     fn discard_older_votes(&mut self, slot: Slot, limits: &Limits, log: &mut ShardLog) -> bool {
-        let (cell, actor) = (&mut self.cells[slot as usize], &log.image.actors[slot as usize]);
+        let (runtime, actor) =
+            (&mut self.runtimes[slot as usize], &log.image.actors[slot as usize]);
         let count_excess = |pair_index| {
             let sender = actor.inbound.get_peer(pair_index);
             let may_discard = may_be_unused(actor, sender, &self.application);
@@ -151,7 +154,7 @@ impl ShardHost {
         };
         let mut excess_counts: Vec<_> = (0..actor.inbound.get_length()).map(count_excess).collect();
         let mut indexes = Vec::new();
-        let mailbox = cell.inputs.open_mailbox();
+        let mailbox = runtime.inputs.open_mailbox();
         for (index, envelope) in (0..).zip(&mailbox.envelopes) {
             let bytes = &self.inbox.sections[envelope.section as usize].bytes;
             let vote = Vote::decode(Message::read_validated(bytes, envelope.offset).payload);

@@ -79,7 +79,7 @@ pub(crate) struct Turn {
     pub failed_batch_length: usize,
 }
 
-/// Names the actor's cell, and the run of the primary that the cell belongs to.
+/// Names the actor's slot, and the run of the primary that has started the turn.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct TurnOwner {
     pub shard: ShardId,

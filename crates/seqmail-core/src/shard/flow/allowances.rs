@@ -14,7 +14,7 @@ use crate::image::{ActorImage, ShardLog, Slot};
 use crate::shard::mailbox::Envelope;
 use crate::shard::scheduler::TurnState;
 use crate::shard::unused_votes::VoterlessQueues;
-use crate::shard::{Cell, ShardHost};
+use crate::shard::{ActorRuntime, ShardHost};
 
 /// How long a wait lasts before a queue grows for a cycle that no probe can confirm.
 pub(in crate::shard) const GROWTH_DELAY: Duration = Duration::from_secs(10);
@@ -78,10 +78,10 @@ pub(in crate::shard) fn get_growth_limit(limits: &Limits, is_certain: bool) -> u
 }
 
 impl Allowances {
-    pub fn get_allowance(&self, cell: &Cell, sender: ActorId) -> u32 {
-        let recipient = cell.schedule.id;
+    pub fn get_allowance(&self, runtime: &ActorRuntime, sender: ActorId) -> u32 {
+        let recipient = runtime.schedule.id;
         let minimum = if planted_bug!(PauseIgnoresAllowance) { 0 } else { PAIR_ALLOWANCE };
-        let initial = cell.step.as_ref().map_or(minimum, |step| step.get_pair_allowance());
+        let initial = runtime.step.as_ref().map_or(minimum, |step| step.get_pair_allowance());
         let initial =
             initial.max(self.voterless_queues.find_allowance(recipient, sender).unwrap_or(0));
         if self.is_full {
@@ -89,7 +89,8 @@ impl Allowances {
         }
         let of_group = (self.groups.get(&(recipient.group, sender.group)).into_iter().flatten())
             .filter(|it| {
-                !self.are_groups_full && cell.inputs.get_counts().parked_bytes < it.max_parked_bytes
+                !self.are_groups_full
+                    && runtime.inputs.get_counts().parked_bytes < it.max_parked_bytes
             })
             .map(|allowance| allowance.message_count);
         let of_cycle = self.find_cycle_allowance(recipient, sender).map(|it| it.message_count);
@@ -111,9 +112,14 @@ impl Allowances {
     }
 
     /// Whether `remove_excess` would remove the next message from `sender`.
-    pub fn is_exhausted(&self, cell: &Cell, actor: &ActorImage, sender: ActorId) -> bool {
-        match self.find_hold_allowance(cell, sender) {
-            None => cell.step.as_ref().is_some_and(|step| step.has_ordinary_message()),
+    pub fn is_exhausted(
+        &self,
+        runtime: &ActorRuntime,
+        actor: &ActorImage,
+        sender: ActorId,
+    ) -> bool {
+        match self.find_hold_allowance(runtime, sender) {
+            None => runtime.step.as_ref().is_some_and(|step| step.has_ordinary_message()),
             Some(allowance) => (actor.inbound.find_index(sender))
                 .is_some_and(|index| actor.inbound.get_pending_count(index) >= allowance),
         }
@@ -124,13 +130,14 @@ impl Allowances {
     pub fn remove_excess(
         &self,
         min_count: usize,
-        cell: &mut Cell,
+        runtime: &mut ActorRuntime,
         actor: &mut ActorImage,
     ) -> Vec<Envelope> {
-        let mailbox = cell.inputs.open_mailbox();
+        let mailbox = runtime.inputs.open_mailbox();
         let mut envelopes = std::mem::take(&mut mailbox.envelopes);
         let min_count = min_count.max((mailbox.handled_count + mailbox.running_count) as usize);
-        let running = cell.step.as_ref().filter(|_| cell.schedule.state == TurnState::Running);
+        let running =
+            runtime.step.as_ref().filter(|_| runtime.schedule.state == TurnState::Running);
         let mut selection = running.map(|step| step.selection.clone()).unwrap_or_default();
         let mut selected: FxHashMap<_, _> =
             selection.iter_mut().map(|index| (*index, index)).collect();
@@ -141,7 +148,7 @@ impl Allowances {
             let pair_index = envelope.pair_index as usize;
             let sender = actor.inbound.get_peer(pair_index);
             let (count, allowance) = (pairs.entry(envelope.pair_index))
-                .or_insert_with(|| (0, self.find_hold_allowance(cell, sender)));
+                .or_insert_with(|| (0, self.find_hold_allowance(runtime, sender)));
             let has_room = allowance.map_or(ordinary_count == 0, |allowance| *count < allowance);
             let selected_index = selected.remove(&index);
             let is_kept = (index as usize) < min_count || selected_index.is_some() || has_room;
@@ -150,7 +157,7 @@ impl Allowances {
             }
             if is_kept {
                 *count += 1;
-                ordinary_count += usize::from(!is_voter(cell, sender));
+                ordinary_count += usize::from(!is_voter(runtime, sender));
             } else {
                 actor.inbound.remove_last_pending(pair_index);
                 excess.push(*envelope);
@@ -158,22 +165,22 @@ impl Allowances {
             index += 1;
             is_kept
         });
-        cell.inputs.open_mailbox().envelopes = envelopes;
-        if let Some(step) = &mut cell.step {
+        runtime.inputs.open_mailbox().envelopes = envelopes;
+        if let Some(step) = &mut runtime.step {
             (step.selection, step.ordinary_count) = (selection, ordinary_count);
         }
         excess
     }
 
     /// Returns `None` for the ordinary senders of a step actor, which share one message.
-    fn find_hold_allowance(&self, cell: &Cell, sender: ActorId) -> Option<u32> {
-        (is_voter(cell, sender) || self.is_raised(cell.schedule.id))
-            .then(|| self.get_allowance(cell, sender))
+    fn find_hold_allowance(&self, runtime: &ActorRuntime, sender: ActorId) -> Option<u32> {
+        (is_voter(runtime, sender) || self.is_raised(runtime.schedule.id))
+            .then(|| self.get_allowance(runtime, sender))
     }
 }
 
-fn is_voter(cell: &Cell, sender: ActorId) -> bool {
-    cell.step.as_ref().is_some_and(|step| step.is_voter_group(sender.group))
+fn is_voter(runtime: &ActorRuntime, sender: ActorId) -> bool {
+    runtime.step.as_ref().is_some_and(|step| step.is_voter_group(sender.group))
 }
 
 impl ShardHost {
@@ -186,7 +193,7 @@ impl ShardHost {
     pub(in crate::shard) fn measure_raised_queues(&mut self, limits: &Limits, log: &ShardLog) {
         let allowances = &self.flow.allowances;
         let slots = self.flow.drain_rates.keys().copied().filter(|slot| {
-            let actor = self.cells[*slot as usize].schedule.id;
+            let actor = self.runtimes[*slot as usize].schedule.id;
             allowances.is_raised(actor) && !allowances.voterless_queues.has_actor(actor)
         });
         let mut cycle_queue_count = 0;
@@ -200,7 +207,7 @@ impl ShardHost {
             sizes.inspect(|bytes| cycle_queue_count += usize::from(*bytes > 0)).sum()
         };
         let get_parked_bytes =
-            |slot: Slot| self.cells[slot as usize].inputs.get_counts().parked_bytes;
+            |slot: Slot| self.runtimes[slot as usize].inputs.get_counts().parked_bytes;
         let parked_bytes: usize = slots.clone().map(get_parked_bytes).sum();
         // Each recipient counts a shared multicast in full.
         let stored_bytes = parked_bytes.min(log.image.get_inbox_bytes());
@@ -239,7 +246,7 @@ impl ShardHost {
     fn measure_message_bytes(&mut self, slot: Slot, sender: ActorId, log: &ShardLog) -> usize {
         let inbound = &log.image.actors[slot as usize].inbound;
         let (mut message_count, mut byte_count) = (0, 0);
-        for envelope in &self.cells[slot as usize].inputs.open_mailbox().envelopes {
+        for envelope in &self.runtimes[slot as usize].inputs.open_mailbox().envelopes {
             if inbound.get_peer(envelope.pair_index as usize) == sender {
                 let bytes = &self.inbox.sections[envelope.section as usize].bytes;
                 byte_count += Message::read_validated(bytes, envelope.offset).get_cost();
@@ -283,7 +290,7 @@ impl ShardHost {
         }
         let restricting = self.flow.paused.keys().chain(self.flow.holders.keys()).copied();
         let is_raised =
-            |slot: &Slot| self.flow.allowances.is_raised(self.cells[*slot as usize].schedule.id);
+            |slot: &Slot| self.flow.allowances.is_raised(self.runtimes[*slot as usize].schedule.id);
         for slot in restricting.filter(is_raised).collect::<Vec<_>>() {
             // From now on the actor holds single pairs.
             if let Some(holds) = self.flow.holders.get_mut(&slot) {

@@ -22,7 +22,7 @@ use crate::id::{ActorId, CLIENT_GROUP, SequenceNumber};
 use crate::image::{ShardLog, Slot};
 use crate::shard::inspection::iter_missing_pairs;
 use crate::shard::scheduler::TurnState;
-use crate::shard::{Room, ShardHost};
+use crate::shard::{SendCredit, ShardHost};
 use crate::time::{Instant, Now, WallTime};
 
 /// These bound the traffic of a shard whose actors wait for a hung one.
@@ -39,7 +39,12 @@ pub(super) struct ProbeSchedule {
 
 impl ShardHost {
     /// Returns the probes that are due, from the next few actors that wait for room.
-    pub fn start_probes(&mut self, now: Now, room: Room<'_>, log: &ShardLog) -> Vec<WaitMessage> {
+    pub fn start_probes(
+        &mut self,
+        now: Now,
+        credit: SendCredit<'_>,
+        log: &ShardLog,
+    ) -> Vec<WaitMessage> {
         let (waiters, schedule) = (self.room_waiters.get_slots(), &mut self.flow.probe_schedule);
         if waiters.is_empty() {
             schedule.next_start_at = now.monotonic + PROBE_INTERVAL;
@@ -54,7 +59,7 @@ impl ShardHost {
         let build_probe = |offset| {
             let seed = first_number.wrapping_add(offset);
             let slot = waiters[seed as usize % waiters.len()];
-            let (wait, is_certain) = self.choose_wait(slot, true, seed, now.wall, room, log)?;
+            let (wait, is_certain) = self.choose_wait(slot, true, seed, now.wall, credit, log)?;
             Some(WaitMessage::Probe(Probe {
                 wait,
                 anchor: wait,
@@ -74,12 +79,12 @@ impl ShardHost {
         &mut self,
         message: WaitMessage,
         now: Now,
-        room: Room<'_>,
+        credit: SendCredit<'_>,
         config: &NodeConfig,
         log: &ShardLog,
     ) -> Option<WaitMessage> {
         match message {
-            WaitMessage::Probe(probe) => self.advance_probe(probe, now, room, log),
+            WaitMessage::Probe(probe) => self.advance_probe(probe, now, credit, log),
             WaitMessage::Grow { queue, is_certain } => {
                 let slot = *self.slots.get(&queue.recipient)?;
                 self.grow_queue(slot, queue, is_certain, &config.limits, log);
@@ -92,7 +97,7 @@ impl ShardHost {
         &self,
         mut probe: Probe,
         now: Now,
-        room: Room<'_>,
+        credit: SendCredit<'_>,
         log: &ShardLog,
     ) -> Option<WaitMessage> {
         let Wait { waiter, target, is_for_room, sequence } = probe.wait;
@@ -110,10 +115,10 @@ impl ShardHost {
         {
             return overdue_growth;
         }
-        probe.is_overdue |= (self.cells[slot as usize].step.as_ref())
+        probe.is_overdue |= (self.runtimes[slot as usize].step.as_ref())
             .is_some_and(|step| self.get_wait_time(now.monotonic, step) >= GROWTH_DELAY);
         let Some((wait, is_certain)) =
-            self.choose_wait(slot, !is_for_room, probe.seed, now.wall, room, log)
+            self.choose_wait(slot, !is_for_room, probe.seed, now.wall, credit, log)
         else {
             return overdue_growth.filter(|_| !self.is_stalled(slot, now.wall));
         };
@@ -134,16 +139,16 @@ impl ShardHost {
 
     /// Returns the pair from `sender`, if it is restricted until the actor's waits end.
     fn find_full_queue(&self, slot: Slot, sender: ActorId, log: &ShardLog) -> Option<FullQueue> {
-        let (cell, actor) = (&self.cells[slot as usize], &log.image.actors[slot as usize]);
-        let is_vote = cell.step.as_ref().is_some_and(|step| step.is_voter_group(sender.group));
-        let is_stuck =
-            is_vote || cell.schedule.has_blocked_messages && !planted_bug!(RelayFeedbackDeadlock);
+        let (runtime, actor) = (&self.runtimes[slot as usize], &log.image.actors[slot as usize]);
+        let is_vote = runtime.step.as_ref().is_some_and(|step| step.is_voter_group(sender.group));
+        let is_stuck = is_vote
+            || runtime.schedule.has_blocked_messages && !planted_bug!(RelayFeedbackDeadlock);
         let is_stuck = is_stuck && !(is_vote && planted_bug!(VotesAheadDeadlock));
         (is_stuck && self.flow.is_restricted(slot, sender)).then(|| {
             let pair_index = actor.inbound.find_index(sender);
             let pending_count =
                 pair_index.map_or(0, |index| actor.inbound.get_pending_count(index));
-            let length = pending_count.max(self.flow.allowances.get_allowance(cell, sender));
+            let length = pending_count.max(self.flow.allowances.get_allowance(runtime, sender));
             FullQueue { length, recipient: actor.id, sender }
         })
     }
@@ -156,11 +161,11 @@ impl ShardHost {
         is_output_awaited: bool,
         seed: u32,
         now: WallTime,
-        room: Room<'_>,
+        credit: SendCredit<'_>,
         log: &ShardLog,
     ) -> Option<(Wait, bool)> {
-        let (cell, actor) = (&self.cells[slot as usize], &log.image.actors[slot as usize]);
-        if cell.schedule.state == TurnState::Suspended || actor.id.group == CLIENT_GROUP {
+        let (runtime, actor) = (&self.runtimes[slot as usize], &log.image.actors[slot as usize]);
+        if runtime.schedule.state == TurnState::Suspended || actor.id.group == CLIENT_GROUP {
             return None;
         }
         let wait_for_room = |target| {
@@ -177,15 +182,17 @@ impl ShardHost {
             }
         };
         let mut waits = Vec::new();
-        if cell.schedule.has_blocked_messages {
-            waits.extend(room.find_relay_blocker(actor, cell).map(wait_for_room));
+        if runtime.schedule.has_blocked_messages {
+            waits.extend(credit.find_relay_blocker(actor, runtime).map(wait_for_room));
         } else if let Some(index) = iter_missing_pairs(actor).next() {
             waits.push(wait_for_message(index));
-        } else if cell.step.as_ref().is_some_and(|step| step.is_waiting_for_room) {
-            waits.extend(room.find_step_blocker(actor, cell).map(wait_for_room));
+        } else if runtime.step.as_ref().is_some_and(|step| step.is_waiting_for_room) {
+            waits.extend(credit.find_step_blocker(actor, runtime).map(wait_for_room));
         }
-        if is_output_awaited && cell.schedule.is_waiting_for_room {
-            waits.extend(room.list_timer_blockers(now, actor, cell).into_iter().map(wait_for_room));
+        if is_output_awaited && runtime.schedule.is_waiting_for_room {
+            waits.extend(
+                credit.list_timer_blockers(now, actor, runtime).into_iter().map(wait_for_room),
+            );
         }
         let is_certain = waits.len() == 1;
         // An idle actor may send after a message from any of its senders.
@@ -199,7 +206,7 @@ impl ShardHost {
 
     /// Whether the actor is suspended or in a long turn, so that no message could make it send sooner.
     fn is_stalled(&self, slot: Slot, now: WallTime) -> bool {
-        let schedule = &self.cells[slot as usize].schedule;
+        let schedule = &self.runtimes[slot as usize].schedule;
         let turn_age = Duration::from_micros(now.saturating_sub(schedule.started_at));
         schedule.state == TurnState::Suspended
             || (schedule.state == TurnState::Running && turn_age >= GROWTH_DELAY / 2)
@@ -207,14 +214,14 @@ impl ShardHost {
 
     /// Whether the actor has neither a message to handle nor a step to wait for.
     fn is_idle(&self, slot: Slot, log: &ShardLog) -> bool {
-        let cell = &self.cells[slot as usize];
-        let has_input = match &cell.step {
+        let runtime = &self.runtimes[slot as usize];
+        let has_input = match &runtime.step {
             Some(step) => {
                 step.has_ordinary_message() || !log.image.actors[slot as usize].voters.is_empty()
             }
-            None => cell.inputs.get_counts().get_unhandled_count() > 0,
+            None => runtime.inputs.get_counts().get_unhandled_count() > 0,
         };
-        cell.schedule.state == TurnState::Idle && !has_input
+        runtime.schedule.state == TurnState::Idle && !has_input
     }
 
     /// Doubles the queue's allowance, unless the inbox has reached its bound for cycles.
@@ -238,7 +245,7 @@ impl ShardHost {
             tracing::debug!(?queue, is_certain, "doubled an allowance to end a cycle of waits");
             self.flow.allowances.has_uncertain_growth |= !is_certain;
             self.raise_allowance(slot, queue, length.saturating_mul(2), is_certain, limits, log);
-        } else if is_certain && self.cells[slot as usize].schedule.state == TurnState::Idle {
+        } else if is_certain && self.runtimes[slot as usize].schedule.state == TurnState::Idle {
             let error = format!(
                 "it is in a cycle of actors that wait for each other's room, with {length} messages \
                  from {sender} waiting, and such cycles hold over {max_bytes} bytes of its shard's \

@@ -18,7 +18,7 @@ use super::flow::get_backlog_limit;
 use super::inbox::{Inbox, Origin, Section};
 use super::mailbox::{Envelope, SectionKey};
 use super::reclamation::PairClose;
-use super::{Cell, ShardHost};
+use super::{ActorRuntime, ShardHost};
 use crate::config::NodeConfig;
 use crate::format::chunk::{ChunkView, ChunkWriter};
 use crate::format::message::Message;
@@ -57,7 +57,7 @@ impl ShardHost {
         config: &NodeConfig,
         log: &mut ShardLog,
     ) -> Instant {
-        let delay = (commit_latency * 2).max(MIN_DELAY_PER_ACTOR * self.cells.len() as u32);
+        let delay = (commit_latency * 2).max(MIN_DELAY_PER_ACTOR * self.runtimes.len() as u32);
         if self.vote_parking_at.take_if(|parking_at| *parking_at <= now).is_some() {
             self.park_overdue_mailboxes(now, delay, config, log);
         }
@@ -90,25 +90,26 @@ impl ShardHost {
         }
         let vote_delay = self.get_vote_delay(now, min_vote_delay, long_delay);
         let mut overdue = Vec::new();
-        for (slot, cell) in (0..).zip(&self.cells) {
+        for (slot, runtime) in (0..).zip(&self.runtimes) {
             // An actor that only waits for its turn is part of an ordinary backlog.
-            let parked_count = cell.inputs.get_counts().parked_count;
-            if !cell.is_slow() && parked_count == 0 {
+            let parked_count = runtime.inputs.get_counts().parked_count;
+            if !runtime.is_slow() && parked_count == 0 {
                 continue;
             }
-            let Some(first_unparked) = cell.inputs.find_arrival(parked_count, &self.inbox) else {
+            let Some(first_unparked) = runtime.inputs.find_arrival(parked_count, &self.inbox)
+            else {
                 continue;
             };
             let age = now - first_unparked.received_at;
             let is_urgent = parked_count > 0 || is_congested;
-            let urgent_delay = match cell.step {
+            let urgent_delay = match runtime.step {
                 Some(_) => vote_delay,
-                None if cell.schedule.has_blocked_messages => min_vote_delay,
+                None if runtime.schedule.has_blocked_messages => min_vote_delay,
                 None => short_delay,
             };
             let delay = if is_urgent { urgent_delay } else { long_delay };
             // `park_client_mailboxes` also streams what it parks, which this would not.
-            if age >= delay && cell.schedule.id.group != CLIENT_GROUP {
+            if age >= delay && runtime.schedule.id.group != CLIENT_GROUP {
                 overdue.push((Reverse(age), slot, urgent_delay));
             }
         }
@@ -141,23 +142,24 @@ impl ShardHost {
     ) {
         let mut plan = ParkingPlan::default();
         for (slot, min_age) in slots {
-            let cell = &self.cells[slot as usize];
+            let runtime = &self.runtimes[slot as usize];
             // A client drains only what is parked.
-            let is_exempt = cell.schedule.id.group == CLIENT_GROUP
-                && cell.inputs.get_counts().parked_bytes
+            let is_exempt = runtime.schedule.id.group == CLIENT_GROUP
+                && runtime.inputs.get_counts().parked_bytes
                     < self.get_client_allowance(slot, &config.limits);
-            let message_count = cell.inputs.get_counts().message_count;
+            let message_count = runtime.inputs.get_counts().message_count;
             let parkable_count = self.count_parkable(now, slot, &plan, config, log);
             let end = if is_exempt || parkable_count == message_count {
                 self.gather_overdue_pairs(now, slot, min_age)
             } else if self.holds_pairs(slot) {
                 self.return_excess(slot, parkable_count, log);
-                self.cells[slot as usize].inputs.get_counts().message_count
+                self.runtimes[slot as usize].inputs.get_counts().message_count
             } else {
                 if !planted_bug!(FullInboxBlocksLane) {
                     self.return_messages(slot, parkable_count, log);
                 }
-                if self.cells[slot as usize].inputs.get_counts().message_count != parkable_count {
+                if self.runtimes[slot as usize].inputs.get_counts().message_count != parkable_count
+                {
                     continue;
                 }
                 parkable_count
@@ -170,7 +172,7 @@ impl ShardHost {
             self.write_chunk(&deliveries, &mut sources, log);
         }
         for (slot, sources) in sources {
-            let mailbox = self.cells[slot as usize].inputs.open_mailbox();
+            let mailbox = self.runtimes[slot as usize].inputs.open_mailbox();
             mailbox.release_duplicates(|section| self.inbox.release_section(section));
             self.pause_senders(now, slot, sources, config, log);
         }
@@ -189,7 +191,7 @@ impl ShardHost {
         log: &ShardLog,
     ) -> usize {
         let limits = &config.limits;
-        let Cell { inputs, schedule, .. } = &mut self.cells[slot as usize];
+        let ActorRuntime { inputs, schedule, .. } = &mut self.runtimes[slot as usize];
         let mailbox = inputs.open_mailbox();
         let parked_count = mailbox.parked_count as usize;
         let (inbox_bytes, quarter_bytes) =
@@ -216,7 +218,7 @@ impl ShardHost {
     /// of each pair stays contiguous. The pairs that it parks must have no message after `end`.
     fn plan_messages(&mut self, slot: Slot, end: usize, plan: &mut ParkingPlan, log: &ShardLog) {
         let (actor, mailbox) =
-            (&log.image.actors[slot as usize], self.cells[slot as usize].inputs.open_mailbox());
+            (&log.image.actors[slot as usize], self.runtimes[slot as usize].inputs.open_mailbox());
         let envelopes = mailbox.envelopes.range(mailbox.parked_count as usize..end);
         // Envelopes carry no sequence number. Count back from each pair's last pending message.
         let mut later_counts = FxHashMap::<u32, u32>::default();
@@ -252,7 +254,7 @@ impl ShardHost {
             let offset = chunk.write_message(message, run.iter().map(|delivery| delivery.tag));
             let cost = message.get_cost();
             for delivery in run {
-                let mailbox = self.cells[delivery.slot as usize].inputs.open_mailbox();
+                let mailbox = self.runtimes[delivery.slot as usize].inputs.open_mailbox();
                 let envelope = &mut mailbox.envelopes[mailbox.parked_count as usize];
                 (envelope.section, envelope.offset) = (key, offset);
                 if let Origin::Lane(lane) = origin {
@@ -292,7 +294,7 @@ impl ShardHost {
                 if inbound.classify_arrival(pair_index, tag.get_sequence()) == Arrival::Next {
                     let envelope = Envelope { section, offset, pair_index: pair_index as u32 };
                     self.push_envelope(slot, envelope, message, log);
-                    let mailbox = self.cells[slot as usize].inputs.open_mailbox();
+                    let mailbox = self.runtimes[slot as usize].inputs.open_mailbox();
                     mailbox.parked_count += 1;
                     mailbox.parked_bytes += message.get_cost();
                     reference_count += 1;
