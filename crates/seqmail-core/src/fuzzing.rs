@@ -6,7 +6,7 @@ use crate::checkpoint::{Record, decode_records};
 use crate::consensus::format::Envelope;
 use crate::format::client::SnapshotContent;
 use crate::format::decode_value;
-use crate::id::{Epoch, Position};
+use crate::id::{Epoch, Position, Slot};
 use crate::image::{ShardImage, ShardLog, ShardSnapshot, StagedCopy};
 
 pub fn is_consensus_message(bytes: &[u8]) -> bool {
@@ -31,9 +31,11 @@ pub fn apply_updates(updates: impl Iterator<Item = Bytes>) {
     let mut staged = StagedCopy::new(log.image.position);
     staged.push(&build_transfer(&mut log, Position::default()).1).expect("a full copy applies");
     let copy = staged.finish().expect("a full copy is whole");
-    let list_states = |image: ShardImage| -> Vec<_> {
-        let states = image.actors.into_iter().map(|actor| (actor.id, actor.state));
-        states.map(|(id, state)| (id, state.map(|mut state| state.share_bytes()))).collect()
+    let list_states = |mut image: ShardImage| -> Vec<_> {
+        let slots = Slot::iter_range(0..image.get_actor_count());
+        slots
+            .map(|slot| (image.get_actor(slot).id, image.get_actor_mut(slot).share_state()))
+            .collect()
     };
     let expected = list_states(log.image);
     assert_eq!(list_states(standby.image), expected);

@@ -1,6 +1,7 @@
 //! Identifiers and log positions.
 
 use std::fmt;
+use std::ops::{Index, IndexMut, Range};
 
 use serde::{Deserialize, Serialize};
 
@@ -94,6 +95,63 @@ impl ShardId {
 impl fmt::Display for ShardId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(formatter)
+    }
+}
+
+/// An actor's index in its shard. The same on every replica.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Slot(pub u32);
+
+impl Slot {
+    #[inline(always)]
+    pub fn from_index(index: usize) -> Self {
+        Self(index as u32)
+    }
+
+    #[inline(always)]
+    pub fn to_index(self) -> usize {
+        self.0 as usize
+    }
+
+    pub fn iter_range(indexes: Range<usize>) -> impl Iterator<Item = Self> {
+        indexes.map(Self::from_index)
+    }
+
+    /// Pairs each of `items`, which are in slot order, with its slot.
+    pub fn enumerate<T>(items: impl IntoIterator<Item = T>) -> impl Iterator<Item = (Self, T)> {
+        (0..).map(Self).zip(items)
+    }
+}
+
+impl<T> Index<Slot> for [T] {
+    type Output = T;
+
+    #[inline(always)]
+    fn index(&self, slot: Slot) -> &T {
+        &self[slot.to_index()]
+    }
+}
+
+impl<T> IndexMut<Slot> for [T] {
+    #[inline(always)]
+    fn index_mut(&mut self, slot: Slot) -> &mut T {
+        &mut self[slot.to_index()]
+    }
+}
+
+impl<T> Index<Slot> for Vec<T> {
+    type Output = T;
+
+    #[inline(always)]
+    fn index(&self, slot: Slot) -> &T {
+        &self[slot.to_index()]
+    }
+}
+
+impl<T> IndexMut<Slot> for Vec<T> {
+    #[inline(always)]
+    fn index_mut(&mut self, slot: Slot) -> &mut T {
+        &mut self[slot.to_index()]
     }
 }
 

@@ -6,9 +6,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
-use super::{ShardImage, Slot};
+use super::ShardImage;
 use crate::checkpoint::ActorRecord;
 use crate::format::client::SnapshotContent;
+use crate::id::Slot;
 
 /// Names a copy. Dropping it cancels the copy.
 pub(super) struct CopyHandle(Arc<()>);
@@ -16,7 +17,7 @@ pub(super) struct CopyHandle(Arc<()>);
 pub(super) struct ActorCopy {
     handle: Weak<()>,
     content: SnapshotContent,
-    remaining_slots: Range<Slot>,
+    remaining_slots: Range<usize>,
     early_records: BTreeMap<Slot, ActorRecord>,
 }
 
@@ -27,7 +28,7 @@ impl ShardImage {
         self.actor_copies.push(ActorCopy {
             handle: Arc::downgrade(&handle),
             content,
-            remaining_slots: 0..self.actors.len() as Slot,
+            remaining_slots: 0..self.actors.len(),
             early_records: BTreeMap::new(),
         });
         CopyHandle(handle)
@@ -43,11 +44,9 @@ impl ShardImage {
         let is_match = |copy: &&mut ActorCopy| copy.handle.as_ptr() == Arc::as_ptr(&handle.0);
         let copy =
             self.actor_copies.iter_mut().find(is_match).expect("the image has started the copy");
-        for slot in copy.remaining_slots.by_ref().take(max_count) {
+        for slot in copy.remaining_slots.by_ref().take(max_count).map(Slot::from_index) {
             let record = copy.early_records.remove(&slot);
-            add_record(
-                record.unwrap_or_else(|| self.actors[slot as usize].build_record(copy.content)),
-            );
+            add_record(record.unwrap_or_else(|| self.actors[slot].build_record(copy.content)));
         }
         let handle = Some(handle).filter(|_| !copy.remaining_slots.is_empty());
         self.remove_ended_copies();
@@ -58,8 +57,10 @@ impl ShardImage {
     #[cold]
     pub(super) fn copy_actor_early(&mut self, slot: Slot) {
         self.remove_ended_copies();
-        for copy in self.actor_copies.iter_mut().filter(|it| it.remaining_slots.contains(&slot)) {
-            let build_record = || self.actors[slot as usize].build_record(copy.content);
+        for copy in
+            self.actor_copies.iter_mut().filter(|it| it.remaining_slots.contains(&slot.to_index()))
+        {
+            let build_record = || self.actors[slot].build_record(copy.content);
             copy.early_records.entry(slot).or_insert_with(build_record);
         }
     }
@@ -89,7 +90,7 @@ mod tests {
         for pass in 0..10 {
             let sender = ActorId { group: 2, key: pass };
             log.create_actor(sender);
-            for slot in (pass as Slot..100).step_by(7) {
+            for slot in Slot::iter_range(pass as usize..100).step_by(7) {
                 log.add_sender(slot, sender, SequenceNumber(5));
                 log.record_state(slot, &[2; 5000]);
             }

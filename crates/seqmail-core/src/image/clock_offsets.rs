@@ -5,8 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{ShardLog, Slot};
-use crate::id::NodeId;
+use super::ShardLog;
+use crate::id::{NodeId, Slot};
 use crate::time::WallTime;
 use crate::turn::Timer;
 
@@ -90,11 +90,11 @@ impl ShardLog {
                 if due > max_due.saturating_add_signed(TOLERANCE_MICROS) { max_due } else { due };
             (due != timer.due).then_some((timer.id, Some(Timer { due, ..timer })))
         };
-        for slot in 0..self.image.actors.len() {
+        for slot in Slot::iter_range(0..self.image.actors.len()) {
             let timers = self.image.actors[slot].timers.list_timers();
             let changes: Vec<_> = timers.into_iter().filter_map(convert_timer).collect();
             if !changes.is_empty() {
-                self.record_timers(slot as Slot, changes.into_iter());
+                self.record_timers(slot, changes.into_iter());
             }
         }
     }

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::operation::{EDGE_CHANGE, write_value};
-use super::{ActorImage, ShardLog, Slot};
-use crate::id::{ActorId, SequenceNumber};
+use super::{ActorImage, ShardLog};
+use crate::id::{ActorId, SequenceNumber, Slot};
 use crate::turn::EdgeHistory;
 
 /// An actor keeps the last step of this many former voters whose pairs are reclaimed.
@@ -95,7 +95,7 @@ impl ActorImage {
 
 impl ShardLog {
     pub fn forget_oldest_voters(&mut self, slot: Slot) {
-        let actor = &self.image.actors[slot as usize];
+        let actor = &self.image.actors[slot];
         let voter_ends = &actor.get_vote_history().voter_ends;
         if voter_ends.len() <= MAX_RECLAIMED_VOTER_COUNT {
             return;

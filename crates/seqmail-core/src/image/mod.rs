@@ -3,6 +3,7 @@
 //! A commit record, a standby's delta, a full copy and a checkpoint are all an [`Update`]: a list
 //! of operations that applies atomically. Replicas never run handlers.
 
+mod actor_access;
 mod actor_copy;
 mod clock_offsets;
 mod edges;
@@ -21,6 +22,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
+pub(crate) use actor_access::ActorMut;
 pub(crate) use clock_offsets::{ClockSample, TOLERANCE_MICROS};
 pub(crate) use edges::EdgeChange;
 pub(crate) use pair_counters::Arrival;
@@ -41,15 +43,12 @@ use crate::id::{ActorId, Position, SequenceNumber};
 
 use crate::turn::{EdgeHistory, StepProgress, VoteHistory};
 
-/// An actor's index in its shard. The same on every replica.
-pub(crate) type Slot = u32;
-
 #[derive(Default)]
 pub(crate) struct ShardImage {
     pub position: Position,
     /// The last known position of recent earlier epochs in this history.
     ancestors: Vec<Position>,
-    pub actors: Vec<ActorImage>,
+    actors: Vec<ActorImage>,
     clock_offsets: ClockOffsets,
     chunks: BTreeMap<ChunkId, Chunk>,
     outbox_bytes: usize,

@@ -8,10 +8,10 @@ use bytes::Bytes;
 
 use super::pair_counters::PairCounters;
 use super::state::IndexRange;
-use super::{ActorImage, ChunkId, ClockOffsets, ShardImage, Slot, TimerSet};
+use super::{ActorImage, ChunkId, ClockOffsets, ShardImage, TimerSet};
 use crate::format::codec::{Reader, Writer};
 use crate::format::{DecodeError, append_value};
-use crate::id::{Position, SequenceNumber};
+use crate::id::{Position, SequenceNumber, Slot};
 
 use crate::prefetch::prefetch;
 use crate::turn::{SendSource, Timer};
@@ -69,7 +69,7 @@ pub(super) const SEND_SOURCE: u8 = 22;
 #[inline(always)]
 pub(super) fn write_tag(buffer: &mut Vec<u8>, tag: u8, slot: Slot) {
     buffer.push(tag);
-    buffer.write_varint(slot.into());
+    buffer.write_varint(slot.0.into());
 }
 
 pub(super) fn write_reset_actor(buffer: &mut Vec<u8>, slot: Slot, actor: &ActorImage) {
@@ -210,7 +210,7 @@ impl ShardImage {
     /// A round of turns runs in slot order, so the next actors are the likely subjects of a record.
     #[inline]
     pub(super) fn prefetch_actors_after(&self, slot: Slot) {
-        let find_actor = |distance: usize| self.actors.get(slot as usize + distance).into_iter();
+        let find_actor = |distance: usize| self.actors.get(slot.to_index() + distance).into_iter();
         find_actor(3).for_each(prefetch);
         find_actor(2).for_each(ActorImage::prefetch_tables);
         find_actor(1).for_each(ActorImage::prefetch_state);
@@ -226,23 +226,23 @@ impl ShardImage {
         while !reader.is_empty() {
             match reader.read_byte()? {
                 tag @ (..=STATE | STEP_PROGRESS | TIMER_CHANGES | VOTE_HISTORY..=SEND_SOURCE) => {
-                    let slot: Slot = reader.read_integer()?;
+                    let slot = Slot(reader.read_integer()?);
                     if tag == STATE {
-                        if mem::replace(&mut next_slot, slot.wrapping_add(1)) == slot {
+                        if mem::replace(&mut next_slot, slot.0.wrapping_add(1)) == slot.0 {
                             self.prefetch_actors_after(slot);
-                        } else if let Some(actor) = self.actors.get(slot as usize) {
+                        } else if let Some(actor) = self.actors.get(slot.to_index()) {
                             actor.prefetch_state();
                             actor.prefetch_tables();
                         }
-                    } else if tag == RESET_ACTOR && slot as usize == self.actors.len() {
+                    } else if tag == RESET_ACTOR && slot.to_index() == self.actors.len() {
                         self.actors.push(ActorImage::default());
                     }
                     let actor =
-                        self.actors.get_mut(slot as usize).ok_or(DecodeError("unknown slot"))?;
+                        self.actors.get_mut(slot.to_index()).ok_or(DecodeError("unknown slot"))?;
                     actor.modified_index = end.index;
                     match tag {
                         STATE => {
-                            actor.state.get_or_insert_default().patch(range, slot, &mut reader)?
+                            actor.state.get_or_insert_default().patch(range, slot.0, &mut reader)?
                         }
                         _ => actor.apply_operation(tag, &mut reader)?,
                     }

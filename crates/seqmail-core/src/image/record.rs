@@ -15,7 +15,7 @@ use super::operation::{
 };
 use super::state::IndexRange;
 use super::{
-    ActorImage, ChunkId, ClockOffsets, EdgeChange, PendingTransfer, ShardImage, Slot, Update,
+    ActorImage, ActorMut, ChunkId, ClockOffsets, EdgeChange, PendingTransfer, ShardImage, Update,
 };
 use crate::format::append_value;
 use crate::format::chunk::{ChunkView, ChunkWriter};
@@ -23,7 +23,7 @@ use crate::format::codec::{Reader, Writer};
 use crate::format::message::Message;
 use crate::format::patch::PatchWriter;
 use crate::format::tag::{DeliveryKind, DeliveryTag};
-use crate::id::{ActorId, CLIENT_GROUP, Epoch, Position, RecordIndex, SequenceNumber};
+use crate::id::{ActorId, CLIENT_GROUP, Epoch, Position, RecordIndex, SequenceNumber, Slot};
 use crate::prefetch::prefetch_range;
 use crate::turn::{StepProgress, Timer, TimerId, TurnContext, Vote};
 
@@ -89,21 +89,27 @@ impl ShardLog {
         }
     }
 
-    /// Calls `visit` with the actors, and the sender and recipient of each delivery in the outbox
-    /// chunks, the open one included.
-    pub fn visit_outbox(&mut self, mut visit: impl FnMut(&mut [ActorImage], ActorId, ActorId)) {
+    /// Calls `visit` with the sender and the recipient of each delivery in the outbox chunks, the open
+    /// one included. It skips a sender for which `find_slot` returns `None`.
+    pub fn visit_outbox(
+        &mut self,
+        find_slot: impl Fn(ActorId) -> Option<Slot>,
+        mut visit: impl FnMut(ActorMut<'_>, ActorId),
+    ) {
         let ShardImage { actors, chunks, .. } = &mut self.image;
         let sealed = chunks.iter().filter(|(id, _)| id.is_outbox());
         let sealed = sealed.map(|(_, chunk)| ChunkView::parse_valid(&chunk.bytes));
         for chunk in sealed.chain([self.outbox_chunk.get_view()]) {
             chunk.visit_deliveries(|message, _, tag| {
-                visit(actors, message.actor, tag.get_recipient())
+                if let Some(slot) = find_slot(message.actor) {
+                    visit(ActorMut(&mut actors[slot]), tag.get_recipient());
+                }
             });
         }
     }
 
     pub fn create_actor(&mut self, id: ActorId) -> Slot {
-        let slot = self.image.actors.len() as Slot;
+        let slot = Slot::from_index(self.image.actors.len());
         self.image.actors.push(ActorImage { id, ..ActorImage::default() });
         write_reset_actor(&mut self.operations, slot, self.image.modify_actor(slot));
         slot
@@ -111,7 +117,7 @@ impl ShardLog {
 
     /// Adds an actor that has only totals and pairs.
     pub(super) fn insert_actor(&mut self, actor: ActorImage) -> Slot {
-        let slot = self.image.actors.len() as Slot;
+        let slot = Slot::from_index(self.image.actors.len());
         self.image.actors.push(actor);
         let actor = self.image.modify_actor(slot);
         write_reset_actor(&mut self.operations, slot, actor);
@@ -288,7 +294,7 @@ impl ShardLog {
         actor
             .state
             .get_or_insert_default()
-            .patch(range, slot, &mut reader)
+            .patch(range, slot.0, &mut reader)
             .expect("the patches are valid");
         // The next turn's operations are likely as long.
         prefetch_range(self.operations.as_ptr_range().end, self.operations.len() - start + 64);
@@ -319,7 +325,7 @@ impl ShardLog {
     pub fn record_voters(&mut self, slot: Slot, voters: &[ActorId]) {
         self.request_commit();
         let find_or_add = |voter: &ActorId| {
-            let index = self.image.actors[slot as usize].inbound.find_index(*voter);
+            let index = self.image.actors[slot].inbound.find_index(*voter);
             index.unwrap_or_else(|| self.add_sender(slot, *voter, SequenceNumber::default())) as u32
         };
         let indexes: Vec<_> = voters.iter().map(find_or_add).collect();
@@ -456,7 +462,7 @@ impl ShardImage {
             self.copy_actor_early(slot);
         }
         let modified_index = self.get_open_index();
-        let actor = &mut self.actors[slot as usize];
+        let actor = &mut self.actors[slot];
         actor.modified_index = modified_index;
         actor
     }

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use smallvec::SmallVec;
 
 use super::operation::{END_VOTERS, VOTE_HISTORY, VOTE_SUMMARY};
-use super::{ActorImage, ShardLog, Slot};
+use super::{ActorImage, ShardLog};
+use crate::id::Slot;
 use crate::prefetch::prefetch;
 use crate::turn::{InitialVotes, StepProgress, TurnContext, VoteHistory, VoteSummary, VoterKind};
 
@@ -108,7 +109,7 @@ impl ShardLog {
         context: &TurnContext,
         is_step: bool,
     ) -> bool {
-        let (actor, numbering) = (&self.image.actors[slot as usize], &context.numbering);
+        let (actor, numbering) = (&self.image.actors[slot], &context.numbering);
         let old_voters = actor.voters.iter().map(|index| actor.inbound.get_peer(*index as usize));
         let new_voters =
             context.voters.as_ref().filter(|voters| !old_voters.eq(voters.iter().copied()));
@@ -137,7 +138,7 @@ impl ShardLog {
                 progress.voters_step = progress.next_step;
             }
             self.record_step_progress(slot, &progress);
-            let history = self.image.actors[slot as usize].get_vote_history();
+            let history = self.image.actors[slot].get_vote_history();
             if history.initial_votes != numbering.initial_votes {
                 let initial_votes = numbering.initial_votes.clone();
                 self.record_vote_history(slot, VoteHistory { initial_votes, ..history.clone() });
@@ -149,7 +150,7 @@ impl ShardLog {
     /// Records nothing if the actor has a history and `change` has no effect.
     #[inline]
     pub fn record_vote_summary(&mut self, slot: Slot, change: impl FnOnce(&mut VoteSummary)) {
-        let history = self.image.actors[slot as usize].vote_history.as_deref();
+        let history = self.image.actors[slot].vote_history.as_deref();
         let old_summary = history.map(|history| history.summary);
         let mut summary = old_summary.unwrap_or_default();
         change(&mut summary);

@@ -7,19 +7,19 @@ use crate::format::codec::Reader;
 use crate::format::message::Message;
 use crate::format::patch::apply_patches;
 use crate::format::tag::{DeliveryKind, DeliveryTag};
-use crate::id::{ActorId, Epoch, Position, SequenceNumber};
+use crate::id::{ActorId, Epoch, Position, SequenceNumber, Slot};
 use crate::turn::{Pacing, Timer, TurnContext};
 
 const ACTOR_COUNT: u32 = 3;
 
 #[derive(Clone, Debug)]
 enum Step {
-    Resize { slot: u32, length: usize },
-    Write { slot: u32, offset: usize, value: u8 },
-    Receive { slot: u32, senders: Vec<u64> },
-    Send { slot: u32, recipients: Vec<u64> },
-    SetTimer { slot: u32, due: u64 },
-    RemovePairs { slot: u32, choice: usize },
+    Resize { slot: Slot, length: usize },
+    Write { slot: Slot, offset: usize, value: u8 },
+    Receive { slot: Slot, senders: Vec<u64> },
+    Send { slot: Slot, recipients: Vec<u64> },
+    SetTimer { slot: Slot, due: u64 },
+    RemovePairs { slot: Slot, choice: usize },
     Park,
     ReleaseOldestChunk,
     Seal { is_new_epoch: bool, is_standby_updated: bool },
@@ -27,7 +27,7 @@ enum Step {
 
 fn generate_step() -> impl Strategy<Value = Step> {
     let generate_keys = || prop::collection::vec(0..70_u64, 1..40);
-    let slots = || 0..ACTOR_COUNT;
+    let slots = || (0..ACTOR_COUNT).prop_map(Slot);
     prop_oneof![
         (slots(), prop_oneof![0..200_usize, 16_000..17_000_usize])
             .prop_map(|(slot, length)| Step::Resize { slot, length }),
@@ -94,21 +94,21 @@ fn describe_image(image: &ShardImage) -> String {
 fn record_step(log: &mut ShardLog, states: &mut [Vec<u8>], step: Step) {
     match step {
         Step::Resize { slot, length } => {
-            states[slot as usize].resize(length, 1);
-            log.record_state(slot, &states[slot as usize]);
+            states[slot].resize(length, 1);
+            log.record_state(slot, &states[slot]);
         }
         Step::Write { slot, offset, value } => {
-            let state = &mut states[slot as usize];
+            let state = &mut states[slot];
             if let Some(index) = offset.checked_rem(state.len()) {
                 state[index] = value;
             }
             log.record_state(slot, state);
-            let saved = log.image.actors[slot as usize].state.as_mut().unwrap();
+            let saved = log.image.actors[slot].state.as_mut().unwrap();
             assert_eq!(saved.get_bytes(), *state);
         }
         Step::Receive { slot, senders } => {
             let indexes = senders.into_iter().map(get_actor).map(|sender| {
-                let index = log.image.actors[slot as usize].inbound.find_index(sender);
+                let index = log.image.actors[slot].inbound.find_index(sender);
                 index.unwrap_or_else(|| log.add_sender(slot, sender, SequenceNumber(0))) as u32
             });
             let indexes: Vec<_> = indexes.collect();
@@ -131,14 +131,10 @@ fn record_step(log: &mut ShardLog, states: &mut [Vec<u8>], step: Step) {
             log.record_timers(slot, [(timer.id, (due % 5 > 0).then_some(timer))].into_iter());
         }
         Step::RemovePairs { slot, choice } => {
-            if let Some(index) =
-                choice.checked_rem(log.image.actors[slot as usize].inbound.get_length())
-            {
+            if let Some(index) = choice.checked_rem(log.image.actors[slot].inbound.get_length()) {
                 log.remove_sender(slot, index);
             }
-            if let Some(index) =
-                choice.checked_rem(log.image.actors[slot as usize].outbound.get_length())
-            {
+            if let Some(index) = choice.checked_rem(log.image.actors[slot].outbound.get_length()) {
                 log.remove_recipients(slot, &[index], &[1]);
             }
         }

@@ -14,12 +14,12 @@ use super::operation::{
 };
 use super::state::MIN_LOGGED_STATE_BYTES;
 use super::{
-    ActorImage, Chunk, ChunkId, EdgeChange, PendingTransfer, SavedState, ShardImage, Slot, Update,
+    ActorImage, Chunk, ChunkId, EdgeChange, PendingTransfer, SavedState, ShardImage, Update,
 };
 use crate::format::DecodeError;
 use crate::format::codec::Reader;
 use crate::format::patch::{PatchWriter, validate_patches};
-use crate::id::Position;
+use crate::id::{Position, Slot};
 
 /// A full copy that is applied as it arrives, beside the image that it will replace.
 pub(crate) struct StagedCopy {
@@ -42,10 +42,10 @@ impl ShardImage {
             .filter(|base| *base != Position::default() && self.has_ancestor(*base));
         let is_changed = |modified_index| base.is_none_or(|base| modified_index > base.index);
         let mut writer = TransferWriter::default();
-        for (slot, actor) in self.actors.iter().enumerate() {
+        for (slot, actor) in Slot::enumerate(&self.actors) {
             if is_changed(actor.modified_index) {
-                self.prefetch_actors_after(slot as Slot);
-                writer.write_actor(slot as Slot, actor, base);
+                self.prefetch_actors_after(slot);
+                writer.write_actor(slot, actor, base);
             }
         }
         writer.write_group(None, |buffer| write_clock_offsets(buffer, &self.clock_offsets));

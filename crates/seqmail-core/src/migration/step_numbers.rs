@@ -2,15 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use crate::id::ActorId;
-use crate::image::{ActorImage, ShardLog, Slot};
+use crate::id::{ActorId, Slot};
+use crate::image::{ActorImage, ShardLog};
 use crate::turn::{Application, InitialVotes, StepProgress, VoteHistory};
 
 /// Call before the first turn of a primary. The result is recorded, so that it does not depend on
 /// when a later primary starts.
 pub(crate) fn migrate_step_actors(log: &mut ShardLog, application: &Application) {
-    for slot in 0..log.image.actors.len() {
-        let actor = &log.image.actors[slot];
+    for slot in Slot::iter_range(0..log.image.get_actor_count()) {
+        let actor = log.image.get_actor(slot);
         if actor.state.is_none()
             || (actor.has_vote_history() && actor.get_step_progress().is_some())
             || application.get_voter_groups(actor.id.group).is_empty()
@@ -19,10 +19,10 @@ pub(crate) fn migrate_step_actors(log: &mut ShardLog, application: &Application)
         }
         let (progress, history) = derive_steps(actor, application);
         if !actor.has_vote_history() || history != *actor.get_vote_history() {
-            log.record_vote_history(slot as Slot, history);
+            log.record_vote_history(slot, history);
         }
         if let Some(progress) = progress {
-            log.record_step_progress(slot as Slot, &progress);
+            log.record_step_progress(slot, &progress);
         }
     }
 }

@@ -10,8 +10,7 @@ use crate::format::client::{
 };
 use crate::format::peer::PeerMessage;
 use crate::format::{DecodeError, decode_value, encode_value};
-use crate::id::{ActorId, ConnectionId, GroupId, ShardId};
-use crate::image::Slot;
+use crate::id::{ActorId, ConnectionId, GroupId, ShardId, Slot};
 use crate::shard::SendCredit;
 use crate::turn::Placement;
 
@@ -144,7 +143,7 @@ impl Node {
         };
         let room_bytes =
             SendCredit::new(admission, &self.config.limits, host.shard, log).outbox_bytes;
-        self.client_context.reset(log.image.actors[slot as usize].id, admission, room_bytes);
+        self.client_context.reset(log.image.get_actor(slot).id, admission, room_bytes);
         let result = host.accept_sends(slot, first_number, messages, &mut self.client_context, log);
         self.meter.count_sends(&mut self.client_context);
         result

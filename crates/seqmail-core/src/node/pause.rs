@@ -53,7 +53,7 @@ pub(super) fn allows_turns(table: Option<&Table>, batch: &mut TurnBatch, log: &S
     let allows_turn = |turn: &Turn| match turn.timer {
         Some(timer) => limits.value.allows_timer(timer.pacing),
         None => {
-            let actor = &log.image.actors[turn.owner.slot as usize];
+            let actor = log.image.get_actor(turn.owner.slot);
             !turn.is_step
                 || planted_bug!(StepSurvivesFreeze)
                 || limits.value.allows_step(actor.id.group, || actor.estimate_next_step())

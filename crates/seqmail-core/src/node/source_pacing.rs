@@ -109,7 +109,7 @@ impl Node {
         if self.now >= self.source_pacing.next_scan_at {
             let primaries = self.shards.iter().filter(|local| local.host.is_some());
             let actor_count: usize =
-                primaries.map(|local| local.replica.copy.log.image.actors.len()).sum();
+                primaries.map(|local| local.replica.copy.log.image.get_actor_count()).sum();
             self.source_pacing.next_scan_at =
                 self.now + SCAN_INTERVAL_PER_ACTOR * actor_count as u32;
             self.source_pacing.local_properties = self.scan_pacing_properties();

@@ -9,7 +9,8 @@ impl Node {
     /// version. They are those of the running code, unless an actor's record shows otherwise.
     pub fn derive_stored_voter_groups(&self) -> VoterGroups {
         let mut kinds = StoredKinds::default();
-        for actor in self.shards.iter().flat_map(|shard| &shard.replica.copy.log.image.actors) {
+        for actor in self.shards.iter().flat_map(|shard| shard.replica.copy.log.image.iter_actors())
+        {
             kinds.add_sender(actor.id, actor.get_vote_history());
         }
         kinds.derive_voter_groups(&self.application)

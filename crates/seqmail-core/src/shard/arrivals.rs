@@ -209,7 +209,7 @@ impl ShardHost {
             };
             let find_pair = |target: Target| {
                 let sender = read_message(target).ok()?.actor;
-                log.image.actors[target.slot as usize].inbound.find_index(sender)
+                log.image.get_actor(target.slot).inbound.find_index(sender)
             };
             let targets = routes.use_route(lane.peer, name, find_pair);
             let targets = targets.ok_or(SectionError::Outdated)?;

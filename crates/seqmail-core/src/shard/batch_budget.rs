@@ -2,8 +2,7 @@
 
 use super::ActorRuntime;
 use crate::config::MAX_TURN_SEND_BYTES;
-use crate::id::GroupId;
-use crate::image::Slot;
+use crate::id::{GroupId, Slot};
 use crate::turn::Turn;
 
 /// Once a batch has added this much to the open record, its other turns are undone and run later.

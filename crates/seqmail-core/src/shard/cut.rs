@@ -9,8 +9,8 @@ use std::mem;
 use super::scheduler::TurnState;
 use super::{ActorRuntime, ShardHost};
 use crate::format::client::{RequestId, Response, SnapshotReply};
-use crate::id::{ConnectionId, RecordIndex};
-use crate::image::{ShardLog, Slot};
+use crate::id::{ConnectionId, RecordIndex, Slot};
+use crate::image::ShardLog;
 use crate::time::Instant;
 use crate::turn::Turn;
 
@@ -89,7 +89,7 @@ impl ShardHost {
     /// Returns a running actor to its last record, and queues it again.
     pub(super) fn restart_turn(&mut self, slot: Slot, is_timer: bool) {
         self.reset_actor(slot, is_timer).schedule.state = TurnState::Idle;
-        self.scheduler.wake_actor(slot, &mut self.runtimes[slot as usize].schedule);
+        self.scheduler.wake_actor(slot, &mut self.runtimes[slot].schedule);
     }
 
     pub(super) fn undo_turn(&mut self, turn: &mut Turn) -> &mut ActorRuntime {
@@ -98,7 +98,7 @@ impl ShardHost {
     }
 
     fn reset_actor(&mut self, slot: Slot, is_timer: bool) -> &mut ActorRuntime {
-        let runtime = &mut self.runtimes[slot as usize];
+        let runtime = &mut self.runtimes[slot];
         let mailbox = runtime.inputs.open_mailbox();
         (mailbox.running_count, mailbox.handled_count) = (0, 0);
         (runtime.schedule.unrecorded_since, runtime.schedule.is_save_due) = (None, false);

@@ -36,7 +36,7 @@ impl ShardHost {
         log: &ShardLog,
         visit: &mut impl FnMut(DelayCause, Duration, Duration),
     ) {
-        for (runtime, actor) in self.runtimes.iter().zip(&log.image.actors) {
+        for (runtime, actor) in self.runtimes.iter().zip(log.image.iter_actors()) {
             // A suspension is a fault, and a client reads when it chooses to.
             if runtime.schedule.state != TurnState::Suspended && actor.id.group != CLIENT_GROUP {
                 self.visit_actor_delays(context, runtime, actor, visit);
@@ -44,7 +44,7 @@ impl ShardHost {
         }
         for (slot, since) in &self.flow.idle_clients {
             let (client, idle_time) =
-                (self.runtimes[*slot as usize].schedule.id, context.now.monotonic - *since);
+                (self.runtimes[*slot].schedule.id, context.now.monotonic - *since);
             visit(DelayCause::Client { client }, idle_time, idle_time);
         }
         if let Some((actor, since)) = self.find_full_voterless_actor() {

@@ -8,8 +8,8 @@ use super::{ActorRuntime, ShardHost};
 use crate::format::codec::Reader;
 use crate::format::message::Message;
 use crate::format::tag::{DeliveryKind, DeliveryTag};
-use crate::id::{ActorId, CLIENT_GROUP, SequenceNumber};
-use crate::image::{Arrival, ShardLog, Slot};
+use crate::id::{ActorId, CLIENT_GROUP, SequenceNumber, Slot};
+use crate::image::{Arrival, ShardLog};
 
 use crate::prefetch::{prefetch, prefetch_line};
 use crate::status::ActorFault;
@@ -61,8 +61,8 @@ impl ShardHost {
     #[inline(always)]
     fn prefetch_recipients(&self, slots: &[Slot], rank: usize, log: &ShardLog) {
         let find_actor = |level: usize| {
-            let slot = *slots.get(rank.wrapping_add(level * ACTOR_PREFETCH_DISTANCE))? as usize;
-            Some((&self.runtimes[slot], &log.image.actors[slot]))
+            let slot = *slots.get(rank.wrapping_add(level * ACTOR_PREFETCH_DISTANCE))?;
+            Some((&self.runtimes[slot], log.image.get_actor(slot)))
         };
         if let Some((runtime, actor)) = find_actor(2) {
             prefetch(runtime);
@@ -77,9 +77,9 @@ impl ShardHost {
             }
         }
         if let Some(slot) = slots.get(rank.wrapping_add(1))
-            && self.runtimes[*slot as usize].step.is_some()
+            && self.runtimes[*slot].step.is_some()
         {
-            log.image.actors[*slot as usize].prefetch_voters();
+            log.image.get_actor(*slot).prefetch_voters();
         }
     }
 
@@ -94,8 +94,7 @@ impl ShardHost {
         sections: &mut [ArrivedSection],
         log: &mut ShardLog,
     ) -> usize {
-        let (runtime, actor) =
-            (&mut self.runtimes[slot as usize], &mut log.image.actors[slot as usize]);
+        let (runtime, mut actor) = (&mut self.runtimes[slot], log.image.get_actor_mut(slot));
         if runtime.schedule.id.group == CLIENT_GROUP {
             return positions.start;
         }
@@ -114,14 +113,16 @@ impl ShardHost {
             else {
                 break;
             };
-            let Some((pair_index, pending_count)) =
-                actor.inbound.accept_if_next(target.get_pair_hint(), message.actor, sequence)
-            else {
+            let Some((pair_index, pending_count)) = actor.get_inbound_mut().accept_if_next(
+                target.get_pair_hint(),
+                message.actor,
+                sequence,
+            ) else {
                 break;
             };
             mailbox.envelopes.push_back(Envelope { section: section.key, offset, pair_index });
             if let Some((step, next_step)) = &mut step {
-                step.count_arrival(message, sequence, pending_count, *next_step, actor);
+                step.count_arrival(message, sequence, pending_count, *next_step, &actor);
             }
             section.added_count += 1;
             position += 1;
@@ -140,8 +141,7 @@ impl ShardHost {
         message: Message<'_>,
         log: &ShardLog,
     ) {
-        let (runtime, actor) =
-            (&mut self.runtimes[slot as usize], &log.image.actors[slot as usize]);
+        let (runtime, actor) = (&mut self.runtimes[slot], log.image.get_actor(slot));
         runtime.inputs.open_mailbox().envelopes.push_back(envelope);
         if runtime.schedule.id.group == CLIENT_GROUP {
             self.unparked_clients.insert(slot);
@@ -165,7 +165,7 @@ impl ShardHost {
     ) {
         let (slot, offset, (sequence, kind)) =
             (target.slot, target.message_index, target.get_sequence());
-        let tag = DeliveryTag::new(self.runtimes[slot as usize].schedule.id, sequence, kind);
+        let tag = DeliveryTag::new(self.runtimes[slot].schedule.id, sequence, kind);
         let message = match Message::read(&mut Reader::with_offset(&section.body, offset as usize))
         {
             Ok(message) => message,
@@ -191,7 +191,7 @@ impl ShardHost {
         (section, offset): (SectionKey, u32),
         log: &mut ShardLog,
     ) -> Outcome {
-        let known_index = log.image.actors[slot as usize].inbound.find_index(message.actor);
+        let known_index = log.image.get_actor(slot).inbound.find_index(message.actor);
         let pair_index = match known_index {
             Some(pair_index) if tag.get_kind() == DeliveryKind::Next => pair_index,
             _ => match self.open_or_close_pair(slot, known_index, tag, message, log) {
@@ -199,15 +199,19 @@ impl ShardHost {
                 Err(outcome) => return outcome,
             },
         };
-        let inbound = &mut log.image.actors[slot as usize].inbound;
-        match inbound.classify_arrival(pair_index, tag.get_sequence()) {
+        match log
+            .image
+            .get_actor_mut(slot)
+            .get_inbound_mut()
+            .classify_arrival(pair_index, tag.get_sequence())
+        {
             Arrival::Next => {
                 let envelope = Envelope { section, offset, pair_index: pair_index as u32 };
                 self.push_envelope(slot, envelope, message, log);
                 Outcome::Referenced
             }
             Arrival::InMailbox
-                if self.runtimes[slot as usize].inputs.open_mailbox().hold_duplicate(section) =>
+                if self.runtimes[slot].inputs.open_mailbox().hold_duplicate(section) =>
             {
                 Outcome::Referenced
             }
@@ -242,7 +246,7 @@ impl ShardHost {
             }
             (DeliveryKind::Next, None) => Err(Outcome::Gap(SequenceNumber::FIRST)),
             (_, Some(index)) => {
-                let received = log.image.actors[slot as usize].inbound.get_last_received(index);
+                let received = log.image.get_actor(slot).inbound.get_last_received(index);
                 if previous >= received {
                     self.record_base_count(slot, sender, previous, log);
                 }

@@ -6,7 +6,7 @@
 use std::mem;
 
 use super::routes::Target;
-use crate::image::Slot;
+use crate::id::Slot;
 
 /// A larger batch would not stay in the cache.
 const MAX_LENGTH: usize = 1 << 14;
@@ -55,22 +55,23 @@ impl DeliveryBatch {
         let Self { deliveries, order, counts, recipients } = self;
         counts.resize(slot_count, 0);
         if deliveries.len() >= slot_count / 4 {
-            deliveries.iter().for_each(|delivery| counts[delivery.target.slot as usize] += 1);
-            recipients.extend((0..).zip(&*counts).filter(|item| *item.1 > 0).map(|item| item.0));
+            deliveries.iter().for_each(|delivery| counts[delivery.target.slot] += 1);
+            recipients
+                .extend(Slot::enumerate(&*counts).filter(|item| *item.1 > 0).map(|item| item.0));
         } else {
             for slot in deliveries.iter().map(|delivery| delivery.target.slot) {
-                recipients.extend((counts[slot as usize] == 0).then_some(slot));
-                counts[slot as usize] += 1;
+                recipients.extend((counts[slot] == 0).then_some(slot));
+                counts[slot] += 1;
             }
             recipients.sort_unstable();
         }
         let mut start = 0;
         for slot in &*recipients {
-            start += mem::replace(&mut counts[*slot as usize], start);
+            start += mem::replace(&mut counts[*slot], start);
         }
         order.resize(deliveries.len(), 0);
         for (index, delivery) in (0..).zip(&*deliveries) {
-            let end = &mut counts[delivery.target.slot as usize];
+            let end = &mut counts[delivery.target.slot];
             order[*end as usize] = index;
             *end += 1;
         }
@@ -78,7 +79,7 @@ impl DeliveryBatch {
     }
 
     pub fn clear(&mut self) {
-        self.recipients.drain(..).for_each(|slot| self.counts[slot as usize] = 0);
+        self.recipients.drain(..).for_each(|slot| self.counts[slot] = 0);
         self.deliveries.clear();
         if self.deliveries.capacity() > 4 * MAX_LENGTH {
             *self = Self::default();
@@ -90,7 +91,7 @@ impl SortedBatch<'_> {
     /// Returns the end of a recipient's deliveries in `order`. They start at its predecessor's end.
     #[inline(always)]
     pub fn get_end(self, slot: Slot) -> usize {
-        self.ends[slot as usize] as usize
+        self.ends[slot] as usize
     }
 }
 
@@ -104,15 +105,15 @@ mod tests {
         let mut batch = DeliveryBatch::default();
         for slot_count in [10, 1000, 10] {
             batch.extend([7, 2, 7, 9, 2, 7].map(|slot| StagedDelivery {
-                target: Target::new(slot, 0, DeliveryTag::default()),
+                target: Target::new(Slot(slot), 0, DeliveryTag::default()),
                 section: 0,
             }));
             let sorted = batch.sort(slot_count);
             assert_eq!(
                 (sorted.recipients, sorted.order),
-                (&[2, 7, 9][..], &[1, 4, 0, 2, 5, 3][..])
+                (&[2, 7, 9].map(Slot)[..], &[1, 4, 0, 2, 5, 3][..])
             );
-            assert_eq!([2, 7, 9].map(|slot| sorted.get_end(slot)), [2, 5, 6]);
+            assert_eq!([2, 7, 9].map(|slot| sorted.get_end(Slot(slot))), [2, 5, 6]);
             batch.clear();
         }
     }

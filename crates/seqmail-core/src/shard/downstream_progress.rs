@@ -35,7 +35,7 @@ impl DownstreamProgress {
         let mut upstream_groups = BTreeMap::new();
         let mut groups = BTreeMap::<_, BTreeMap<_, _>>::new();
         for (host, log) in shards {
-            for (runtime, actor) in host.runtimes.iter().zip(&log.image.actors) {
+            for (runtime, actor) in host.runtimes.iter().zip(log.image.iter_actors()) {
                 let Some(step) = runtime.step.as_deref().filter(|_| !actor.voters.is_empty())
                 else {
                     continue;

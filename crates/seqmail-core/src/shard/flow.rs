@@ -22,8 +22,8 @@ use super::unused_votes::VoterlessQueues;
 use crate::config::{Limits, NodeConfig};
 use crate::format::DecodeError;
 use crate::format::peer::{Hold, LaneMessage, PeerMessage};
-use crate::id::{ActorId, CLIENT_GROUP, NodeId};
-use crate::image::{ShardLog, Slot};
+use crate::id::{ActorId, CLIENT_GROUP, NodeId, Slot};
+use crate::image::ShardLog;
 use crate::link::Links;
 use crate::time::Instant;
 
@@ -144,15 +144,14 @@ impl ShardHost {
 
     /// Whether the actor has single pairs held, and not all its senders.
     pub(super) fn holds_pairs(&self, slot: Slot) -> bool {
-        let runtime = &self.runtimes[slot as usize];
+        let runtime = &self.runtimes[slot];
         runtime.step.is_some() || self.flow.allowances.is_raised(runtime.schedule.id)
     }
 
     /// Call once for each tick of the node. Only monitoring reads the result.
     pub(super) fn update_idle_clients(&mut self, now: Instant) {
         let FlowControl { paused, holders, idle_clients, .. } = &mut self.flow;
-        let is_client =
-            |slot: &&Slot| self.runtimes[**slot as usize].schedule.id.group == CLIENT_GROUP;
+        let is_client = |slot: &&Slot| self.runtimes[**slot].schedule.id.group == CLIENT_GROUP;
         let clients = paused.keys().chain(holders.keys()).filter(is_client);
         *idle_clients =
             clients.map(|slot| (*slot, *idle_clients.get(slot).unwrap_or(&now))).collect();
@@ -177,8 +176,7 @@ impl ShardHost {
         config: &NodeConfig,
         log: &ShardLog,
     ) {
-        let (actor, inputs) =
-            (&log.image.actors[slot as usize], &self.runtimes[slot as usize].inputs);
+        let (actor, inputs) = (log.image.get_actor(slot), &self.runtimes[slot].inputs);
         let (counts, oldest) = (inputs.get_counts(), inputs.find_arrival(0, &self.inbox));
         if actor.id.group != CLIENT_GROUP {
             let rate = self.flow.drain_rates.entry(slot).or_insert_with(|| DrainRate::new(now));
@@ -193,8 +191,7 @@ impl ShardHost {
         }
         for (pair_index, peer) in sources {
             let sender = actor.inbound.get_peer(pair_index as usize);
-            let allowance =
-                self.flow.allowances.get_allowance(&self.runtimes[slot as usize], sender);
+            let allowance = self.flow.allowances.get_allowance(&self.runtimes[slot], sender);
             if actor.inbound.get_pending_count(pair_index as usize) > allowance
                 && self.flow.paused.entry(slot).or_default().insert((sender, peer))
             {
@@ -209,8 +206,7 @@ impl ShardHost {
 
     /// Lifts the pauses and holds that the actor's latest receipts have made unnecessary.
     pub(super) fn resume_senders(&mut self, slot: Slot, limits: &Limits, log: &ShardLog) {
-        let (actor, counts) =
-            (&log.image.actors[slot as usize], self.runtimes[slot as usize].inputs.get_counts());
+        let (actor, counts) = (log.image.get_actor(slot), self.runtimes[slot].inputs.get_counts());
         let (shard, primary_epoch, recipient) = (self.shard, self.primary_epoch, actor.id);
         let has_parked_work = match recipient.group {
             CLIENT_GROUP => counts.parked_bytes >= self.get_client_allowance(slot, limits),
@@ -221,7 +217,7 @@ impl ShardHost {
         } else if let Some(rate) = self.flow.drain_rates.get_mut(&slot) {
             rate.set_parked_bytes(counts.parked_bytes);
         }
-        let runtime = &self.runtimes[slot as usize];
+        let runtime = &self.runtimes[slot];
         let handled_pairs = mem::take(&mut self.flow.handled_pairs);
         self.flow.idle_clients.remove(&slot);
         let FlowControl { paused, holders, messages, allowances, .. } = &mut self.flow;
@@ -272,7 +268,7 @@ impl ShardHost {
     /// Drops the actor's messages after the first `min_count`, which include every parked one, and
     /// has their senders hold them. At least one message stays, and its receipt ends the hold.
     pub(super) fn return_messages(&mut self, slot: Slot, min_count: usize, log: &mut ShardLog) {
-        let mailbox = self.runtimes[slot as usize].inputs.open_mailbox();
+        let mailbox = self.runtimes[slot].inputs.open_mailbox();
         let unparked = mailbox
             .envelopes
             .range(mailbox.parked_count as usize..)
@@ -283,15 +279,15 @@ impl ShardHost {
         let origins: Vec<_> =
             sections.into_iter().map(|key| self.inbox.sections[key as usize].origin).collect();
 
-        let inbound = &mut log.image.actors[slot as usize].inbound;
+        let mut actor = log.image.get_actor_mut(slot);
         let retained_count =
             (mailbox.handled_count + mailbox.running_count).max(min_count as u32).max(1);
         for envelope in mailbox.envelopes.drain(retained_count as usize..) {
-            inbound.remove_last_pending(envelope.pair_index as usize);
+            actor.get_inbound_mut().remove_last_pending(envelope.pair_index as usize);
             self.inbox.release_section(envelope.section);
         }
         duplicates.into_iter().for_each(|key| self.inbox.release_section(key));
-        let hold = Hold { recipient: self.runtimes[slot as usize].schedule.id, sender: None };
+        let hold = Hold { recipient: self.runtimes[slot].schedule.id, sender: None };
         self.record_returns(slot, origins.into_iter().map(|origin| (origin, Some(hold))));
         self.retire_sections(log);
     }
@@ -299,9 +295,8 @@ impl ShardHost {
     /// Drops the messages after the first `min_count` that exceed their pairs' allowances, and has
     /// those pairs held. A message stays whose receipt can end each hold.
     pub(super) fn return_excess(&mut self, slot: Slot, min_count: usize, log: &mut ShardLog) {
-        let (runtime, actor) =
-            (&mut self.runtimes[slot as usize], &mut log.image.actors[slot as usize]);
-        let excess = self.flow.allowances.remove_excess(min_count, runtime, actor);
+        let (runtime, mut actor) = (&mut self.runtimes[slot], log.image.get_actor_mut(slot));
+        let excess = self.flow.allowances.remove_excess(min_count, runtime, &mut actor);
         if excess.is_empty() {
             return;
         }

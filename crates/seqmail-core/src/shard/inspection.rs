@@ -7,8 +7,8 @@ use bytes::Bytes;
 use super::scheduler::TurnState;
 use super::steps::StepState;
 use super::{ActorRuntime, ShardHost};
-use crate::id::ActorId;
-use crate::image::{ActorImage, ShardLog, Slot};
+use crate::id::{ActorId, Slot};
+use crate::image::{ActorImage, ShardLog};
 use crate::inspection::{Activity, ActorInspection, InboundPair, StepInspection};
 use crate::metrics::{MissingVote, SlowTurn};
 use crate::status::{ActorFault, summarize_error};
@@ -27,9 +27,9 @@ impl ShardHost {
         id: ActorId,
         log: &mut ShardLog,
     ) -> Option<ActorInspection> {
-        let slot = *self.slots.get(&id)? as usize;
-        let (runtime, actor) = (&self.runtimes[slot], &mut log.image.actors[slot]);
-        let state = actor.state.as_mut().map(|state| Bytes::copy_from_slice(state.get_bytes()));
+        let slot = *self.slots.get(&id)?;
+        let state = log.image.get_actor_mut(slot).load_state().map(Bytes::copy_from_slice);
+        let (runtime, actor) = (&self.runtimes[slot], log.image.get_actor(slot));
         let mut senders: Vec<_> = (actor.inbound.iter_pairs().enumerate())
             .map(|(index, (sender, sequence))| {
                 let mailbox_count = actor.inbound.get_pending_count(index);
@@ -73,7 +73,7 @@ impl ShardHost {
     /// Returns when message `input_index` of the actor's running turn arrived. The mailbox is
     /// consulted, and not the turn, because parking replaces the section during a long turn.
     pub fn get_arrival_time(&self, slot: Slot, input_index: usize) -> Instant {
-        let runtime = &self.runtimes[slot as usize];
+        let runtime = &self.runtimes[slot];
         let index = match &runtime.step {
             Some(step) => step.selection[input_index] as usize,
             None => runtime.inputs.get_counts().handled_count + input_index,
@@ -95,7 +95,7 @@ impl ShardHost {
     }
 
     pub(super) fn iter_unknown_steps(&self, log: &ShardLog) -> impl Iterator<Item = ActorFault> {
-        let actors = self.runtimes.iter().zip(&log.image.actors);
+        let actors = self.runtimes.iter().zip(log.image.iter_actors());
         actors.filter_map(|(runtime, actor)| find_unknown_step(runtime, actor))
     }
 
@@ -114,11 +114,12 @@ impl ShardHost {
         now: Instant,
         log: &ShardLog,
     ) -> impl Iterator<Item = MissingVote> {
-        let waiters =
-            self.runtimes.iter().zip(&log.image.actors).filter_map(move |(runtime, actor)| {
+        let waiters = self.runtimes.iter().zip(log.image.iter_actors()).filter_map(
+            move |(runtime, actor)| {
                 let wait_time = self.get_wait_time(now, runtime.step.as_deref()?);
                 (wait_time >= MIN_VOTE_WAIT).then_some((actor, wait_time))
-            });
+            },
+        );
         waiters.flat_map(|(actor, wait_time)| {
             iter_missing_pairs(actor).map(move |index| MissingVote {
                 voter: actor.inbound.get_peer(index),

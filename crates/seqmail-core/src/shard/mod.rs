@@ -73,8 +73,8 @@ use self::steps::StepState;
 use self::unused_votes::VoterlessActors;
 use crate::format::client::Response;
 use crate::format::encode_value;
-use crate::id::{ActorId, Epoch, RecordIndex, ShardId};
-use crate::image::{ActorImage, ShardLog, Slot};
+use crate::id::{ActorId, Epoch, RecordIndex, ShardId, Slot};
+use crate::image::{ActorImage, ShardLog};
 use crate::link::Links;
 use crate::migration::migrate_step_actors;
 use crate::outbox::Outbox;
@@ -192,13 +192,14 @@ impl ShardHost {
             scratch_indexes: Vec::new(),
             gaps: BTreeMap::new(),
         };
-        for actor in &mut log.image.actors {
-            let slot = host.add_runtime(actor.id);
-            let runtime = &mut host.runtimes[slot as usize];
-            runtime.step.iter_mut().for_each(|step| step.scan = VoteScan::new(actor));
-            actor.inbound.update_hash_index();
-            actor.outbound.update_hash_index();
-            actor.inbound.clear_pending_counts();
+        for slot in Slot::iter_range(0..log.image.get_actor_count()) {
+            let mut actor = log.image.get_actor_mut(slot);
+            host.add_runtime(actor.id);
+            let runtime = &mut host.runtimes[slot];
+            runtime.step.iter_mut().for_each(|step| step.scan = VoteScan::new(&actor));
+            actor.get_inbound_mut().update_hash_index();
+            actor.get_outbound_mut().update_hash_index();
+            actor.get_inbound_mut().clear_pending_counts();
             host.scheduler.watch_timers(slot, &mut runtime.schedule, &actor.timers);
         }
         host.load_parked_messages(now, log);
@@ -234,7 +235,8 @@ impl ShardHost {
         }
         assert!(
             self.next_routed_index <= committed_index.get_next() && committed_index <= sealed_index,
-            "shard {} has published the records before {:?}, committed {committed_index:?} and sealed {sealed_index:?}",
+            "shard {} has published the records before {:?}, committed {committed_index:?} and \
+             sealed {sealed_index:?}",
             self.shard,
             self.next_routed_index,
         );
@@ -279,11 +281,11 @@ impl ShardHost {
         ShardStatus {
             shard: self.shard,
             actor_count: self.runtimes.len() as u64,
-            groups: log.image.actors.iter().map(|actor| actor.id.group).collect(),
-            step_actor_count: (log.image.actors.iter())
+            groups: log.image.iter_actors().map(|actor| actor.id.group).collect(),
+            step_actor_count: (log.image.iter_actors())
                 .filter(|actor| !actor.voters.is_empty())
                 .count() as u64,
-            pair_count: (log.image.actors.iter())
+            pair_count: (log.image.iter_actors())
                 .map(|actor| (actor.inbound.get_length() + actor.outbound.get_length()) as u64)
                 .sum(),
             mailbox_count: self.arrivals.get_length() as u64
@@ -316,7 +318,7 @@ impl ShardHost {
 
     #[cold]
     fn add_runtime(&mut self, id: ActorId) -> Slot {
-        let slot = self.runtimes.len() as Slot;
+        let slot = Slot::from_index(self.runtimes.len());
         let group =
             self.application.groups.get(&id.group).filter(|group| !group.voter_groups.is_empty());
         let step = group.map(|group| Box::new(StepState::new(group)));

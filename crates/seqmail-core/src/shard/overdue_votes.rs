@@ -12,7 +12,7 @@ use super::ShardHost;
 use super::inbox::Origin;
 use super::mailbox::Envelope;
 use super::scheduler::TurnState;
-use crate::image::Slot;
+use crate::id::Slot;
 use crate::time::Instant;
 
 impl ShardHost {
@@ -38,7 +38,7 @@ impl ShardHost {
         slot: Slot,
         min_age: Duration,
     ) -> usize {
-        let runtime = &mut self.runtimes[slot as usize];
+        let runtime = &mut self.runtimes[slot];
         let mailbox = runtime.inputs.open_mailbox();
         // An ordinary actor, a running turn and a held duplicate all depend on the mailbox's order.
         if runtime.step.is_none()

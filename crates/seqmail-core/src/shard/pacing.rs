@@ -9,8 +9,8 @@ use super::blockers::Blockers;
 use super::scheduler::Schedule;
 use super::{ActorRuntime, ShardHost};
 use crate::config::Limits;
-use crate::id::{ActorId, ShardId};
-use crate::image::{ActorImage, ShardLog, Slot};
+use crate::id::{ActorId, ShardId, Slot};
+use crate::image::{ActorImage, ShardLog};
 use crate::time::{Instant, Now, WallTime};
 use crate::turn::{Admission, Pacing, SendError, Timer, TurnKind};
 
@@ -275,8 +275,7 @@ impl ShardHost {
         let interval = CHECK_INTERVAL_PER_ACTOR * waiters.slots.len() as u32;
         waiters.next_check_at = now.monotonic + interval.min(MAX_CHECK_INTERVAL);
         waiters.slots.retain(|&slot| {
-            let (runtime, actor) =
-                (&mut self.runtimes[slot as usize], &log.image.actors[slot as usize]);
+            let (runtime, actor) = (&mut self.runtimes[slot], log.image.get_actor(slot));
             let is_step_due = runtime.step.as_mut().is_some_and(|step| step.has_all_votes(actor));
             // If the clock has stepped back, the actor's turn watches its timers again.
             let has_messages = runtime.schedule.has_blocked_messages;

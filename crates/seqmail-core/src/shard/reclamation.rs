@@ -23,8 +23,8 @@ use crate::format::chunk::{ChunkView, ChunkWriter};
 use crate::format::message::Message;
 use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::format::{decode_value, encode_value};
-use crate::id::{ActorId, CLIENT_GROUP, SequenceNumber};
-use crate::image::{ActorImage, ChunkId, EdgeChange, ShardLog, Slot};
+use crate::id::{ActorId, CLIENT_GROUP, SequenceNumber, Slot};
+use crate::image::{ActorImage, ChunkId, EdgeChange, ShardLog};
 use crate::time::Instant;
 use crate::turn::Admission;
 
@@ -130,28 +130,28 @@ impl ShardHost {
         let progress =
             (now - self.reclamation.sweep_started_at).div_duration_f64(config.timeouts.idle_pair);
         let end_slot = (self.runtimes.len() as f64 * progress.min(1.0)) as usize;
-        for slot in self.reclamation.next_slot..end_slot {
-            let actor = &mut log.image.actors[slot];
+        for slot in Slot::iter_range(self.reclamation.next_slot..end_slot) {
+            let mut actor = log.image.get_actor_mut(slot);
             let sender = actor.id;
             assert_eq!(
                 actor.inbound.count_pending_messages(),
                 self.runtimes[slot].inputs.get_counts().message_count,
-                "actor {sender} must have a message for each number between its pairs' last recorded and last received ones"
+                "actor {sender} must have one message for each pending sequence number"
             );
             let pair_count =
                 if sender.group == CLIENT_GROUP { 0 } else { actor.outbound.get_length() };
             // A paused pair stays, because a paced timer waits only for the pairs that exist.
             let is_closable = |index: &usize| {
                 let recipient = actor.outbound.get_peer(*index);
-                actor.outbound.replace_idle_flag(*index, true)
-                    && self.is_reclaimable(actor, recipient)
+                actor.get_outbound_mut().replace_idle_flag(*index, true)
+                    && self.is_reclaimable(&actor, recipient)
                     && admission.check_room(sender, recipient).is_ok()
             };
             let idle: Vec<_> = (0..pair_count).rev().filter(is_closable).collect();
-            self.reclamation.postponed.remove(&(slot as Slot));
-            self.reclamation.postponed.extend((!idle.is_empty()).then_some((slot as Slot, idle)));
+            self.reclamation.postponed.remove(&slot);
+            self.reclamation.postponed.extend((!idle.is_empty()).then_some((slot, idle)));
             if self.runtimes[slot].step.is_some() {
-                self.remove_former_voters(slot as Slot, log);
+                self.remove_former_voters(slot, log);
             }
             self.runtimes[slot].inputs.free_if_unused();
             if self.runtimes[slot].schedule.is_waiting_for_room {
@@ -187,8 +187,7 @@ impl ShardHost {
     #[inline]
     fn close_postponed_pairs(&mut self, slot: Slot, max_count: usize, log: &mut ShardLog) -> usize {
         let Some(indexes) = self.reclamation.postponed.get_mut(&slot) else { return 0 };
-        let (count, outbound) =
-            (indexes.len().min(max_count), &log.image.actors[slot as usize].outbound);
+        let (count, outbound) = (indexes.len().min(max_count), &log.image.get_actor(slot).outbound);
         let idle: Vec<_> =
             indexes.drain(..count).filter(|index| outbound.is_dormant(*index)).collect();
         if indexes.is_empty() {
@@ -209,19 +208,16 @@ impl ShardHost {
         log: &mut ShardLog,
     ) {
         if base >= SequenceNumber::FIRST
-            && self.may_carry_votes(sender, log.image.actors[slot as usize].id)
+            && self.may_carry_votes(sender, log.image.get_actor(slot).id)
         {
-            self.runtimes[slot as usize]
-                .step
-                .iter_mut()
-                .for_each(|it| it.scan.has_base_counts = true);
+            self.runtimes[slot].step.iter_mut().for_each(|it| it.scan.has_base_counts = true);
             log.record_edge_change(slot, EdgeChange::SetSenderBase(sender, base.0));
         }
     }
 
     /// Removes the pairs that existed only to name a voter, which no sender will close.
     fn remove_former_voters(&mut self, slot: Slot, log: &mut ShardLog) {
-        let ActorImage { inbound, voters, .. } = &log.image.actors[slot as usize];
+        let ActorImage { inbound, voters, .. } = log.image.get_actor(slot);
         let is_unused = |index: &usize| {
             inbound.get_last_received(*index) < SequenceNumber::FIRST
                 && inbound.get_peer(*index).group != CLIENT_GROUP
@@ -232,25 +228,22 @@ impl ShardHost {
         for index in indexes.into_iter().rev() {
             remove_pair(slot, index, Some(&mut moves), log);
         }
-        moves.apply(&mut self.runtimes[slot as usize].inputs);
+        moves.apply(&mut self.runtimes[slot].inputs);
         log.forget_oldest_voters(slot);
     }
 
     /// Forgets the receiving end of a pair once its messages are handled, unless it is used again.
     pub(super) fn close_pair(&mut self, close: PairClose, log: &mut ShardLog) {
         // Many closes would each search a long mailbox, so they wait for the sweep, which does it once.
-        let is_short = self.runtimes[close.slot as usize].inputs.get_counts().message_count
-            <= MAX_SEARCHED_LENGTH;
+        let is_short =
+            self.runtimes[close.slot].inputs.get_counts().message_count <= MAX_SEARCHED_LENGTH;
         let mut moves = PairMoves::default();
         if self.apply_close(close, is_short.then_some(&mut moves), log) {
-            return moves.apply(&mut self.runtimes[close.slot as usize].inputs);
+            return moves.apply(&mut self.runtimes[close.slot].inputs);
         }
         let PairClose { slot, sender, last_sequence, table_version } = close;
-        let tag = DeliveryTag::new(
-            log.image.actors[slot as usize].id,
-            last_sequence,
-            DeliveryKind::Close,
-        );
+        let tag =
+            DeliveryTag::new(log.image.get_actor(slot).id, last_sequence, DeliveryKind::Close);
         let mut chunk = ChunkWriter::default();
         chunk.write_message(
             Message { actor: sender, payload: &encode_value(&table_version) },
@@ -271,7 +264,7 @@ impl ShardHost {
         previous: SequenceNumber,
         log: &mut ShardLog,
     ) {
-        let inbound = &log.image.actors[slot as usize].inbound;
+        let inbound = &log.image.get_actor(slot).inbound;
         let (sender, recorded) = (inbound.get_peer(index), inbound.get_last_recorded(index));
         let distance = previous
             .count_since(inbound.get_last_received(index))
@@ -296,8 +289,8 @@ impl ShardHost {
         // The recipients of a multicast share a chunk, so all shifts are collected before a rewrite.
         let (mut chunk_ids, mut distances_by_recipient) = (BTreeSet::new(), FxHashMap::default());
         while let Some((slot, distances)) = self.reclamation.shifts.pop_first() {
-            let ActorImage { id: recipient, ref inbound, .. } = log.image.actors[slot as usize];
-            let mailbox = self.runtimes[slot as usize].inputs.open_mailbox();
+            let &ActorImage { id: recipient, ref inbound, .. } = log.image.get_actor(slot);
+            let mailbox = self.runtimes[slot].inputs.open_mailbox();
             let mailbox_chunk_ids = (mailbox.envelopes.range(..mailbox.parked_count as usize))
                 .filter(|envelope| {
                     distances.contains_key(&inbound.get_peer(envelope.pair_index as usize))
@@ -338,7 +331,7 @@ impl ShardHost {
         moves: Option<&mut PairMoves>,
         log: &mut ShardLog,
     ) -> bool {
-        let actor @ ActorImage { inbound, .. } = &log.image.actors[close.slot as usize];
+        let actor @ ActorImage { inbound, .. } = log.image.get_actor(close.slot);
         let Some(index) = inbound.find_index(close.sender) else { return true };
         if inbound.get_last_received(index) != close.last_sequence {
             true
@@ -359,9 +352,9 @@ impl ShardHost {
         (self.reclamation.sweep_started_at, self.reclamation.next_slot) = (now, 0);
         self.arrivals.remove_unused_routes();
         let mut next_index = 0;
-        log.visit_outbox(|actors, sender, recipient| {
-            let Some(&slot) = self.slots.get(&sender) else { return };
-            let outbound = &mut actors[slot as usize].outbound;
+        let find_slot = |sender| self.slots.get(&sender).copied();
+        log.visit_outbox(find_slot, |mut sender, recipient| {
+            let outbound = sender.get_outbound_mut();
             // A multicast's recipients are usually consecutive pairs, and a search of a large table is slow.
             let is_next = outbound.has_peer_at(next_index, recipient);
             if let Some(index) =
@@ -383,7 +376,7 @@ impl ShardHost {
                     self.reclamation.deferred.insert((slot, close.sender), (close, chunk_id));
                 }
             }
-            moves.apply(&mut self.runtimes[slot as usize].inputs);
+            moves.apply(&mut self.runtimes[slot].inputs);
         }
     }
 }
@@ -395,7 +388,7 @@ fn remove_pair(
     moves: Option<&mut PairMoves>,
     log: &mut ShardLog,
 ) -> bool {
-    let inbound = &log.image.actors[slot as usize].inbound;
+    let inbound = &log.image.get_actor(slot).inbound;
     let last_index = inbound.get_length() - 1;
     if inbound.get_pending_count(last_index) > 0 {
         let Some(moves) = moves else { return false };

@@ -12,8 +12,8 @@ use crate::format::client::{PairCounts, ReadKind, RequestId, Response, SessionId
 use crate::format::codec::Reader;
 use crate::format::message::Message;
 use crate::format::{DecodeError, decode_value, encode_value};
-use crate::id::{ActorId, CLIENT_GROUP, ConnectionId, RecordIndex};
-use crate::image::{ShardLog, Slot};
+use crate::id::{ActorId, CLIENT_GROUP, ConnectionId, RecordIndex, Slot};
+use crate::image::ShardLog;
 use crate::time::Now;
 use crate::turn::TurnContext;
 
@@ -102,10 +102,9 @@ impl ShardHost {
             request;
         let slot = self.find_or_create_actor(ActorId::for_client_unchecked(name), log);
         log.request_commit();
-        let actor = &mut log.image.actors[slot as usize];
+        let mut actor = log.image.get_actor_mut(slot);
         let (accepted_count, consumed_count) = (actor.accepted_total, actor.handled_total);
-        let state = actor.state.as_mut().map(|state| state.get_bytes());
-        let owner = state.and_then(|state| decode_value::<NameOwner>(state).ok());
+        let owner = actor.load_state().and_then(|state| decode_value::<NameOwner>(state).ok());
         if let Some(owner) = owner {
             if owner.name != name || (is_reconnect && owner.instance != instance) {
                 self.respond(log, connection, Response::SessionFenced { attempt });
@@ -196,7 +195,7 @@ impl ShardHost {
         log: &mut ShardLog,
     ) {
         let Some(session) = self.sessions.get_mut(&slot) else { return };
-        let mailbox = self.runtimes[slot as usize].inputs.open_mailbox();
+        let mailbox = self.runtimes[slot].inputs.open_mailbox();
         let new_count =
             count.saturating_sub(session.consumed_count).min(mailbox.parked_count.into());
         mailbox.handled_count = new_count as u32;
@@ -207,7 +206,7 @@ impl ShardHost {
         self.record_receipts(slot, limits, log);
         if let Some(session) = self.sessions.get_mut(&slot) {
             let consumed_bytes =
-                previous_bytes - self.runtimes[slot as usize].inputs.get_counts().parked_bytes;
+                previous_bytes - self.runtimes[slot].inputs.get_counts().parked_bytes;
             session.streamed_bytes = session.streamed_bytes.saturating_sub(consumed_bytes);
         }
         self.respond(log, connection, Response::Consumed { count });
@@ -217,7 +216,7 @@ impl ShardHost {
     /// Sends the connected client its next parked messages, once their parking has committed.
     pub(super) fn stream_messages(&mut self, slot: Slot, log: &ShardLog) {
         let Some(session) = self.sessions.get_mut(&slot) else { return };
-        let mailbox = self.runtimes[slot as usize].inputs.open_mailbox();
+        let mailbox = self.runtimes[slot].inputs.open_mailbox();
         let first_number = session.consumed_count + session.streamed_count as u64 + 1;
         let mut messages = Vec::new();
         for envelope in
@@ -256,9 +255,9 @@ impl ShardHost {
         kind: ReadKind,
         log: &mut ShardLog,
     ) -> Option<Bytes> {
-        let actor = &mut log.image.actors[*self.slots.get(&id)? as usize];
+        let mut actor = log.image.get_actor_mut(*self.slots.get(&id)?);
         Some(match kind {
-            ReadKind::State => Bytes::copy_from_slice(actor.state.as_mut()?.get_bytes()),
+            ReadKind::State => Bytes::copy_from_slice(actor.load_state()?),
             ReadKind::PairCounts => {
                 actor.state.as_ref()?;
                 let has_client =

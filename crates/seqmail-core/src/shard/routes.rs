@@ -9,8 +9,7 @@ use rustc_hash::FxHashMap;
 
 use crate::format::data::RouteName;
 use crate::format::tag::{DeliveryKind, DeliveryTag};
-use crate::id::{NodeId, SequenceNumber};
-use crate::image::Slot;
+use crate::id::{NodeId, SequenceNumber, Slot};
 
 const NO_PAIR_HINT: u32 = u16::MAX as u32;
 /// The reclamation of a pair moves another, so a route's hints are renewed after this many uses.

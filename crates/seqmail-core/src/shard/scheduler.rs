@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use super::ActorRuntime;
 use super::timer_queue::TimerQueue;
-use crate::id::ActorId;
-use crate::image::{Slot, TimerSet};
+use crate::id::{ActorId, Slot};
+use crate::image::TimerSet;
 use crate::prefetch::prefetch;
 use crate::time::{Instant, WallTime};
 
@@ -131,9 +131,9 @@ impl Scheduler {
         let queued_count = self.run_queue.len();
         while let Some((due, slot)) = self.timers.pop_due(now) {
             if let Some(next) = self.timers.peek_slot(TIMER_PREFETCH_DISTANCE) {
-                prefetch(&runtimes[next as usize].schedule);
+                prefetch(&runtimes[next].schedule);
             }
-            let schedule = &mut runtimes[slot as usize].schedule;
+            let schedule = &mut runtimes[slot].schedule;
             if schedule.watched_due.take_if(|watched| *watched == due).is_some() {
                 schedule.is_timer_due = true;
                 self.wake_actor(slot, schedule);
@@ -147,7 +147,7 @@ impl Scheduler {
     fn remove_stale_timers(&mut self, runtimes: &[ActorRuntime]) {
         if self.timers.get_length() > 2 * runtimes.len() + MAX_SPARE_TIMER_COUNT {
             self.timers = TimerQueue::default();
-            for (slot, runtime) in (0..).zip(runtimes) {
+            for (slot, runtime) in Slot::enumerate(runtimes) {
                 runtime
                     .schedule
                     .watched_due
@@ -169,7 +169,7 @@ impl Scheduler {
 
     pub fn wake_late_actors(&mut self, runtimes: &mut [ActorRuntime]) {
         for slot in std::mem::take(&mut self.late) {
-            let schedule = &mut runtimes[slot as usize].schedule;
+            let schedule = &mut runtimes[slot].schedule;
             (schedule.is_late, schedule.is_timer_due) = (false, true);
             self.wake_actor(slot, schedule);
         }
@@ -190,7 +190,7 @@ impl Scheduler {
             && since <= cutoff
         {
             self.unrecorded.pop_front();
-            let schedule = &mut runtimes[slot as usize].schedule;
+            let schedule = &mut runtimes[slot].schedule;
             if schedule.unrecorded_since == Some(since) {
                 schedule.is_save_due = true;
                 self.wake_actor(slot, schedule);
@@ -209,14 +209,14 @@ mod tests {
         const DISTANT_DUE: WallTime = 1 << 40;
         let (mut scheduler, mut runtimes) = (Scheduler::default(), [ActorRuntime::default()]);
         for now in 1..10_000 {
-            scheduler.watch_due_time(0, &mut runtimes[0].schedule, Some(DISTANT_DUE));
-            scheduler.watch_due_time(0, &mut runtimes[0].schedule, Some(now));
+            scheduler.watch_due_time(Slot(0), &mut runtimes[0].schedule, Some(DISTANT_DUE));
+            scheduler.watch_due_time(Slot(0), &mut runtimes[0].schedule, Some(now));
             assert_eq!(scheduler.wake_due_timers(now, &mut runtimes), 1);
-            assert_eq!(scheduler.pop_ready_actor(), Some(0));
+            assert_eq!(scheduler.pop_ready_actor(), Some(Slot(0)));
             runtimes[0].schedule.state = TurnState::Idle;
             assert!(scheduler.timers.get_length() < 100);
         }
-        scheduler.watch_due_time(0, &mut runtimes[0].schedule, Some(DISTANT_DUE));
+        scheduler.watch_due_time(Slot(0), &mut runtimes[0].schedule, Some(DISTANT_DUE));
         assert_eq!(scheduler.wake_due_timers(DISTANT_DUE, &mut runtimes), 1);
     }
 }

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use super::ShardHost;
 use crate::config::Timeouts;
-use crate::image::Slot;
+use crate::id::Slot;
 use crate::time::Instant;
 use crate::turn::{BatchWatch, Turn, TurnBatch};
 
@@ -66,7 +66,7 @@ impl ShardHost {
             let (shard, turn_count) = (self.shard, batch.members.len());
             tracing::warn!(%shard, turn_count, "a batch exceeded timeouts.batch_call; its turns run again alone");
             for &(slot, is_timer) in &batch.members {
-                self.runtimes[slot as usize].failures.get_or_insert_default().slow_batch_length = Some(1);
+                self.runtimes[slot].failures.get_or_insert_default().slow_batch_length = Some(1);
                 self.restart_turn(slot, is_timer);
             }
             false
@@ -76,7 +76,7 @@ impl ShardHost {
 
     /// Limits the next batches of an actor whose turn has returned in one of `length` turns.
     pub(super) fn adapt_batch_length(&mut self, turn: &mut Turn, length: usize) {
-        let failures = &mut self.runtimes[turn.owner.slot as usize].failures;
+        let failures = &mut self.runtimes[turn.owner.slot].failures;
         if turn.watch.take().is_some_and(|watch| watch.is_slow()) {
             failures.get_or_insert_default().slow_batch_length = Some(length.div_ceil(2));
         } else if let Some(failures) = failures.as_mut().filter(|_| turn.get_kind().is_some()) {

@@ -15,7 +15,7 @@ pub(crate) type PacingProperties = BTreeSet<(GroupId, PacingProperty)>;
 impl ShardHost {
     /// Visits every actor.
     pub fn collect_pacing_properties(&self, log: &ShardLog, properties: &mut PacingProperties) {
-        for (runtime, actor) in self.runtimes.iter().zip(&log.image.actors) {
+        for (runtime, actor) in self.runtimes.iter().zip(log.image.iter_actors()) {
             let group = actor.id.group;
             if runtime.step.is_some() && !actor.voters.is_empty() {
                 if actor.get_step_period() > 0 {
@@ -40,8 +40,7 @@ impl ShardHost {
         log: &ShardLog,
     ) -> impl Iterator<Item = GroupId> {
         self.room_waiters.get_slots().iter().filter_map(move |&slot| {
-            let (runtime, actor) =
-                (&self.runtimes[slot as usize], &log.image.actors[slot as usize]);
+            let (runtime, actor) = (&self.runtimes[slot], log.image.get_actor(slot));
             (runtime.schedule.started_at <= deadline || actor.timers.has_due_timer(deadline))
                 .then_some(actor.id.group)
         })

@@ -7,8 +7,8 @@
 use super::ShardHost;
 use crate::config::Limits;
 use crate::format::message::Message;
-use crate::id::SequenceNumber;
-use crate::image::{ActorImage, ShardLog, Slot};
+use crate::id::{SequenceNumber, Slot};
+use crate::image::{ActorImage, ShardLog};
 use crate::turn::{TurnContext, Vote, VoteStep};
 
 #[derive(Default)]
@@ -71,11 +71,11 @@ impl ShardHost {
         limits: &Limits,
         log: &mut ShardLog,
     ) -> Result<(), String> {
-        let runtime = &mut self.runtimes[slot as usize];
+        let runtime = &mut self.runtimes[slot];
         let Some(state) = runtime.step.as_mut().filter(|step| step.scan.is_due) else {
             return Ok(());
         };
-        let actor = &log.image.actors[slot as usize];
+        let actor = log.image.get_actor(slot);
         if state.count_earlier_messages(actor) > 0 {
             return Ok(());
         }
@@ -166,11 +166,11 @@ impl ShardHost {
         is_step: bool,
         log: &mut ShardLog,
     ) {
-        let runtime = &mut self.runtimes[slot as usize];
+        let runtime = &mut self.runtimes[slot];
         let Some(state) = &mut runtime.step else { return };
-        let old_period = log.image.actors[slot as usize].get_step_period();
+        let old_period = log.image.get_actor(slot).get_step_period();
         let is_rewired = log.record_step_changes(slot, context, is_step);
-        let actor = &log.image.actors[slot as usize];
+        let actor = log.image.get_actor(slot);
         let has_other_votes = || {
             let counts = actor
                 .voters

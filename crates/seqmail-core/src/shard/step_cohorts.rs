@@ -10,8 +10,8 @@ use rustc_hash::FxHashMap;
 
 use super::ShardHost;
 use super::scheduler::TurnState;
-use crate::id::GroupId;
-use crate::image::{ShardLog, Slot};
+use crate::id::{GroupId, Slot};
+use crate::image::ShardLog;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct CohortId {
@@ -64,11 +64,11 @@ impl StepCohorts {
 
     /// Call after each step of the actor in `slot`, with the cohort of its next step.
     fn join_cohort(&mut self, slot: Slot, id: CohortId) {
-        if self.members.len() <= slot as usize {
-            self.members.resize(slot as usize + 1, None);
+        if self.members.len() <= slot.to_index() {
+            self.members.resize(slot.to_index() + 1, None);
         }
         let member = Member { cohort: id, is_held: false };
-        if let Some(previous) = self.members[slot as usize].replace(member)
+        if let Some(previous) = self.members[slot].replace(member)
             && let Entry::Occupied(mut entry) = self.cohorts.entry(previous.cohort)
         {
             let cohort = entry.get_mut();
@@ -85,7 +85,7 @@ impl StepCohorts {
 
     /// Call when the next step of the actor in `slot` is ready. Returns false if it may run.
     fn try_hold(&mut self, slot: Slot) -> bool {
-        let Some(Some(member)) = self.members.get_mut(slot as usize) else { return false };
+        let Some(Some(member)) = self.members.get_mut(slot.to_index()) else { return false };
         if self.is_holding && !mem::replace(&mut member.is_held, true) {
             let cohort = self.cohorts.get_mut(&member.cohort).expect("a member has a cohort");
             self.started.extend(cohort.held.is_empty().then_some(member.cohort));
@@ -103,7 +103,7 @@ impl StepCohorts {
             entry.remove();
         }
         slots.sort_unstable();
-        slots.iter().for_each(|slot| self.members[*slot as usize] = None);
+        slots.iter().for_each(|slot| self.members[*slot] = None);
         slots
     }
 }
@@ -117,40 +117,40 @@ impl ShardHost {
             if !self.try_hold_step(slot, log) {
                 return Some(slot);
             }
-            self.runtimes[slot as usize].schedule.state = TurnState::Idle;
+            self.runtimes[slot].schedule.state = TurnState::Idle;
         }
     }
 
     /// Queues an idle actor that has a runnable message, unless its cohort holds it.
     #[inline(always)]
     pub(super) fn wake_runnable_actor(&mut self, slot: Slot, log: &ShardLog) {
-        let runtime = &mut self.runtimes[slot as usize];
+        let runtime = &mut self.runtimes[slot];
         if runtime.schedule.state == TurnState::Idle
-            && runtime.has_runnable_message(&log.image.actors[slot as usize])
+            && runtime.has_runnable_message(log.image.get_actor(slot))
             && !self.try_hold_step(slot, log)
         {
-            self.scheduler.wake_actor(slot, &mut self.runtimes[slot as usize].schedule);
+            self.scheduler.wake_actor(slot, &mut self.runtimes[slot].schedule);
         }
     }
 
     /// Returns true if the actor has only a step to run, and its cohort now holds it.
     #[inline]
     fn try_hold_step(&mut self, slot: Slot, log: &ShardLog) -> bool {
-        let runtime = &mut self.runtimes[slot as usize];
+        let runtime = &mut self.runtimes[slot];
         let Some(step) = &mut runtime.step else { return false };
         let has_other_work = step.has_ordinary_message()
             || step.scan.is_due
             || runtime.schedule.is_timer_due
             || runtime.schedule.is_save_due;
         !has_other_work
-            && step.has_all_votes(&log.image.actors[slot as usize])
+            && step.has_all_votes(log.image.get_actor(slot))
             && self.step_cohorts.try_hold(slot)
     }
 
     /// Call after a step of the actor in `slot` is recorded.
     #[inline]
     pub(super) fn join_next_cohort(&mut self, slot: Slot, log: &ShardLog) {
-        let actor = &log.image.actors[slot as usize];
+        let actor = log.image.get_actor(slot);
         let id = CohortId { group: actor.id.group, step: actor.estimate_next_step() };
         self.step_cohorts.join_cohort(slot, id);
     }
@@ -158,7 +158,7 @@ impl ShardHost {
     /// Queues the held actors of cohort `id`.
     pub fn release_cohort(&mut self, id: CohortId) {
         for slot in self.step_cohorts.release_cohort(id) {
-            self.scheduler.wake_actor(slot, &mut self.runtimes[slot as usize].schedule);
+            self.scheduler.wake_actor(slot, &mut self.runtimes[slot].schedule);
         }
     }
 }
@@ -173,30 +173,34 @@ mod tests {
     fn build_three_members() -> StepCohorts {
         let mut cohorts = StepCohorts::default();
         cohorts.set_holding(true);
-        (0..3).for_each(|slot| cohorts.join_cohort(slot, FIRST));
+        (0..3).map(Slot).for_each(|slot| cohorts.join_cohort(slot, FIRST));
         cohorts
     }
 
     #[test]
     fn cohort_is_complete_once_each_member_is_held_and_is_released_in_slot_order() {
         let mut cohorts = build_three_members();
-        for slot in [2, 0, 2] {
+        for slot in [2, 0, 2].map(Slot) {
             assert!(cohorts.try_hold(slot) && cohorts.has_missing_actor(FIRST));
         }
-        assert!(cohorts.try_hold(1) && !cohorts.has_missing_actor(FIRST));
-        assert!(!cohorts.try_hold(3), "an actor's first step is not held");
+        assert!(cohorts.try_hold(Slot(1)) && !cohorts.has_missing_actor(FIRST));
+        assert!(!cohorts.try_hold(Slot(3)), "an actor's first step is not held");
         assert_eq!(cohorts.take_started(), [FIRST]);
-        assert_eq!(cohorts.release_cohort(FIRST), [0, 1, 2]);
-        assert!(!cohorts.try_hold(0) && cohorts.cohorts.is_empty());
+        assert_eq!(cohorts.release_cohort(FIRST), [0, 1, 2].map(Slot));
+        assert!(!cohorts.try_hold(Slot(0)) && cohorts.cohorts.is_empty());
     }
 
     #[test]
     fn late_members_form_a_cohort_of_their_own_and_then_rejoin_the_others() {
         let mut cohorts = build_three_members();
-        cohorts.try_hold(0);
-        assert_eq!(cohorts.release_cohort(FIRST), [0]);
-        cohorts.join_cohort(0, SECOND);
-        assert!(cohorts.try_hold(1) && cohorts.try_hold(2) && !cohorts.has_missing_actor(FIRST));
+        cohorts.try_hold(Slot(0));
+        assert_eq!(cohorts.release_cohort(FIRST), [Slot(0)]);
+        cohorts.join_cohort(Slot(0), SECOND);
+        assert!(
+            cohorts.try_hold(Slot(1))
+                && cohorts.try_hold(Slot(2))
+                && !cohorts.has_missing_actor(FIRST)
+        );
         assert_eq!(cohorts.take_started(), [FIRST, FIRST]);
         cohorts
             .release_cohort(FIRST)
@@ -208,10 +212,10 @@ mod tests {
     #[test]
     fn member_that_steps_without_a_release_leaves_its_cohort() {
         let mut cohorts = build_three_members();
-        cohorts.try_hold(0);
+        cohorts.try_hold(Slot(0));
         cohorts.set_holding(false);
-        assert!(cohorts.try_hold(0) && !cohorts.try_hold(1));
-        (0..3).for_each(|slot| cohorts.join_cohort(slot, SECOND));
+        assert!(cohorts.try_hold(Slot(0)) && !cohorts.try_hold(Slot(1)));
+        (0..3).map(Slot).for_each(|slot| cohorts.join_cohort(slot, SECOND));
         assert_eq!(Vec::from_iter(cohorts.cohorts.keys()), [&SECOND]);
     }
 }

@@ -6,7 +6,8 @@
 use std::collections::BTreeMap;
 
 use super::ShardHost;
-use crate::image::{ShardLog, Slot};
+use crate::id::Slot;
+use crate::image::ShardLog;
 use crate::time::WallTime;
 
 /// The actors that have run a step in a period, by that period's end and length.
@@ -15,8 +16,8 @@ pub(super) type RateWaiters = BTreeMap<(WallTime, u64), Vec<Slot>>;
 impl ShardHost {
     /// Call when the primary starts. An earlier one may have run a step in the current period.
     pub fn defer_first_steps(&mut self, now: WallTime, log: &ShardLog) {
-        for (slot, actor) in (0..).zip(&log.image.actors) {
-            let (runtime, period) = (&mut self.runtimes[slot as usize], actor.get_step_period());
+        for (slot, actor) in Slot::enumerate(log.image.iter_actors()) {
+            let (runtime, period) = (&mut self.runtimes[slot], actor.get_step_period());
             if runtime.step.is_some() && period > 0 && actor.get_next_step() > Some(0) {
                 runtime.schedule.started_at = now;
                 self.defer_next_step(slot, period);
@@ -26,7 +27,7 @@ impl ShardHost {
 
     /// Call after each step of the actor in `slot`, if it has a `period`.
     pub(super) fn defer_next_step(&mut self, slot: Slot, period: u64) {
-        let runtime = &mut self.runtimes[slot as usize];
+        let runtime = &mut self.runtimes[slot];
         let step = runtime.step.as_mut().expect("only a step actor has a step period");
         let due = (runtime.schedule.started_at / period + 1).saturating_mul(period);
         step.deferred_until = Some(due);
@@ -43,7 +44,7 @@ impl ShardHost {
                 return Some(due);
             }
             for slot in entry.remove() {
-                let runtime = &mut self.runtimes[slot as usize];
+                let runtime = &mut self.runtimes[slot];
                 let step = runtime.step.as_mut().expect("only a step actor has a step period");
                 if step.deferred_until.take_if(|until| *until == due).is_some() {
                     self.wake_runnable_actor(slot, log);

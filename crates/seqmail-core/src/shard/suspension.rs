@@ -2,8 +2,7 @@
 
 use super::ShardHost;
 use super::scheduler::TurnState;
-use crate::id::ActorId;
-use crate::image::Slot;
+use crate::id::{ActorId, Slot};
 use crate::turn::Turn;
 
 impl ShardHost {
@@ -16,7 +15,7 @@ impl ShardHost {
 
     /// The actor must be neither queued nor running.
     pub(super) fn suspend_actor(&mut self, slot: Slot, error: String) {
-        let runtime = &mut self.runtimes[slot as usize];
+        let runtime = &mut self.runtimes[slot];
         tracing::error!(actor = %runtime.schedule.id, error, "suspended an actor");
         runtime.schedule.state = TurnState::Suspended;
         runtime.failures.get_or_insert_default().suspension_error = Some(error);
@@ -24,7 +23,7 @@ impl ShardHost {
 
     /// Limits a turn that has been started, and the actor's next, to one message.
     pub fn isolate_message(&mut self, turn: &mut Turn) {
-        self.runtimes[turn.owner.slot as usize].failures.get_or_insert_default().isolated_count = 2;
+        self.runtimes[turn.owner.slot].failures.get_or_insert_default().isolated_count = 2;
         if !turn.is_step {
             // The rest stay in the mailbox, as when a batch yields.
             turn.inputs.truncate(1);
@@ -36,7 +35,7 @@ impl ShardHost {
     }
 
     pub fn is_actor_idle(&self, actor: ActorId) -> bool {
-        let runtime = self.slots.get(&actor).map(|slot| &self.runtimes[*slot as usize]);
+        let runtime = self.slots.get(&actor).map(|slot| &self.runtimes[*slot]);
         runtime.is_none_or(|runtime| runtime.schedule.state == TurnState::Idle)
     }
 }

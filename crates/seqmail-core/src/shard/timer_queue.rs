@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
-use crate::image::Slot;
+use crate::id::Slot;
 use crate::time::WallTime;
 
 /// Periodic timers are set in the order in which they fire, so most never enter the heap.
@@ -56,13 +56,16 @@ mod tests {
     #[test]
     fn returns_exactly_the_due_entries_whatever_their_order() {
         let mut queue = TimerQueue::default();
-        for (slot, due) in (0..).zip([20, 30, 10, 90, 30, 40]) {
+        for (slot, due) in Slot::enumerate([20, 30, 10, 90, 30, 40]) {
             queue.push(due, slot);
         }
         assert_eq!(queue.get_next_due(), Some(10));
         let mut due_entries: Vec<_> = std::iter::from_fn(|| queue.pop_due(30)).collect();
         due_entries.sort_unstable();
-        assert_eq!(due_entries, [(10, 2), (20, 0), (30, 1), (30, 4)]);
+        assert_eq!(
+            due_entries,
+            [(10, 2), (20, 0), (30, 1), (30, 4)].map(|(due, slot)| (due, Slot(slot)))
+        );
         assert_eq!(queue.get_next_due(), Some(40));
     }
 }

@@ -17,7 +17,8 @@ use crate::config::{Limits, NodeConfig};
 use crate::format::codec::Reader;
 use crate::format::message::Message;
 use crate::format::patch::validate_patches;
-use crate::image::{SavedState, ShardLog, Slot};
+use crate::id::Slot;
+use crate::image::{SavedState, ShardLog};
 use crate::prefetch::prefetch;
 use crate::time::{Instant, Now, WallTime};
 use crate::turn::{
@@ -50,7 +51,7 @@ impl ShardHost {
     pub fn follow_clock_step(&mut self, step_micros: i64, now: WallTime, log: &ShardLog) {
         self.clock_stepped_at = now;
         for ((slot, ActorRuntime { schedule, .. }), actor) in
-            (0..).zip(&mut self.runtimes).zip(&log.image.actors)
+            Slot::enumerate(&mut self.runtimes).zip(log.image.iter_actors())
         {
             schedule.started_at = schedule.started_at.saturating_add_signed(step_micros).min(now);
             self.scheduler.watch_timers(slot, schedule, &actor.timers);
@@ -88,7 +89,7 @@ impl ShardHost {
     ) -> bool {
         self.deliver_arrivals(&mut 0, log);
         let Some(mut slot) = self.pop_ready_actor(log) else { return false };
-        let first = &self.runtimes[slot as usize];
+        let first = &self.runtimes[slot];
         let mut budget = (admission.get_max_batch_length(first.schedule.id.group))
             .map(|max_length| BatchBudget::new(first, if may_batch { max_length } else { 1 }));
         batch.clear();
@@ -126,20 +127,17 @@ impl ShardHost {
         let length = turns.len();
         for index in 0..length {
             if let Some(next) = turns.get(index + 1).filter(|next| next.should_save) {
-                let actor = &log.image.actors[next.owner.slot as usize];
+                let actor = log.image.get_actor(next.owner.slot);
                 actor.prefetch_tables();
                 actor.prefetch_state();
             }
             let turn = &mut turns[index];
             if turn.is_batched {
                 self.adapt_batch_length(turn, length);
-                batch_budget::record_output_bytes(
-                    &mut self.runtimes[turn.owner.slot as usize],
-                    turn,
-                );
+                batch_budget::record_output_bytes(&mut self.runtimes[turn.owner.slot], turn);
             }
             if turn.context.is_dry_run && turn.error.is_none() {
-                let runtime = &mut self.runtimes[turn.owner.slot as usize];
+                let runtime = &mut self.runtimes[turn.owner.slot];
                 runtime.failures.get_or_insert_default().confirm_blocker(turn);
                 self.discard_turn(turn);
             } else if log.get_open_bytes() > max_open_bytes && turn.error.is_none() {
@@ -156,7 +154,7 @@ impl ShardHost {
         while !budget.is_exhausted()
             && let Some(slot) = self.pop_ready_actor(log)
         {
-            if budget.try_add(slot, &self.runtimes[slot as usize]) {
+            if budget.try_add(slot, &self.runtimes[slot]) {
                 return Some(slot);
             }
         }
@@ -177,13 +175,12 @@ impl ShardHost {
         let slot = turn.owner.slot;
         self.prefetch_next_actors(log);
         let credit = SendCredit::new(admission, limits, self.shard, log);
-        let runtime = &mut self.runtimes[slot as usize];
+        let runtime = &mut self.runtimes[slot];
         (runtime.schedule.state, runtime.schedule.started_at) = (TurnState::Running, now);
         turn.context.reset(runtime.schedule.id, admission, credit.outbox_bytes);
         turn.behavior = runtime.behavior.take();
         if turn.behavior.is_none() {
-            turn.saved_state =
-                log.image.actors[slot as usize].state.as_mut().map(SavedState::share_bytes);
+            turn.saved_state = log.image.get_actor_mut(slot).share_state();
         }
         turn.inputs.clear();
         (turn.is_step, turn.error, turn.failed_batch_length) = (false, None, 0);
@@ -202,14 +199,13 @@ impl ShardHost {
         } else {
             None
         };
-        self.runtimes[slot as usize].schedule.was_timer_turn = turn.timer.is_some();
+        self.runtimes[slot].schedule.was_timer_turn = turn.timer.is_some();
         match turn.timer {
             Some(timer) => {
                 turn.should_save = true;
                 match timer.pacing {
                     Pacing::AllRecipients => turn.context.reserve_room(),
-                    _ => self.runtimes[slot as usize]
-                        .prepare_timer_retry(timer.id, &mut turn.context),
+                    _ => self.runtimes[slot].prepare_timer_retry(timer.id, &mut turn.context),
                 }
             }
             None => match self.discard_stale_votes(slot, limits, log) {
@@ -220,11 +216,11 @@ impl ShardHost {
                 Err(error) => turn.error = Some(error),
             },
         }
-        if let Some(failures) = &self.runtimes[slot as usize].failures {
+        if let Some(failures) = &self.runtimes[slot].failures {
             turn.should_save |= failures.is_split(turn);
         }
-        if self.runtimes[slot as usize].step.is_some() {
-            let actor = &log.image.actors[slot as usize];
+        if self.runtimes[slot].step.is_some() {
+            let actor = log.image.get_actor(slot);
             let initial_votes = &actor.get_vote_history().initial_votes;
             turn.context.numbering.start_turn(
                 actor.get_step_progress(),
@@ -237,7 +233,7 @@ impl ShardHost {
     #[inline(always)]
     fn finish_turn(&mut self, now: Now, limits: &Limits, log: &mut ShardLog, turn: &mut Turn) {
         let slot = turn.owner.slot;
-        let runtime = &mut self.runtimes[slot as usize];
+        let runtime = &mut self.runtimes[slot];
         runtime.schedule.state = TurnState::Idle;
         let mailbox = runtime.inputs.open_mailbox();
         mailbox.running_count = 0;
@@ -250,13 +246,13 @@ impl ShardHost {
                 Some(step) => {
                     if turn.is_step {
                         let (actor, started_at) =
-                            (&log.image.actors[slot as usize], runtime.schedule.started_at);
+                            (log.image.get_actor(slot), runtime.schedule.started_at);
                         step.record_lag(now, started_at, mailbox, actor);
                     }
                     step.finish_turn(turn.is_step, turn.handled_count, mailbox);
                     // New voters do not end a wait that has begun.
                     let is_waiting =
-                        || iter_missing_pairs(&log.image.actors[slot as usize]).next().is_some();
+                        || iter_missing_pairs(log.image.get_actor(slot)).next().is_some();
                     if turn.is_step || (turn.context.voters.is_some() && !is_waiting()) {
                         step.restart_wait(now.monotonic, self.started_at, turn.is_step);
                     }
@@ -274,10 +270,10 @@ impl ShardHost {
                 self.scheduler.watch_receipts(now.monotonic, slot, &mut runtime.schedule);
             }
         }
-        let runtime = &mut self.runtimes[slot as usize];
+        let runtime = &mut self.runtimes[slot];
         if runtime.schedule.is_timer_due
             || runtime.schedule.is_save_due
-            || runtime.has_runnable_message(&log.image.actors[slot as usize])
+            || runtime.has_runnable_message(log.image.get_actor(slot))
         {
             self.scheduler.wake_actor(slot, &mut runtime.schedule);
         }
@@ -287,8 +283,8 @@ impl ShardHost {
     #[inline]
     fn prefetch_next_actors(&self, log: &ShardLog) {
         let find_actor = |distance| {
-            let slot = self.scheduler.peek_ready_actor(distance)? as usize;
-            Some((&self.runtimes[slot], &log.image.actors[slot]))
+            let slot = self.scheduler.peek_ready_actor(distance)?;
+            Some((&self.runtimes[slot], log.image.get_actor(slot)))
         };
         let will_record = |runtime: &ActorRuntime| {
             runtime.schedule.is_timer_due || runtime.schedule.is_save_due || runtime.step.is_some()
@@ -331,8 +327,7 @@ impl ShardHost {
         credit: SendCredit<'_>,
         log: &ShardLog,
     ) -> Option<Timer> {
-        let (runtime, actor) =
-            (&mut self.runtimes[slot as usize], &log.image.actors[slot as usize]);
+        let (runtime, actor) = (&mut self.runtimes[slot], log.image.get_actor(slot));
         if runtime.schedule.was_timer_turn && runtime.has_runnable_message(actor) {
             return None;
         }
@@ -358,8 +353,7 @@ impl ShardHost {
         turn: &mut Turn,
         buffers: &mut InputBuffers,
     ) {
-        let (runtime, actor) =
-            (&mut self.runtimes[slot as usize], &log.image.actors[slot as usize]);
+        let (runtime, actor) = (&mut self.runtimes[slot], log.image.get_actor(slot));
         let mut message_count = runtime.inputs.get_counts().get_unhandled_count();
         if let Some(step) = &mut runtime.step {
             message_count = step.count_earlier_messages(actor);
@@ -418,7 +412,7 @@ impl ShardHost {
     }
 
     pub(super) fn resume_actor(&mut self, slot: Slot) {
-        let runtime = &mut self.runtimes[slot as usize];
+        let runtime = &mut self.runtimes[slot];
         if runtime.schedule.state == TurnState::Suspended {
             (runtime.failures, runtime.schedule.has_blocked_messages) = (None, false);
             runtime.schedule.state = TurnState::Idle;
@@ -429,7 +423,7 @@ impl ShardHost {
     /// Records the receipts of the handled messages, and removes them from the mailbox.
     #[inline]
     pub(super) fn record_receipts(&mut self, slot: Slot, limits: &Limits, log: &mut ShardLog) {
-        let mailbox = self.runtimes[slot as usize].inputs.open_mailbox();
+        let mailbox = self.runtimes[slot].inputs.open_mailbox();
         let handled_count = mailbox.handled_count as usize;
         if handled_count == 0 {
             return;
@@ -448,8 +442,7 @@ impl ShardHost {
         });
         log.record_receipts(slot, pair_indexes);
         // A receipt too many wraps the pending count. The idle pairs' sweep checks all pairs.
-        let (actor, last) =
-            (&log.image.actors[slot as usize], mailbox.envelopes[handled_count - 1]);
+        let (actor, last) = (log.image.get_actor(slot), mailbox.envelopes[handled_count - 1]);
         assert!(
             actor.inbound.get_pending_count(last.pair_index as usize) as usize
                 <= mailbox.get_length() - handled_count,
@@ -490,7 +483,7 @@ impl ShardHost {
         if turn.is_step {
             self.join_next_cohort(slot, log);
         }
-        let schedule = &mut self.runtimes[slot as usize].schedule;
+        let schedule = &mut self.runtimes[slot].schedule;
         (schedule.unrecorded_since, schedule.is_save_due) = (None, false);
         let fired = turn.timer.map(|timer| (timer.id, None));
         if fired.is_some() || !turn.context.timer_changes.is_empty() {
@@ -505,7 +498,7 @@ impl ShardHost {
             let changes = (turn.context.timer_changes.iter())
                 .map(move |(id, timer)| (*id, timer.map(correct_due)));
             log.record_timers(slot, fired.into_iter().chain(changes.clone()));
-            let timers = &log.image.actors[slot as usize].timers;
+            let timers = &log.image.get_actor(slot).timers;
             // Only timers that renew themselves, or fill the outbox, wait for a round of late timers.
             let has_set_due_timer =
                 || changes.flat_map(|(_, timer)| timer).any(|timer| timer.due <= now);
@@ -526,7 +519,7 @@ impl ShardHost {
     #[cold]
     fn roll_back(&mut self, slot: Slot, error: String, turn: &mut Turn) {
         let undone_count =
-            self.runtimes[slot as usize].inputs.get_counts().handled_count + turn.inputs.len();
+            self.runtimes[slot].inputs.get_counts().handled_count + turn.inputs.len();
         let runtime = self.undo_turn(turn);
         if runtime.failures.get_or_insert_default().record_failure(turn, &error, undone_count) {
             self.suspend_actor(slot, error);
@@ -541,7 +534,7 @@ fn find_patch_error(turn: &Turn, log: &ShardLog) -> Option<String> {
         return None;
     }
     let old_length =
-        log.image.actors[turn.owner.slot as usize].state.as_ref().map_or(0, SavedState::get_length);
+        log.image.get_actor(turn.owner.slot).state.as_ref().map_or(0, SavedState::get_length);
     let mut reader = Reader::new(&turn.state);
     match validate_patches(old_length, &mut reader) {
         Ok(_) if reader.is_empty() => None,

@@ -13,8 +13,8 @@ use super::flow::{GROWTH_DELAY, get_growth_limit};
 use super::scheduler::TurnState;
 use crate::config::{Limits, NodeConfig, PAIR_ALLOWANCE};
 use crate::format::message::Message;
-use crate::id::ActorId;
-use crate::image::{ActorImage, ShardLog, Slot};
+use crate::id::{ActorId, Slot};
+use crate::image::{ActorImage, ShardLog};
 use crate::time::Instant;
 use crate::turn::{Application, Vote};
 
@@ -52,8 +52,7 @@ impl ShardHost {
         log: &mut ShardLog,
     ) {
         let is_voterless = |slot: &Slot| {
-            self.runtimes[*slot as usize].step.is_some()
-                && log.image.actors[*slot as usize].voters.is_empty()
+            self.runtimes[*slot].step.is_some() && log.image.get_actor(*slot).voters.is_empty()
         };
         let mut slots: Vec<_> = self.flow.iter_restricting_slots().filter(is_voterless).collect();
         let grown = &mut self.flow.get_voterless_queues_mut().allowances;
@@ -66,8 +65,7 @@ impl ShardHost {
             if !self.flow.is_restricting_actor(slot) {
                 continue;
             }
-            let (runtime, actor) =
-                (&self.runtimes[slot as usize], &log.image.actors[slot as usize]);
+            let (runtime, actor) = (&self.runtimes[slot], log.image.get_actor(slot));
             // A turn may be about to set the voters.
             let is_idle = runtime.schedule.state == TurnState::Idle
                 && !runtime.schedule.is_waiting_for_room
@@ -91,7 +89,7 @@ impl ShardHost {
         let full_since = self.flow.get_voterless_queues().full_since?;
         let slots =
             self.voterless_actors.keys().filter(|slot| self.flow.is_restricting_actor(**slot));
-        let runtimes = slots.map(|slot| &self.runtimes[*slot as usize]);
+        let runtimes = slots.map(|slot| &self.runtimes[*slot]);
         Some((
             runtimes.max_by_key(|runtime| runtime.inputs.get_counts().parked_bytes)?.schedule.id,
             full_since,
@@ -100,7 +98,7 @@ impl ShardHost {
 
     /// Returns whether the queues may grow.
     fn measure_voterless_queues(&mut self, now: Instant, limits: &Limits, log: &ShardLog) -> bool {
-        let runtimes = self.voterless_actors.keys().map(|slot| &self.runtimes[*slot as usize]);
+        let runtimes = self.voterless_actors.keys().map(|slot| &self.runtimes[*slot]);
         let parked_bytes: usize =
             runtimes.map(|runtime| runtime.inputs.get_counts().parked_bytes).sum();
         // Each recipient counts a shared multicast in full.
@@ -119,7 +117,7 @@ impl ShardHost {
         config: &NodeConfig,
         log: &ShardLog,
     ) {
-        let actor = &log.image.actors[slot as usize];
+        let actor = log.image.get_actor(slot);
         for pair_index in 0..actor.inbound.get_length() {
             let sender = actor.inbound.get_peer(pair_index);
             let is_due = match may_be_unused(actor, sender, &self.application) {
@@ -144,8 +142,7 @@ impl ShardHost {
 
     /// Discards the older half of each pair that is paused or held. Returns whether there was any.
     fn discard_older_votes(&mut self, slot: Slot, limits: &Limits, log: &mut ShardLog) -> bool {
-        let (runtime, actor) =
-            (&mut self.runtimes[slot as usize], &log.image.actors[slot as usize]);
+        let (runtime, actor) = (&mut self.runtimes[slot], log.image.get_actor(slot));
         let count_excess = |pair_index| {
             let sender = actor.inbound.get_peer(pair_index);
             let may_discard = may_be_unused(actor, sender, &self.application);

@@ -1,7 +1,8 @@
 //! Records which kind of turn has voted.
 
 use super::ShardHost;
-use crate::image::{ShardLog, Slot};
+use crate::id::Slot;
+use crate::image::ShardLog;
 use crate::turn::{Turn, VoteSource};
 
 impl ShardHost {

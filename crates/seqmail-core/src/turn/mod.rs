@@ -46,7 +46,7 @@ pub use voter_groups::{VoterGroupMismatch, VoterGroups};
 pub(crate) use self::input_buffers::InputBuffers;
 use crate::config::MAX_STATE_BYTES;
 use crate::format::message::Message;
-use crate::id::{ActorId, Epoch, ShardId};
+use crate::id::{ActorId, Epoch, ShardId, Slot};
 pub use crate::prefetch::{prefetch, prefetch_range};
 
 /// One actor's input and, after the run, its effects.
@@ -84,7 +84,7 @@ pub(crate) struct Turn {
 pub(crate) struct TurnOwner {
     pub shard: ShardId,
     pub primary_epoch: Epoch,
-    pub slot: u32,
+    pub slot: Slot,
 }
 
 /// One call of a batch handler gets turns of one kind.

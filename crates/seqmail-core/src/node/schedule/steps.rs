@@ -8,8 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::id::ShardId;
-use crate::image::Slot;
+use crate::id::{ShardId, Slot};
 use crate::shard::CohortId;
 use crate::time::Instant;
 
@@ -188,13 +187,13 @@ mod tests {
         };
         assert_eq!(list_timeouts(&wait), [19, 56, 215]);
         for (milliseconds, slot) in [(0, 0), (10, 1), (50, 0), (60, 1)] {
-            wait.record_step(to_instant(milliseconds), (ShardId(0), slot));
+            wait.record_step(to_instant(milliseconds), (ShardId(0), Slot(slot)));
         }
         assert_eq!(list_timeouts(&wait), [40, 100, 215]);
         wait.record_timeout(to_instant(400), CohortId { group: 1, step: 2 }, TIMEOUT);
-        wait.record_step(to_instant(400), (ShardId(0), 0));
+        wait.record_step(to_instant(400), (ShardId(0), Slot(0)));
         assert_eq!(list_timeouts(&wait), [40, 100, 215]);
-        wait.record_step(to_instant(900), (ShardId(0), 0));
+        wait.record_step(to_instant(900), (ShardId(0), Slot(0)));
         assert_eq!(list_timeouts(&wait), [40, 336, 800]);
     }
 

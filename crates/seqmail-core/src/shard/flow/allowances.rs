@@ -9,8 +9,8 @@ use crate::config::{Limits, MAX_TURN_SEND_BYTES, PAIR_ALLOWANCE};
 use crate::format::message::Message;
 use crate::format::peer::LaneMessage;
 use crate::format::waits::FullQueue;
-use crate::id::{ActorId, GroupId};
-use crate::image::{ActorImage, ShardLog, Slot};
+use crate::id::{ActorId, GroupId, Slot};
+use crate::image::{ActorImage, ActorMut, ShardLog};
 use crate::shard::mailbox::Envelope;
 use crate::shard::scheduler::TurnState;
 use crate::shard::unused_votes::VoterlessQueues;
@@ -131,7 +131,7 @@ impl Allowances {
         &self,
         min_count: usize,
         runtime: &mut ActorRuntime,
-        actor: &mut ActorImage,
+        actor: &mut ActorMut<'_>,
     ) -> Vec<Envelope> {
         let mailbox = runtime.inputs.open_mailbox();
         let mut envelopes = std::mem::take(&mut mailbox.envelopes);
@@ -159,7 +159,7 @@ impl Allowances {
                 *count += 1;
                 ordinary_count += usize::from(!is_voter(runtime, sender));
             } else {
-                actor.inbound.remove_last_pending(pair_index);
+                actor.get_inbound_mut().remove_last_pending(pair_index);
                 excess.push(*envelope);
             }
             index += 1;
@@ -193,12 +193,12 @@ impl ShardHost {
     pub(in crate::shard) fn measure_raised_queues(&mut self, limits: &Limits, log: &ShardLog) {
         let allowances = &self.flow.allowances;
         let slots = self.flow.drain_rates.keys().copied().filter(|slot| {
-            let actor = self.runtimes[*slot as usize].schedule.id;
+            let actor = self.runtimes[*slot].schedule.id;
             allowances.is_raised(actor) && !allowances.voterless_queues.has_actor(actor)
         });
         let mut cycle_queue_count = 0;
         let estimate_cycle_bytes = |slot: Slot| -> usize {
-            let ActorImage { id, inbound, .. } = &log.image.actors[slot as usize];
+            let ActorImage { id, inbound, .. } = log.image.get_actor(slot);
             let estimate_pair_bytes = |index| {
                 let allowance = allowances.find_cycle_allowance(*id, inbound.get_peer(index))?;
                 Some(allowance.message_bytes * inbound.get_pending_count(index) as usize)
@@ -206,8 +206,7 @@ impl ShardHost {
             let sizes = (0..inbound.get_length()).filter_map(estimate_pair_bytes);
             sizes.inspect(|bytes| cycle_queue_count += usize::from(*bytes > 0)).sum()
         };
-        let get_parked_bytes =
-            |slot: Slot| self.runtimes[slot as usize].inputs.get_counts().parked_bytes;
+        let get_parked_bytes = |slot: Slot| self.runtimes[slot].inputs.get_counts().parked_bytes;
         let parked_bytes: usize = slots.clone().map(get_parked_bytes).sum();
         // Each recipient counts a shared multicast in full.
         let stored_bytes = parked_bytes.min(log.image.get_inbox_bytes());
@@ -244,9 +243,9 @@ impl ShardHost {
 
     /// Returns the mean cost of the messages from `sender` in the actor's mailbox.
     fn measure_message_bytes(&mut self, slot: Slot, sender: ActorId, log: &ShardLog) -> usize {
-        let inbound = &log.image.actors[slot as usize].inbound;
+        let inbound = &log.image.get_actor(slot).inbound;
         let (mut message_count, mut byte_count) = (0, 0);
-        for envelope in &self.runtimes[slot as usize].inputs.open_mailbox().envelopes {
+        for envelope in &self.runtimes[slot].inputs.open_mailbox().envelopes {
             if inbound.get_peer(envelope.pair_index as usize) == sender {
                 let bytes = &self.inbox.sections[envelope.section as usize].bytes;
                 byte_count += Message::read_validated(bytes, envelope.offset).get_cost();
@@ -276,7 +275,7 @@ impl ShardHost {
             self.flow.allowances.pairs.insert((recipient, sender), cycle_allowance);
         }
         if is_step_sender {
-            let pair_count = log.image.actors[slot as usize].inbound.get_length();
+            let pair_count = log.image.get_actor(slot).inbound.get_length();
             let parked_bytes = (message_bytes * pair_count).saturating_mul(allowance as usize);
             let group =
                 self.flow.allowances.groups.entry((recipient.group, sender.group)).or_default();
@@ -290,7 +289,7 @@ impl ShardHost {
         }
         let restricting = self.flow.paused.keys().chain(self.flow.holders.keys()).copied();
         let is_raised =
-            |slot: &Slot| self.flow.allowances.is_raised(self.runtimes[*slot as usize].schedule.id);
+            |slot: &Slot| self.flow.allowances.is_raised(self.runtimes[*slot].schedule.id);
         for slot in restricting.filter(is_raised).collect::<Vec<_>>() {
             // From now on the actor holds single pairs.
             if let Some(holds) = self.flow.holders.get_mut(&slot) {
@@ -302,7 +301,7 @@ impl ShardHost {
                     hold.sender.is_some()
                 });
             }
-            let pair_count = log.image.actors[slot as usize].inbound.get_length();
+            let pair_count = log.image.get_actor(slot).inbound.get_length();
             self.flow.record_handled_pairs(slot, 0..pair_count as u32);
             self.resume_senders(slot, limits, log);
         }

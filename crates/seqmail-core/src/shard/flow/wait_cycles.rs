@@ -18,8 +18,8 @@ use rustc_hash::FxBuildHasher;
 use super::allowances::{GROWTH_DELAY, get_growth_limit};
 use crate::config::{Limits, NodeConfig};
 use crate::format::waits::{FullQueue, Probe, Wait, WaitMessage};
-use crate::id::{ActorId, CLIENT_GROUP, SequenceNumber};
-use crate::image::{ShardLog, Slot};
+use crate::id::{ActorId, CLIENT_GROUP, SequenceNumber, Slot};
+use crate::image::ShardLog;
 use crate::shard::inspection::iter_missing_pairs;
 use crate::shard::scheduler::TurnState;
 use crate::shard::{SendCredit, ShardHost};
@@ -109,13 +109,13 @@ impl ShardHost {
             probe.shortest_queue =
                 Some(probe.shortest_queue.map_or(queue, |other| other.min(queue)));
             (probe.last_queue, probe.is_overdue) = (Some(queue), false);
-        } else if log.image.actors[slot as usize].outbound.find_last_recorded(waiter)
+        } else if log.image.get_actor(slot).outbound.find_last_recorded(waiter)
             > SequenceNumber(sequence)
             || (overdue_growth.is_some() && self.is_idle(slot, log))
         {
             return overdue_growth;
         }
-        probe.is_overdue |= (self.runtimes[slot as usize].step.as_ref())
+        probe.is_overdue |= (self.runtimes[slot].step.as_ref())
             .is_some_and(|step| self.get_wait_time(now.monotonic, step) >= GROWTH_DELAY);
         let Some((wait, is_certain)) =
             self.choose_wait(slot, !is_for_room, probe.seed, now.wall, credit, log)
@@ -139,7 +139,7 @@ impl ShardHost {
 
     /// Returns the pair from `sender`, if it is restricted until the actor's waits end.
     fn find_full_queue(&self, slot: Slot, sender: ActorId, log: &ShardLog) -> Option<FullQueue> {
-        let (runtime, actor) = (&self.runtimes[slot as usize], &log.image.actors[slot as usize]);
+        let (runtime, actor) = (&self.runtimes[slot], log.image.get_actor(slot));
         let is_vote = runtime.step.as_ref().is_some_and(|step| step.is_voter_group(sender.group));
         let is_stuck = is_vote
             || runtime.schedule.has_blocked_messages && !planted_bug!(RelayFeedbackDeadlock);
@@ -164,7 +164,7 @@ impl ShardHost {
         credit: SendCredit<'_>,
         log: &ShardLog,
     ) -> Option<(Wait, bool)> {
-        let (runtime, actor) = (&self.runtimes[slot as usize], &log.image.actors[slot as usize]);
+        let (runtime, actor) = (&self.runtimes[slot], log.image.get_actor(slot));
         if runtime.schedule.state == TurnState::Suspended || actor.id.group == CLIENT_GROUP {
             return None;
         }
@@ -206,7 +206,7 @@ impl ShardHost {
 
     /// Whether the actor is suspended or in a long turn, so that no message could make it send sooner.
     fn is_stalled(&self, slot: Slot, now: WallTime) -> bool {
-        let schedule = &self.runtimes[slot as usize].schedule;
+        let schedule = &self.runtimes[slot].schedule;
         let turn_age = Duration::from_micros(now.saturating_sub(schedule.started_at));
         schedule.state == TurnState::Suspended
             || (schedule.state == TurnState::Running && turn_age >= GROWTH_DELAY / 2)
@@ -214,10 +214,10 @@ impl ShardHost {
 
     /// Whether the actor has neither a message to handle nor a step to wait for.
     fn is_idle(&self, slot: Slot, log: &ShardLog) -> bool {
-        let runtime = &self.runtimes[slot as usize];
+        let runtime = &self.runtimes[slot];
         let has_input = match &runtime.step {
             Some(step) => {
-                step.has_ordinary_message() || !log.image.actors[slot as usize].voters.is_empty()
+                step.has_ordinary_message() || !log.image.get_actor(slot).voters.is_empty()
             }
             None => runtime.inputs.get_counts().get_unhandled_count() > 0,
         };
@@ -245,7 +245,7 @@ impl ShardHost {
             tracing::debug!(?queue, is_certain, "doubled an allowance to end a cycle of waits");
             self.flow.allowances.has_uncertain_growth |= !is_certain;
             self.raise_allowance(slot, queue, length.saturating_mul(2), is_certain, limits, log);
-        } else if is_certain && self.runtimes[slot as usize].schedule.state == TurnState::Idle {
+        } else if is_certain && self.runtimes[slot].schedule.state == TurnState::Idle {
             let error = format!(
                 "it is in a cycle of actors that wait for each other's room, with {length} messages \
                  from {sender} waiting, and such cycles hold over {max_bytes} bytes of its shard's \

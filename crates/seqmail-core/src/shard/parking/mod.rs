@@ -23,8 +23,8 @@ use crate::config::NodeConfig;
 use crate::format::chunk::{ChunkView, ChunkWriter};
 use crate::format::message::Message;
 use crate::format::tag::{DeliveryKind, DeliveryTag};
-use crate::id::{CLIENT_GROUP, NodeId};
-use crate::image::{Arrival, ShardLog, Slot};
+use crate::id::{CLIENT_GROUP, NodeId, Slot};
+use crate::image::{Arrival, ShardLog};
 
 use crate::time::Instant;
 
@@ -90,7 +90,7 @@ impl ShardHost {
         }
         let vote_delay = self.get_vote_delay(now, min_vote_delay, long_delay);
         let mut overdue = Vec::new();
-        for (slot, runtime) in (0..).zip(&self.runtimes) {
+        for (slot, runtime) in Slot::enumerate(&self.runtimes) {
             // An actor that only waits for its turn is part of an ordinary backlog.
             let parked_count = runtime.inputs.get_counts().parked_count;
             if !runtime.is_slow() && parked_count == 0 {
@@ -142,7 +142,7 @@ impl ShardHost {
     ) {
         let mut plan = ParkingPlan::default();
         for (slot, min_age) in slots {
-            let runtime = &self.runtimes[slot as usize];
+            let runtime = &self.runtimes[slot];
             // A client drains only what is parked.
             let is_exempt = runtime.schedule.id.group == CLIENT_GROUP
                 && runtime.inputs.get_counts().parked_bytes
@@ -153,13 +153,12 @@ impl ShardHost {
                 self.gather_overdue_pairs(now, slot, min_age)
             } else if self.holds_pairs(slot) {
                 self.return_excess(slot, parkable_count, log);
-                self.runtimes[slot as usize].inputs.get_counts().message_count
+                self.runtimes[slot].inputs.get_counts().message_count
             } else {
                 if !planted_bug!(FullInboxBlocksLane) {
                     self.return_messages(slot, parkable_count, log);
                 }
-                if self.runtimes[slot as usize].inputs.get_counts().message_count != parkable_count
-                {
+                if self.runtimes[slot].inputs.get_counts().message_count != parkable_count {
                     continue;
                 }
                 parkable_count
@@ -172,7 +171,7 @@ impl ShardHost {
             self.write_chunk(&deliveries, &mut sources, log);
         }
         for (slot, sources) in sources {
-            let mailbox = self.runtimes[slot as usize].inputs.open_mailbox();
+            let mailbox = self.runtimes[slot].inputs.open_mailbox();
             mailbox.release_duplicates(|section| self.inbox.release_section(section));
             self.pause_senders(now, slot, sources, config, log);
         }
@@ -191,7 +190,7 @@ impl ShardHost {
         log: &ShardLog,
     ) -> usize {
         let limits = &config.limits;
-        let ActorRuntime { inputs, schedule, .. } = &mut self.runtimes[slot as usize];
+        let ActorRuntime { inputs, schedule, .. } = &mut self.runtimes[slot];
         let mailbox = inputs.open_mailbox();
         let parked_count = mailbox.parked_count as usize;
         let (inbox_bytes, quarter_bytes) =
@@ -218,7 +217,7 @@ impl ShardHost {
     /// of each pair stays contiguous. The pairs that it parks must have no message after `end`.
     fn plan_messages(&mut self, slot: Slot, end: usize, plan: &mut ParkingPlan, log: &ShardLog) {
         let (actor, mailbox) =
-            (&log.image.actors[slot as usize], self.runtimes[slot as usize].inputs.open_mailbox());
+            (log.image.get_actor(slot), self.runtimes[slot].inputs.open_mailbox());
         let envelopes = mailbox.envelopes.range(mailbox.parked_count as usize..end);
         // Envelopes carry no sequence number. Count back from each pair's last pending message.
         let mut later_counts = FxHashMap::<u32, u32>::default();
@@ -254,7 +253,7 @@ impl ShardHost {
             let offset = chunk.write_message(message, run.iter().map(|delivery| delivery.tag));
             let cost = message.get_cost();
             for delivery in run {
-                let mailbox = self.runtimes[delivery.slot as usize].inputs.open_mailbox();
+                let mailbox = self.runtimes[delivery.slot].inputs.open_mailbox();
                 let envelope = &mut mailbox.envelopes[mailbox.parked_count as usize];
                 (envelope.section, envelope.offset) = (key, offset);
                 if let Origin::Lane(lane) = origin {
@@ -288,13 +287,14 @@ impl ShardHost {
                     let Message { actor, payload } = message;
                     return closes.extend(PairClose::new(slot, actor, tag.get_sequence(), payload));
                 }
-                let inbound = &mut log.image.actors[slot as usize].inbound;
+                let mut actor = log.image.get_actor_mut(slot);
+                let inbound = actor.get_inbound_mut();
                 // A pair that is missing was reclaimed after its messages were handled.
                 let Some(pair_index) = inbound.find_index(message.actor) else { return };
                 if inbound.classify_arrival(pair_index, tag.get_sequence()) == Arrival::Next {
                     let envelope = Envelope { section, offset, pair_index: pair_index as u32 };
                     self.push_envelope(slot, envelope, message, log);
-                    let mailbox = self.runtimes[slot as usize].inputs.open_mailbox();
+                    let mailbox = self.runtimes[slot].inputs.open_mailbox();
                     mailbox.parked_count += 1;
                     mailbox.parked_bytes += message.get_cost();
                     reference_count += 1;

@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use crate::format::chunk::MIN_SHARED_BYTES;
 use crate::format::message::DELIVERY_OVERHEAD_BYTES;
 use crate::format::tag::DeliveryTag;
-use crate::image::Slot;
+use crate::id::Slot;
 use crate::shard::mailbox::SectionKey;
 use crate::time::Instant;
 
@@ -105,9 +105,9 @@ mod tests {
     use super::*;
 
     /// Plans each actor's messages, of which those from offset 100 on are large.
-    fn plan_chunks(mailboxes: &[&[u32]]) -> Vec<Vec<(Slot, u32)>> {
+    fn plan_chunks(mailboxes: &[&[u32]]) -> Vec<Vec<(u32, u32)>> {
         let mut plan = ParkingPlan::default();
-        for (slot, offsets) in (0..).zip(mailboxes) {
+        for (slot, offsets) in Slot::enumerate(mailboxes) {
             for &offset in *offsets {
                 let message = MessageKey { received_at: Instant(0), section: 0, offset };
                 let payload_bytes = if offset >= 100 { MAX_CHUNK_BYTES / 2 } else { 1 };
@@ -119,7 +119,7 @@ mod tests {
                 });
             }
         }
-        let describe = |delivery: &PlannedDelivery| (delivery.slot, delivery.message.offset);
+        let describe = |delivery: &PlannedDelivery| (delivery.slot.0, delivery.message.offset);
         plan.into_chunks().iter().map(|chunk| chunk.iter().map(describe).collect()).collect()
     }
 

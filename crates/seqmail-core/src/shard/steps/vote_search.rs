@@ -109,11 +109,11 @@ mod tests {
         log.record_voters(slot, &[0, 1, 2].map(|key| ActorId { group: 1, key }));
         let receive_vote =
             |log: &mut ShardLog, mailbox: &mut Mailbox, pair_index: u32, step: u32| {
-                let (inbound, sequence) = (
-                    &mut log.image.actors[slot as usize].inbound,
-                    SequenceNumber::FIRST.add_count(step),
-                );
-                assert_eq!(inbound.classify_arrival(pair_index as usize, sequence), Arrival::Next);
+                let (mut actor, sequence) =
+                    (log.image.get_actor_mut(slot), SequenceNumber::FIRST.add_count(step));
+                let arrival =
+                    actor.get_inbound_mut().classify_arrival(pair_index as usize, sequence);
+                assert_eq!(arrival, Arrival::Next);
                 mailbox.envelopes.push_back(Envelope { section: 0, offset: step, pair_index });
             };
 
@@ -124,7 +124,7 @@ mod tests {
         let (mut search, mut indexes, mut total_depth) = (VoteSearch::default(), Vec::new(), 0);
         for step in 0..STEP_COUNT {
             receive_vote(&mut log, &mut mailbox, 2, step);
-            search.find_oldest_votes(&mut mailbox, &log.image.actors[slot as usize], &mut indexes);
+            search.find_oldest_votes(&mut mailbox, log.image.get_actor(slot), &mut indexes);
             let length = mailbox.get_length() as u32;
             total_depth += indexes.iter().map(|index| (length - index).min(*index)).sum::<u32>();
             indexes.sort_unstable();
