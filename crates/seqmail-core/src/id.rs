@@ -217,6 +217,26 @@ impl fmt::Display for SequenceNumber {
     }
 }
 
+/// Numbers a step actor's steps, from 0. The public API and the stored formats use `u64`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct StepNumber(pub u64);
+
+impl StepNumber {
+    pub const FIRST: Self = Self(0);
+
+    /// Returns the step that is `count` after this one. It saturates.
+    #[inline(always)]
+    pub fn add_count(self, count: u32) -> Self {
+        Self(self.0.saturating_add(count.into()))
+    }
+}
+
+impl fmt::Display for StepNumber {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
 /// One connection of a node or client. Allocated by the state machine and never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);

@@ -13,7 +13,7 @@ use std::ops::{Range, RangeInclusive};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{ActorRecord, Queue};
-use crate::id::{ActorId, GroupId};
+use crate::id::{ActorId, GroupId, SequenceNumber};
 use crate::turn::{Application, StepProgress, Vote, VoteSource, VoteStep, VoteSummary};
 
 #[derive(Default)]
@@ -101,7 +101,8 @@ impl VoteGraph {
         let vertex = &mut self.vertices[recipient as usize];
         let (next_step, vote) = (vertex.progress.next_step, Vote { step: last.step, value: None });
         let base_count = self.base_counts.get(&(voter_id, vertex.id)).copied();
-        let end_step = (vote.get_step(last.sequence, base_count))
+        let end_step = (vote.get_step(SequenceNumber(last.sequence), base_count))
+            .map(|step| step.0)
             .map_or(next_step.saturating_add(count), |step| step.saturating_add(1));
         let count = count.min(end_step.saturating_sub(next_step));
         if count > 0 {

@@ -39,7 +39,7 @@ use self::clock_offsets::ClockOffsets;
 use self::pair_counters::{InboundPairs, OutboundPairs};
 use crate::format::DecodeError;
 use crate::format::chunk::ChunkView;
-use crate::id::{ActorId, Position, SequenceNumber};
+use crate::id::{ActorId, Position, RecordIndex, SequenceNumber};
 
 use crate::turn::{EdgeHistory, StepProgress, VoteHistory};
 
@@ -78,20 +78,20 @@ pub(crate) struct ActorImage {
     /// `None` until a turn is recorded.
     pub state: Option<SavedState>,
     /// At least the index of the last record that changed the actor.
-    modified_index: u64,
+    modified_index: RecordIndex,
 }
 
 /// Orders chunks by the record that created them, which is the order of their sequence numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ChunkId {
-    pub index: u64,
+    pub index: RecordIndex,
     /// 0 for the record's sends; higher for its parked messages.
     pub ordinal: u32,
 }
 
 struct Chunk {
     bytes: Bytes,
-    modified_index: u64,
+    modified_index: RecordIndex,
 }
 
 impl ActorImage {
@@ -137,8 +137,16 @@ impl ShardImage {
             + self.actors.iter().map(get_actor_bytes).sum::<usize>()
     }
 
+    /// Iterates over all chunks, in order.
+    pub fn iter_chunks(&self) -> impl Iterator<Item = (ChunkId, &Bytes)> {
+        self.iter_chunks_from(RecordIndex::default())
+    }
+
     /// Iterates, in order, over the chunks of the records from `first_index` onward.
-    pub fn iter_chunks(&self, first_index: u64) -> impl Iterator<Item = (ChunkId, &Bytes)> {
+    pub fn iter_chunks_from(
+        &self,
+        first_index: RecordIndex,
+    ) -> impl Iterator<Item = (ChunkId, &Bytes)> {
         let first = ChunkId { index: first_index, ordinal: 0 };
         self.chunks.range(first..).map(|(id, chunk)| (*id, &chunk.bytes))
     }
@@ -155,7 +163,7 @@ impl ShardImage {
         }
     }
 
-    fn put_chunk(&mut self, id: ChunkId, bytes: Bytes, modified_index: u64) {
+    fn put_chunk(&mut self, id: ChunkId, bytes: Bytes, modified_index: RecordIndex) {
         self.remove_chunk(id);
         *self.get_chunk_total(id) += bytes.len();
         self.chunks.insert(id, Chunk { bytes, modified_index });

@@ -11,7 +11,7 @@ use super::state::IndexRange;
 use super::{ActorImage, ChunkId, ClockOffsets, ShardImage, TimerSet};
 use crate::format::codec::{Reader, Writer};
 use crate::format::{DecodeError, append_value};
-use crate::id::{Position, SequenceNumber, Slot};
+use crate::id::{Position, RecordIndex, SequenceNumber, Slot};
 
 use crate::prefetch::prefetch;
 use crate::turn::{SendSource, Timer};
@@ -174,12 +174,12 @@ pub(super) fn write_retain_chunks(
 }
 
 fn write_chunk_id(buffer: &mut Vec<u8>, id: ChunkId) {
-    buffer.write_varint(id.index);
+    buffer.write_varint(id.index.0);
     buffer.write_varint(id.ordinal.into());
 }
 
 fn read_chunk_id(reader: &mut Reader<'_>) -> Result<ChunkId, DecodeError> {
-    Ok(ChunkId { index: reader.read_varint()?, ordinal: reader.read_integer()? })
+    Ok(ChunkId { index: RecordIndex(reader.read_varint()?), ordinal: reader.read_integer()? })
 }
 
 impl ShardImage {
@@ -221,7 +221,10 @@ impl ShardImage {
         end: Position,
         operations: &Bytes,
     ) -> Result<(), DecodeError> {
-        let range = IndexRange { base_index: self.position.index, end_index: end.index };
+        let range = IndexRange {
+            base_index: self.position.get_record_index(),
+            end_index: end.get_record_index(),
+        };
         let (mut reader, mut next_slot) = (Reader::new(operations), 0);
         while !reader.is_empty() {
             match reader.read_byte()? {
@@ -239,7 +242,7 @@ impl ShardImage {
                     }
                     let actor =
                         self.actors.get_mut(slot.to_index()).ok_or(DecodeError("unknown slot"))?;
-                    actor.modified_index = end.index;
+                    actor.modified_index = range.end_index;
                     match tag {
                         STATE => {
                             actor.state.get_or_insert_default().patch(range, slot.0, &mut reader)?
@@ -255,7 +258,7 @@ impl ShardImage {
                     } else {
                         Bytes::copy_from_slice(bytes)
                     };
-                    self.put_chunk(id, bytes, end.index);
+                    self.put_chunk(id, bytes, range.end_index);
                 }
                 REMOVE_CHUNK => self.remove_chunk(read_chunk_id(&mut reader)?),
                 RETAIN_CHUNKS => {

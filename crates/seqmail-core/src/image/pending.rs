@@ -63,6 +63,6 @@ impl PendingTransfer {
 
 impl ShardImage {
     fn find_unchanged_chunk(&self, id: ChunkId, since: Position) -> Option<&Chunk> {
-        self.chunks.get(&id).filter(|chunk| chunk.modified_index <= since.index)
+        self.chunks.get(&id).filter(|chunk| chunk.modified_index <= since.get_record_index())
     }
 }

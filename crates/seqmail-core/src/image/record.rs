@@ -283,7 +283,7 @@ impl ShardLog {
     ) {
         self.request_commit();
         let range = IndexRange {
-            base_index: self.image.position.index,
+            base_index: self.image.position.get_record_index(),
             end_index: self.image.get_open_index(),
         };
         let actor = self.image.modify_actor(slot);
@@ -382,12 +382,13 @@ impl ShardLog {
     /// Closes the open record, which may be empty, as the next record of `epoch`.
     pub fn seal_record(&mut self, epoch: Epoch) -> Update {
         let base = self.image.position;
-        let end = Position { epoch, index: self.image.get_open_index() };
+        let index = self.image.get_open_index();
+        let end = Position { epoch, index: index.0 };
         let chunk = freeze_buffer(self.outbox_chunk.finish(), &mut self.size_hints.chunk_bytes);
         if !chunk.is_empty() {
-            let id = ChunkId { index: end.index, ordinal: 0 };
+            let id = ChunkId { index, ordinal: 0 };
             write_put_chunk(&mut self.operations, id, chunk.len());
-            self.image.put_chunk(id, chunk.clone(), end.index);
+            self.image.put_chunk(id, chunk.clone(), index);
         }
         let operations =
             freeze_buffer(mem::take(&mut self.operations), &mut self.size_hints.operation_bytes);
@@ -452,8 +453,8 @@ impl ActorImage {
 
 impl ShardImage {
     #[inline]
-    fn get_open_index(&self) -> u64 {
-        self.position.index + 1
+    fn get_open_index(&self) -> RecordIndex {
+        self.position.get_record_index().get_next()
     }
 
     #[inline]

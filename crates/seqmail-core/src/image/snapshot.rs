@@ -28,7 +28,7 @@ impl ShardSnapshot {
     /// `log` must have no open record. `copy_actors` must follow while `is_copying` holds.
     pub fn start(log: &mut ShardLog, content: SnapshotContent) -> Self {
         let copy = Some(log.image.start_actor_copy(content));
-        let chunks = log.image.iter_chunks(0).map(|(id, bytes)| (id.is_outbox(), bytes.clone()));
+        let chunks = log.image.iter_chunks().map(|(id, bytes)| (id.is_outbox(), bytes.clone()));
         Self { content, records: VecDeque::new(), copy, chunks: chunks.collect() }
     }
 
@@ -124,7 +124,7 @@ impl ShardImage {
     /// Returns the number of actors and deliveries. It reads every chunk.
     pub fn count_items(&self) -> u64 {
         let mut item_count = self.actors.len() as u64;
-        for (_, chunk) in self.iter_chunks(0) {
+        for (_, chunk) in self.iter_chunks() {
             ChunkView::parse_valid(chunk).visit_deliveries(|_, _, _| item_count += 1);
         }
         item_count

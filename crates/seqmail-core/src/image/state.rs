@@ -12,6 +12,7 @@ use bytes::Bytes;
 use crate::format::DecodeError;
 use crate::format::codec::Reader;
 use crate::format::patch::{apply_patches, validate_patches};
+use crate::id::RecordIndex;
 use crate::prefetch::{prefetch, prefetch_range};
 
 /// A smaller state is patched at once, and is copied whole into a delta.
@@ -31,19 +32,19 @@ pub(crate) struct LoggedState {
     /// Encoded patch lists, oldest first.
     patches: Vec<u8>,
     /// The record index and the length of each list.
-    entries: VecDeque<(u64, u32)>,
+    entries: VecDeque<(RecordIndex, u32)>,
     /// The lists before this offset are applied to `bytes`.
     applied_offset: usize,
     /// The log has every change after this record.
-    floor_index: u64,
+    floor_index: RecordIndex,
     state_length: usize,
 }
 
 /// The records that an update covers: those after `base_index`, up to `end_index`.
 #[derive(Clone, Copy)]
 pub(super) struct IndexRange {
-    pub base_index: u64,
-    pub end_index: u64,
+    pub base_index: RecordIndex,
+    pub end_index: RecordIndex,
 }
 
 struct SharedBytes(Arc<Vec<u8>>);
@@ -109,7 +110,7 @@ impl SavedState {
     }
 
     /// Returns the patch lists of the records after `base_index`, if the log still has them.
-    pub(super) fn get_patches_after(&self, base_index: u64) -> Option<&[u8]> {
+    pub(super) fn get_patches_after(&self, base_index: RecordIndex) -> Option<&[u8]> {
         let Self::Logged(state) = self else { return None };
         let newer = state.entries.iter().rev().take_while(|(index, _)| *index > base_index);
         let length: usize = newer.map(|(_, length)| *length as usize).sum();
@@ -159,7 +160,7 @@ impl LoggedState {
         let patches = &input[..input.len() - reader.get_remainder().len()];
         self.patches.extend_from_slice(patches);
         self.entries.push_back((range.end_index, patches.len() as u32));
-        if range.base_index + 1 != range.end_index {
+        if range.base_index.get_next() != range.end_index {
             // A delta does not say which of its records made which change.
             self.floor_index = range.end_index;
         }

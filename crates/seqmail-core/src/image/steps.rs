@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use super::operation::{END_VOTERS, VOTE_HISTORY, VOTE_SUMMARY};
 use super::{ActorImage, ShardLog};
-use crate::id::Slot;
+use crate::id::{Slot, StepNumber};
 use crate::prefetch::prefetch;
 use crate::turn::{InitialVotes, StepProgress, TurnContext, VoteHistory, VoteSummary, VoterKind};
 
@@ -43,8 +43,8 @@ impl ActorImage {
     }
 
     /// Returns the step after the last one that has taken a vote of the pair.
-    pub fn get_voter_end(&self, pair_index: usize, is_voter: bool) -> u64 {
-        match self.get_step_progress() {
+    pub fn get_voter_end(&self, pair_index: usize, is_voter: bool) -> StepNumber {
+        StepNumber(match self.get_step_progress() {
             Some(progress) if is_voter && progress.next_step > progress.voters_step => {
                 progress.next_step
             }
@@ -52,7 +52,7 @@ impl ActorImage {
                 let voter_ends = &self.get_vote_history().voter_ends;
                 voter_ends.get(&self.inbound.get_peer(pair_index)).copied().unwrap_or(0)
             }
-        }
+        })
     }
 
     pub(super) fn end_voters(&mut self, step: u64) {
@@ -67,8 +67,8 @@ impl ActorImage {
     }
 
     #[inline(always)]
-    pub fn get_next_step(&self) -> Option<u64> {
-        self.get_step_progress().map(|progress| progress.next_step)
+    pub fn get_next_step(&self) -> Option<StepNumber> {
+        self.get_step_progress().map(|progress| StepNumber(progress.next_step))
     }
 
     #[inline(always)]
@@ -84,19 +84,19 @@ impl ActorImage {
     }
 
     /// Returns the next step or, if that is unknown, the most votes of any voter.
-    pub fn estimate_next_step(&self) -> u64 {
+    pub fn estimate_next_step(&self) -> StepNumber {
         let counts = self.voters.iter().map(|index| {
             let (history, index) = (self.get_vote_history(), *index as usize);
             history
                 .count_votes(self.inbound.get_peer(index), self.inbound.get_last_recorded(index).0)
         });
-        self.get_next_step().or_else(|| counts.max()).unwrap_or(0)
+        self.get_next_step().or_else(|| counts.max().map(StepNumber)).unwrap_or(StepNumber::FIRST)
     }
 
     /// Returns the number, from 1, of the vote that the next step needs from a voter.
     pub fn get_awaited_vote(&self, pair_index: usize) -> u64 {
         self.get_next_step()
-            .unwrap_or_else(|| self.inbound.get_last_recorded(pair_index).0)
+            .map_or_else(|| self.inbound.get_last_recorded(pair_index).0, |step| step.0)
             .saturating_add(1)
     }
 }

@@ -87,7 +87,7 @@ fn describe_image(image: &ShardImage) -> String {
         )
     };
     let actors: Vec<_> = image.actors.iter().map(describe_actor).collect();
-    let chunks: Vec<_> = image.iter_chunks(0).collect();
+    let chunks: Vec<_> = image.iter_chunks().collect();
     format!("{:?}", (image.position, actors, chunks, image.outbox_bytes, image.inbox_bytes))
 }
 
@@ -145,7 +145,7 @@ fn record_step(log: &mut ShardLog, states: &mut [Vec<u8>], step: Step) {
             log.add_inbox_chunk(chunk.finish().into());
         }
         Step::ReleaseOldestChunk => {
-            let oldest: Option<ChunkId> = log.image.iter_chunks(0).map(|(id, _)| id).next();
+            let oldest: Option<ChunkId> = log.image.iter_chunks().map(|(id, _)| id).next();
             oldest.into_iter().for_each(|id| log.remove_chunk(id));
         }
         Step::Seal { .. } => {}

@@ -40,7 +40,8 @@ impl ShardImage {
     pub(super) fn start_transfer(&self, replica_position: Position) -> PendingTransfer {
         let base = Some(replica_position)
             .filter(|base| *base != Position::default() && self.has_ancestor(*base));
-        let is_changed = |modified_index| base.is_none_or(|base| modified_index > base.index);
+        let is_changed =
+            |modified_index| base.is_none_or(|base| modified_index > base.get_record_index());
         let mut writer = TransferWriter::default();
         for (slot, actor) in Slot::enumerate(&self.actors) {
             if is_changed(actor.modified_index) {
@@ -97,8 +98,9 @@ impl TransferWriter {
             }
         });
         let Some(state) = &actor.state else { return };
-        let patches =
-            base.and_then(|base| state.get_patches_after(base.index)).unwrap_or_else(|| {
+        let patches = base
+            .and_then(|base| state.get_patches_after(base.get_record_index()))
+            .unwrap_or_else(|| {
                 self.write_base(slot, state);
                 state.get_parts().1
             });

@@ -56,7 +56,7 @@ pub(super) fn allows_turns(table: Option<&Table>, batch: &mut TurnBatch, log: &S
             let actor = log.image.get_actor(turn.owner.slot);
             !turn.is_step
                 || planted_bug!(StepSurvivesFreeze)
-                || limits.value.allows_step(actor.id.group, || actor.estimate_next_step())
+                || limits.value.allows_step(actor.id.group, || actor.estimate_next_step().0)
         }
     };
     run.is_running() && (limits.value.is_unlimited() || batch.get_turns().iter().all(allows_turn))

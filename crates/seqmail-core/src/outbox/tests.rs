@@ -15,7 +15,7 @@ use crate::format::message::{DELIVERY_OVERHEAD_BYTES, Message};
 use crate::format::peer::{Hold, LaneMessage};
 use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::frame::{Frame, FramePart};
-use crate::id::{ActorId, Epoch, NodeId, SequenceNumber, ShardId};
+use crate::id::{ActorId, Epoch, NodeId, RecordIndex, SequenceNumber, ShardId};
 use crate::image::ChunkId;
 use crate::io::MAX_FRAME_BYTES;
 use crate::link::tests::build_links;
@@ -56,7 +56,7 @@ impl Fixture {
             let payload = &vec![number as u8; *length];
             writer.write_message(Message { actor: ActorId::default(), payload }, tags);
         }
-        let origin = (ShardId(0), ChunkId { index: 1, ordinal: 0 });
+        let origin = (ShardId(0), ChunkId { index: RecordIndex(1), ordinal: 0 });
         self.chunks.insert(Instant(0), origin, writer.finish().into(), &self.shard_map)
     }
 
@@ -242,7 +242,7 @@ fn route_that_opens_or_closes_pairs_is_never_named() {
                 DeliveryTag::new(ActorId { group: 1, key: key.into() }, SequenceNumber(index), kind)
             });
             writer.write_message(Message { actor: ActorId::default(), payload: &[] }, tags);
-            let origin = (ShardId(0), ChunkId { index, ordinal: 0 });
+            let origin = (ShardId(0), ChunkId { index: RecordIndex(index), ordinal: 0 });
             chunks.insert(Instant(0), origin, writer.finish().into(), &shard_map)
         });
         assert_eq!(chunks.get_route(repeated).name.is_some(), kind == DeliveryKind::Next);
@@ -267,7 +267,7 @@ fn largest_messages_to_many_shards_of_a_node_fit_frames() {
             message,
             [DeliveryTag::new(recipient, SequenceNumber(1), DeliveryKind::Next)],
         );
-        let origin = (shard, ChunkId { index: 1, ordinal: 0 });
+        let origin = (shard, ChunkId { index: RecordIndex(1), ordinal: 0 });
         outbox.add_chunk(Instant(0), origin, &writer.finish().into(), &shard_map);
     }
     let mut message_count = 0;
@@ -312,7 +312,7 @@ fn ack_counts_only_for_its_own_opening_of_the_lane() {
     let mut writer = ChunkWriter::default();
     let tag = DeliveryTag::new(ActorId { group: 1, key: 0 }, SequenceNumber(1), DeliveryKind::Next);
     writer.write_message(Message { actor: ActorId::default(), payload: &[0] }, [tag]);
-    let origin = (shard, ChunkId { index: 1, ordinal: 0 });
+    let origin = (shard, ChunkId { index: RecordIndex(1), ordinal: 0 });
     outbox.add_chunk(Instant(0), origin, &writer.finish().into(), &Fixture::new(1).shard_map);
     outbox.transmit(&mut links, config.node_id);
     let open_id = outbox.lanes[0].id.unwrap();

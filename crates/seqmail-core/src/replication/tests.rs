@@ -8,7 +8,7 @@ use crate::config::{Limits, NodeConfig, Timeouts};
 use crate::format::encode_value;
 use crate::format::handshake::NodeHello;
 use crate::format::peer::{ReplicationMessage, ShardReport};
-use crate::id::{Epoch, Incarnation, NodeId, Position, ShardId};
+use crate::id::{Epoch, Incarnation, NodeId, Position, RecordIndex, ShardId};
 use crate::image::{ChunkId, ShardImage};
 use crate::placement::{Table, build_genesis_table};
 use crate::rate_limit::RateLimit;
@@ -123,7 +123,7 @@ impl Fixture {
 
     /// Adds two outbox chunks in one sealed record.
     fn add_chunks(&mut self) -> [ChunkId; 2] {
-        let ids = [1, 2].map(|index| ChunkId { index, ordinal: 0 });
+        let ids = [1, 2].map(|index| ChunkId { index: RecordIndex(index), ordinal: 0 });
         for id in ids {
             self.replica.copy.log.put_chunk(id, vec![1; CHUNK_BYTES].into());
         }
@@ -178,7 +178,7 @@ impl Fixture {
     fn recover_chunk_lengths(&self) -> Vec<usize> {
         let segments = vec![self.segment.clone().into()];
         let (_, recovered) = Storage::recover(&self.config, segments).unwrap();
-        recovered.images[&SHARD].iter_chunks(0).map(|(_, bytes)| bytes.len()).collect()
+        recovered.images[&SHARD].iter_chunks().map(|(_, bytes)| bytes.len()).collect()
     }
 }
 

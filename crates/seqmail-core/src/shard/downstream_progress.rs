@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::delays::get_overdue_time;
 use super::{PacingProperties, ShardHost};
 use crate::format::peer::PacingProperty;
-use crate::id::GroupId;
+use crate::id::{GroupId, StepNumber};
 use crate::image::{ActorImage, ShardLog};
 use crate::time::Instant;
 use crate::turn::Application;
@@ -18,7 +18,7 @@ use crate::turn::Application;
 pub(crate) struct DownstreamProgress {
     /// For each group, by step number: the least idle time of the actors that have yet to run that
     /// step, in the other groups that depend on its votes.
-    idle_times: BTreeMap<GroupId, BTreeMap<u64, Duration>>,
+    idle_times: BTreeMap<GroupId, BTreeMap<StepNumber, Duration>>,
     /// The groups whose votes reach an actor with a step rate.
     rate_limited_groups: BTreeSet<GroupId>,
     /// The groups that vote on a timer's schedule, and the reductions that pass their votes on.

@@ -41,7 +41,7 @@ impl ShardHost {
         recipients.sort_unstable();
         let get_peer = |index: usize| actor.inbound.get_peer(index);
         let step = runtime.step.as_deref().map(|step| StepInspection {
-            next_step: actor.estimate_next_step(),
+            next_step: actor.estimate_next_step().0,
             voters: actor.voters.iter().map(|index| get_peer(*index as usize)).collect(),
             missing_voters: iter_missing_pairs(actor).map(get_peer).collect(),
             wait_time: self.get_wait_time(now.monotonic, step),

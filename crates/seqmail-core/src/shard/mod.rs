@@ -224,9 +224,9 @@ impl ShardHost {
         };
         let last_index = committed_index.min(self.get_publishable_index(now));
         if self.next_routed_index <= last_index {
-            let chunks = log.image.iter_chunks(self.next_routed_index.0);
+            let chunks = log.image.iter_chunks_from(self.next_routed_index);
             let chunks = chunks
-                .take_while(|(id, _)| RecordIndex(id.index) <= last_index)
+                .take_while(|(id, _)| id.index <= last_index)
                 .filter(|(id, _)| id.is_outbox());
             for (id, bytes) in chunks {
                 outbox.add_chunk(now, (self.shard, id), bytes, shard_map);

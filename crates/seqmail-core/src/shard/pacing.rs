@@ -52,7 +52,7 @@ impl<'a> SendCredit<'a> {
     /// Updates the wait of a step that is due, and returns whether it may run.
     #[inline]
     pub(super) fn poll_step_room(self, actor: &ActorImage, blockers: &mut Blockers) -> bool {
-        if !self.admission.run_limits.allows_step(actor.id.group, || actor.estimate_next_step()) {
+        if !self.admission.run_limits.allows_step(actor.id.group, || actor.estimate_next_step().0) {
             return false;
         }
         blockers.update_wait(TurnKind::Step, actor.id, self.iter_recipients(actor), self.admission);

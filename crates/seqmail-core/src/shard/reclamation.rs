@@ -305,7 +305,7 @@ impl ShardHost {
             distances_by_recipient.insert(recipient, distances);
         }
         for id in chunk_ids {
-            let stored = log.image.iter_chunks(id.index).find(|(other, _)| *other == id);
+            let stored = log.image.iter_chunks_from(id.index).find(|(other, _)| *other == id);
             let (_, stored) = stored.expect("a parked message is in the image");
             let (mut deliveries, mut chunk) = (Vec::new(), ChunkWriter::default());
             ChunkView::parse_valid(stored).visit_deliveries(|message, offset, tag| {

@@ -7,7 +7,7 @@
 use super::ShardHost;
 use crate::config::Limits;
 use crate::format::message::Message;
-use crate::id::{SequenceNumber, Slot};
+use crate::id::{SequenceNumber, Slot, StepNumber};
 use crate::image::{ActorImage, ShardLog};
 use crate::turn::{TurnContext, Vote, VoteStep};
 
@@ -44,12 +44,12 @@ impl VoteScan {
         vote: Vote<'_>,
         sequence: SequenceNumber,
         pending_count: u32,
-        next_step: u64,
+        next_step: StepNumber,
         find_base_count: impl FnOnce() -> Option<u64>,
     ) {
         let needs_base = self.has_base_counts && vote.step.get_number().is_none();
         let base_count = needs_base.then(find_base_count).flatten();
-        let expected = next_step.wrapping_add(pending_count.into()).wrapping_sub(1);
+        let expected = next_step.add_count(pending_count - 1);
         let is_regular = |step| {
             if self.has_no_voters {
                 step >= next_step
@@ -58,7 +58,7 @@ impl VoteScan {
             }
         };
         self.is_due |= vote.step == VoteStep::Unknown
-            || !vote.get_step(sequence.0, base_count).is_none_or(is_regular);
+            || !vote.get_step(sequence, base_count).is_none_or(is_regular);
     }
 }
 
@@ -79,7 +79,7 @@ impl ShardHost {
         if state.count_earlier_messages(actor) > 0 {
             return Ok(());
         }
-        let Some(progress) = actor.get_step_progress() else {
+        let Some(next_step) = actor.get_next_step() else {
             state.scan.is_due = false;
             return Ok(());
         };
@@ -88,8 +88,7 @@ impl ShardHost {
         let has_fixed_voters =
             self.application.is_reduction(actor.id.group) && !actor.voters.is_empty();
         let base_counts = &actor.get_vote_history().base_counts;
-        let (next_step, mut stale_indexes, mut has_irregular_vote) =
-            (progress.next_step, Vec::new(), false);
+        let (mut stale_indexes, mut has_irregular_vote) = (Vec::new(), false);
         let mailbox = runtime.inputs.open_mailbox();
         for (index, envelope) in (0..).zip(&mailbox.envelopes) {
             let section = &self.inbox.sections[envelope.section as usize];
@@ -111,9 +110,9 @@ impl ShardHost {
                 .inbound
                 .get_last_recorded(envelope.pair_index as usize)
                 .add_count(pair.stale_count + pair.kept_count + 1);
-            let expected = next_step.saturating_add(pair.kept_count.into());
+            let expected = next_step.add_count(pair.kept_count);
             let step =
-                vote.get_step(sequence.0, base_counts.get(&voter).copied()).unwrap_or(expected);
+                vote.get_step(sequence, base_counts.get(&voter).copied()).unwrap_or(expected);
             if pair.kept_count == 0 && step < next_step {
                 if !vote.has_certain_step() {
                     return Err(format!(

@@ -10,13 +10,13 @@ use rustc_hash::FxHashMap;
 
 use super::ShardHost;
 use super::scheduler::TurnState;
-use crate::id::{GroupId, Slot};
+use crate::id::{GroupId, Slot, StepNumber};
 use crate::image::ShardLog;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct CohortId {
     pub group: GroupId,
-    pub step: u64,
+    pub step: StepNumber,
 }
 
 #[derive(Default)]
@@ -167,8 +167,8 @@ impl ShardHost {
 mod tests {
     use super::*;
 
-    const FIRST: CohortId = CohortId { group: 1, step: 1 };
-    const SECOND: CohortId = CohortId { group: 1, step: 2 };
+    const FIRST: CohortId = CohortId { group: 1, step: StepNumber(1) };
+    const SECOND: CohortId = CohortId { group: 1, step: StepNumber(2) };
 
     fn build_three_members() -> StepCohorts {
         let mut cohorts = StepCohorts::default();

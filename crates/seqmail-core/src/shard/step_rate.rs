@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use super::ShardHost;
-use crate::id::Slot;
+use crate::id::{Slot, StepNumber};
 use crate::image::ShardLog;
 use crate::time::WallTime;
 
@@ -18,7 +18,10 @@ impl ShardHost {
     pub fn defer_first_steps(&mut self, now: WallTime, log: &ShardLog) {
         for (slot, actor) in Slot::enumerate(log.image.iter_actors()) {
             let (runtime, period) = (&mut self.runtimes[slot], actor.get_step_period());
-            if runtime.step.is_some() && period > 0 && actor.get_next_step() > Some(0) {
+            if runtime.step.is_some()
+                && period > 0
+                && actor.get_next_step() > Some(StepNumber::FIRST)
+            {
                 runtime.schedule.started_at = now;
                 self.defer_next_step(slot, period);
             }

@@ -15,7 +15,7 @@ use super::stale_votes::VoteScan;
 use super::step_lag::{BacklogTrend, RateLag};
 use crate::config::PAIR_ALLOWANCE;
 use crate::format::message::Message;
-use crate::id::{GroupId, SequenceNumber};
+use crate::id::{GroupId, SequenceNumber, StepNumber};
 use crate::image::ActorImage;
 use crate::time::{Instant, WallTime};
 use crate::turn::{Group, Vote};
@@ -82,7 +82,7 @@ impl StepState {
         message: Message<'_>,
         sequence: SequenceNumber,
         pending_count: u32,
-        next_step: Option<u64>,
+        next_step: Option<StepNumber>,
         actor: &ActorImage,
     ) {
         if !self.is_voter_group(message.actor.group) {

@@ -13,7 +13,7 @@ use super::flow::{GROWTH_DELAY, get_growth_limit};
 use super::scheduler::TurnState;
 use crate::config::{Limits, NodeConfig, PAIR_ALLOWANCE};
 use crate::format::message::Message;
-use crate::id::{ActorId, Slot};
+use crate::id::{ActorId, Slot, StepNumber};
 use crate::image::{ActorImage, ShardLog};
 use crate::time::Instant;
 use crate::turn::{Application, Vote};
@@ -179,7 +179,9 @@ impl ShardHost {
 /// needs every vote from that step on, and a program controls all but a reduction's votes for one that
 /// has not started.
 fn may_be_unused(actor: &ActorImage, sender: ActorId, application: &Application) -> bool {
-    is_pruned(actor) || (actor.estimate_next_step() == 0 && application.is_reduction(sender.group))
+    is_pruned(actor)
+        || (actor.estimate_next_step() == StepNumber::FIRST
+            && application.is_reduction(sender.group))
 }
 
 fn is_pruned(actor: &ActorImage) -> bool {

@@ -4,6 +4,7 @@
 
 use crate::format::DecodeError;
 use crate::format::codec::{Reader, Writer};
+use crate::id::{SequenceNumber, StepNumber};
 
 /// The highest step number.
 pub const MAX_STEP: u64 = (1 << 62) - 1;
@@ -108,10 +109,15 @@ impl<'a> Vote<'a> {
     /// Returns the step of a vote that is message `sequence` of its pair, if it has one. `base_count`
     /// is the pair's entry in `VoteHistory::base_counts`.
     #[inline(always)]
-    pub(crate) fn get_step(self, sequence: u64, base_count: Option<u64>) -> Option<u64> {
-        let count_votes = |base_count: u64| sequence.saturating_sub(base_count.saturating_add(1));
+    pub(crate) fn get_step(
+        self,
+        sequence: SequenceNumber,
+        base_count: Option<u64>,
+    ) -> Option<StepNumber> {
+        let count_votes =
+            |base_count: u64| StepNumber(sequence.0.saturating_sub(base_count.saturating_add(1)));
         match self.step {
-            VoteStep::Exact(step) | VoteStep::Delayed { step, .. } => Some(step),
+            VoteStep::Exact(step) | VoteStep::Delayed { step, .. } => Some(StepNumber(step)),
             VoteStep::Counted | VoteStep::Initial => Some(count_votes(base_count.unwrap_or(0))),
             VoteStep::Unknown => base_count.map(count_votes),
             VoteStep::Any => None,

@@ -109,7 +109,7 @@ impl StepWait {
         self.timeout_count += 1;
         self.timed_out_at = now;
         let is_same_stall = |last: CohortId| {
-            last.group == id.group && last.step.wrapping_sub(id.step) < STALL_STEP_COUNT
+            last.group == id.group && last.step.0.wrapping_sub(id.step.0) < STALL_STEP_COUNT
         };
         if self.penalized_cohort.is_some_and(is_same_stall) {
             return;
@@ -128,6 +128,7 @@ impl StepWait {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::id::StepNumber;
     use crate::node::schedule::tests::to_instant;
 
     const TIMEOUT: Duration = Duration::from_millis(40);
@@ -138,7 +139,7 @@ mod tests {
     fn run_steps(is_late: impl Fn(u64) -> bool) -> (f64, bool) {
         let (mut wait, mut now, mut was_suspended) = (StepWait::default(), Instant(0), false);
         let end = now + Duration::from_secs(100);
-        for id in (0..).map(|step| CohortId { group: 1, step }) {
+        for id in (0..).map(|step| CohortId { group: 1, step: StepNumber(step) }) {
             if now >= end {
                 break;
             }
@@ -148,7 +149,7 @@ mod tests {
                 continue;
             }
             wait.add_cohort(id, now + TIMEOUT);
-            if is_late(id.step) {
+            if is_late(id.step.0) {
                 assert_eq!(wait.take_due_cohorts(now, TIMEOUT, |_| true), []);
                 now = wait.get_deadline();
                 assert_eq!(wait.take_due_cohorts(now, TIMEOUT, |_| true), [id]);
@@ -174,7 +175,7 @@ mod tests {
     fn repeated_timeouts_of_one_stall_do_not_suspend_the_holding() {
         let mut wait = StepWait::default();
         for step in [7, 8].repeat(20) {
-            wait.record_timeout(Instant(0), CohortId { group: 1, step }, TIMEOUT);
+            wait.record_timeout(Instant(0), CohortId { group: 1, step: StepNumber(step) }, TIMEOUT);
         }
         assert_eq!((wait.penalty, wait.suspended_until), (2 * TIMEOUT_PENALTY, Instant(0)));
     }
@@ -190,7 +191,7 @@ mod tests {
             wait.record_step(to_instant(milliseconds), (ShardId(0), Slot(slot)));
         }
         assert_eq!(list_timeouts(&wait), [40, 100, 215]);
-        wait.record_timeout(to_instant(400), CohortId { group: 1, step: 2 }, TIMEOUT);
+        wait.record_timeout(to_instant(400), CohortId { group: 1, step: StepNumber(2) }, TIMEOUT);
         wait.record_step(to_instant(400), (ShardId(0), Slot(0)));
         assert_eq!(list_timeouts(&wait), [40, 100, 215]);
         wait.record_step(to_instant(900), (ShardId(0), Slot(0)));
@@ -199,7 +200,7 @@ mod tests {
 
     #[test]
     fn timeout_of_zero_releases_an_incomplete_cohort_without_a_penalty() {
-        let (mut wait, id) = (StepWait::default(), CohortId { group: 1, step: 7 });
+        let (mut wait, id) = (StepWait::default(), CohortId { group: 1, step: StepNumber(7) });
         wait.add_cohort(id, Instant::NEVER);
         assert_eq!(wait.take_due_cohorts(Instant(0), Duration::ZERO, |_| true), [id]);
         assert_eq!((wait.penalty, wait.get_deadline()), (0, Instant::NEVER));

@@ -1,8 +1,9 @@
 //! The waits of a whole round. The submodules test each wait by itself.
 
 use super::*;
+use crate::id::StepNumber;
 
-const COHORT: CohortId = CohortId { group: 1, step: 1 };
+const COHORT: CohortId = CohortId { group: 1, step: StepNumber(1) };
 
 pub(super) fn to_instant(milliseconds: u64) -> Instant {
     Instant(milliseconds * 1000)

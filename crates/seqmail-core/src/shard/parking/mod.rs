@@ -276,7 +276,7 @@ impl ShardHost {
 
     /// Refills the mailboxes at takeover, with the parked messages that have no recorded receipt.
     pub(super) fn load_parked_messages(&mut self, now: Instant, log: &mut ShardLog) {
-        let parked = log.image.iter_chunks(0).filter(|(id, _)| !id.is_outbox());
+        let parked = log.image.iter_chunks().filter(|(id, _)| !id.is_outbox());
         let mut closes = Vec::new();
         for (id, bytes) in parked.map(|(id, bytes)| (id, bytes.clone())).collect::<Vec<_>>() {
             let section = self.inbox.sections.vacant_key() as SectionKey;
