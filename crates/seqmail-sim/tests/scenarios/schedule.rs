@@ -167,16 +167,17 @@ fn steps_with_full_buffers_wait_for_commits_and_for_no_timeout() {
     for buffer_index in 0..3 {
         let build_config = |seed| {
             let mut config = shrink_buffer(build_five_machines(seed), buffer_index);
-            config.workload.step_graph = build_mesh(seed, 22).workload.step_graph;
+            config.workload.step_graph = build_mesh(seed, 52).workload.step_graph;
             config
         };
         assert_scenario(build_config, |world| {
             world.create_cluster()?;
             world.start_steps();
             let start = run_steps(world, 10)?;
-            let step_time = (run_steps(world, 20)? - start) / 10;
-            // The 180 votes of a step pass one at a time through each buffer.
-            assert!(step_time < millis(100), "{step_time:?}");
+            let step_time = (run_steps(world, 50)? - start) / 40;
+            // The 180 votes of a step pass one at a time through each buffer. A single step takes
+            // 10 to 200 ms, so the mean needs many.
+            assert!(step_time < millis(85), "{step_time:?}");
             world.check_convergence()
         });
     }
