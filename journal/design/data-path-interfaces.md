@@ -56,6 +56,15 @@ Two first guesses were wrong:
 ## Evidence
 
 The simulator's digest of seeds 0..200 was equal before and after in the default, `--steps` and `--checkpoints` modes.
+The simulator's 45 planted bugs are still caught, none of them by a new assertion.
+
+Millions of votes for a CPU-second, in alternating release runs of `seqmail bench --nodes 4` on four cores of a busy host. Equal runs
+differ by up to 30%, so these exclude only a large change.
+
+| Profile | Before | After |
+|-|-|-|
+| `random` | 1.53, 1.61, 1.56 | 1.69, 1.76, 1.76 |
+| `lock-step` | 2.09, 2.39, 2.11, 1.83, 2.15, 2.31, 1.95 | 1.98, 2.01, 2.00, 2.09, 2.00, 2.10, 2.35 |
 
 ## What remains
 
