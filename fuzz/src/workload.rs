@@ -32,6 +32,7 @@ pub fn build_application() -> Application {
         voter_groups,
         typed_voter_groups: Vec::new(),
         is_reduction: false,
+        read_step_count: None,
         batch_handler: None,
         load: Box::new(|key, saved: Option<&[u8]>| {
             let initial_state = || vec![0; if key == LARGE_KEY { 4200 } else { 16 }];

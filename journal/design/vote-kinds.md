@@ -18,9 +18,13 @@ its kind, and two an old actor that ran steps without numbers. A shard never see
 | More inference in each shard | The earlier state. Nine fixes left those seven cases, and every sending turn looked up a record of its sends. |
 | Freeze the relation, and change it only in a restore | Chosen. A restore reads both ends of every pair while nothing runs. It adds nothing to a turn. |
 
-The record is in the data directory, the handshake, the checkpoint's manifest and a restore's table. Each keeps the types that the code no longer
+The record is in the placement table, the data directory, the handshake and the checkpoint's manifest. Each keeps the types that the code no longer
 registers, or removing a type and adding it again would escape the check. The manifest is the union over all primaries, since an empty disk
 knows only its own code.
+
+The first design put it in the table only at a restore. A type that one node had registered was then forgotten with that node's disk, while
+its queued messages were replicated. A node now runs no turn until the controller has recorded its types. The table of an earlier release
+gets them once every shard has restarted, for the reason below.
 
 ## Old data
 
@@ -35,8 +39,14 @@ knows only its own code.
 ## `skip_to_step` as the remedy
 
 Wrong guess: that the call alone would do. A rewired cell has already voted for its next step, and after a skip its first vote in a step gets
-a lead of 0, which repeats that vote. The migration now stores each outbound vote count as votes before the first step. The skip keeps those
-beyond its step, and they give the lead. A wrong lead is an error at the recipient.
+a lead of 0, which repeats that vote. Second wrong guess: that the outbound counts beyond the step give the lead. They do only for an edge
+from step 0, and an independent test stalled a rewired ring. That inference is deleted: the actor declares a delay, or passes each step.
+
+The mistake behind this and two other finds was to treat the step at the upgrade as an actor's first step. `StepOrigin` now distinguishes them.
+After an upgrade no layer is detected, and a vote for an earlier step is an error, since that step has run and was not skipped. Only a later
+skip names steps as skipped. The enum replaces a `bool` of format 3, and has the same encoding for those two values.
+
+Equal counts do not prove that an actor was never rewired. A Python state has its step count, so the migration compares the two.
 
 A skip to step 0 changed no stored step number, so it did not start a scan of the votes that had arrived unchecked. It now does.
 

@@ -30,6 +30,10 @@ class Sensor:
             context.send(Address(Readout, 0), value)
         elif name == "vote":
             context.send_vote(Cell, [0], value)
+        elif name == "vote for selector":
+            context.send_vote(Selector, [0], value)
+        elif name == "vote for selector's step":
+            context.send_vote(Selector, [0], value, step=value)
         else:
             context.send_vote(Cell, [0], value, step=value)
 
@@ -46,6 +50,7 @@ class Cell:
         name, value = message
         if name == "skip":
             context.skip_to_step(len(self.steps))
+            context.set_vote_delay(Cell, 1)
         else:
             self.pause_step, self.is_rewired = value
             context.set_voters({Cell: [1 - self.key]})
@@ -59,6 +64,24 @@ class Cell:
             context.set_voters({})
         else:
             context.send_vote(Cell, [1 - self.key], len(self.steps))
+
+
+@app.actor(4, voter_groups=[1])
+class Selector:
+    """Its voter is sensor 0 in step 0, sensor 1 in step 1, and then both."""
+
+    def __init__(self, key: int) -> None:
+        self.steps: list[int] = []
+
+    def handle(self, context: Context, sender: Address, message: str) -> None:
+        if message == "skip":
+            context.skip_to_step(len(self.steps))
+        else:
+            context.set_voters({Sensor: [0]})
+
+    def handle_step(self, context: Context, votes: Batch) -> None:
+        self.steps.append(context.step)
+        context.set_voters({Sensor: [1] if len(self.steps) == 1 else [0, 1]})
 
 
 class ReadoutBase:

@@ -18,7 +18,7 @@ import pytest
 import fixture_application as fixture
 import old_steps_application as model
 from fixture_application import wait_until
-from old_steps_application import Cell, Readout, Sensor, app
+from old_steps_application import Cell, Readout, Selector, Sensor, app
 from process_support import list_children
 from seqmail import Address, Client
 from seqmail.testing import LocalCluster
@@ -111,7 +111,7 @@ def test_paused_actors_continue_after_skip_to_step(name: str, source: str, tmp_p
 
 @pytest.mark.parametrize("source", ["journals", "checkpoint"])
 @pytest.mark.parametrize(("name", "next_step"), [("rewired-1", 3), ("rewired-13", 5)])
-def test_rewired_actor_keeps_its_lead_after_skip_to_step(
+def test_rewired_actor_continues_with_its_declared_step_and_lead(
     name: str, next_step: int, source: str, tmp_path: Path
 ) -> None:
     with open_archive(name, source, tmp_path) as (_, client):
@@ -123,6 +123,18 @@ def test_rewired_actor_keeps_its_lead_after_skip_to_step(
         assert read_steps(client, 0) == [[0], *([step, step] for step in range(1, 9))]
         assert read_steps(client, 1) == [[step] for step in range(10)]
         client.audit()
+
+
+@pytest.mark.parametrize("source", ["journals", "checkpoint"])
+def test_rewired_actor_with_equal_vote_counts_has_an_unknown_step(
+    source: str, tmp_path: Path
+) -> None:
+    with open_archive("alternating-1", source, tmp_path) as (_, client):
+        wait_until(lambda: list_unknown_steps(client) == [0])
+        client.send(Address(Selector, 0), "skip")
+        for key in 0, 1:
+            client.send(Address(Sensor, key), ("vote for selector's step", 2))
+        wait_until(lambda: client.read(Address(Selector, 0)).steps == [0, 1, 2])
 
 
 def test_vote_of_an_actor_with_an_unknown_step_is_an_error(tmp_path: Path) -> None:

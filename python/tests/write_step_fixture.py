@@ -14,7 +14,7 @@ from pathlib import Path
 import fixture_application as fixture
 import old_steps_application as model
 from fixture_application import wait_until
-from old_steps_application import Cell, Sensor, app
+from old_steps_application import Cell, Selector, Sensor, app
 from seqmail import Address, Client
 
 
@@ -61,6 +61,12 @@ def write_actors(scenario: str, client: Client, is_continued: bool) -> None:
     if scenario == "queued":
         client.send(Address(Sensor, 0), ("send", 7))
         wait_until(client.get_failures)
+        return
+    if scenario == "alternating":
+        client.send(Address(Selector, 0), "start")
+        for key in 0, 1:
+            client.send(Address(Sensor, key), ("vote for selector", key))
+        wait_until(lambda: (it := client.read(Address(Selector, 0))) and it.steps == [0, 1])
         return
     is_rewired = scenario == "rewired"
     if not is_continued:

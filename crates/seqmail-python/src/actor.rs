@@ -77,6 +77,10 @@ impl ActorLoader for Loader {
         })
     }
 
+    fn read_step_count(&self, saved_state: &[u8]) -> Option<u64> {
+        ActorState::read_step_count(saved_state)
+    }
+
     fn render_state(&self, _: u64, saved_state: &[u8]) -> Result<serde_json::Value, CodecError> {
         render_as_json(|py| {
             let state = ActorState::load(py, self.get_type(), saved_state)?;

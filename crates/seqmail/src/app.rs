@@ -109,7 +109,7 @@ impl App {
             render_state: Arc::new(move |key, bytes| renderer.render_state(key, bytes)),
             build_group: Arc::new(move |voted_groups| {
                 let (loader, voted_groups) = (loader.clone(), Arc::<[_]>::from(voted_groups));
-                let batch_handler = build_batch_handler(loader.clone());
+                let (batch_handler, reader) = (build_batch_handler(loader.clone()), loader.clone());
                 let load = move |key, state: Option<&[u8]>| {
                     load_dynamic_behavior(&*loader, voted_groups.clone(), key, state)
                 };
@@ -118,6 +118,7 @@ impl App {
                     voter_groups: voter_groups.clone(),
                     typed_voter_groups: Vec::new(),
                     is_reduction: false,
+                    read_step_count: Some(Box::new(move |state| reader.read_step_count(state))),
                     load: Box::new(load),
                     batch_handler,
                 }
@@ -307,6 +308,7 @@ impl App {
                     voter_groups: voter_groups.to_vec(),
                     typed_voter_groups: Vec::new(),
                     is_reduction: false,
+                    read_step_count: None,
                     load: Box::new(move |key, state| load_behavior::<A>(role.clone(), key, state)),
                     batch_handler,
                 }

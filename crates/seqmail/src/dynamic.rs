@@ -26,6 +26,12 @@ pub trait ActorLoader: Send + Sync {
     /// See [`App::render_state`](crate::App::render_state).
     fn render_state(&self, key: u64, saved_state: &[u8]) -> Result<serde_json::Value, CodecError>;
 
+    /// Returns the number of completed steps, if `saved_state` has it. In the data of a release
+    /// without step numbers, an actor whose pairs' counts differ from it has an unknown step.
+    fn read_step_count(&self, _saved_state: &[u8]) -> Option<u64> {
+        None
+    }
+
     /// See [`Actor::MAX_BATCH_TURNS`](crate::Actor::MAX_BATCH_TURNS).
     fn get_max_batch_turns(&self) -> Option<usize> {
         None

@@ -24,6 +24,7 @@ enum Action {
     Explicit(Vec<u64>, u64),
     SetVoters(Vec<u64>),
     Skip(u64),
+    SetDelay(u64),
     /// Appends the actions of later steps.
     Plan(Vec<Vec<Action>>),
     /// An ordinary message, which only an actor without steps can send.
@@ -50,6 +51,7 @@ impl Module {
                 }
                 SetVoters(keys) => context.set_voters(list_addresses(keys)),
                 Skip(step) => context.skip_to_step(*step),
+                SetDelay(delay) => context.set_vote_delay::<Self>(*delay),
                 Plan(steps) => self.plan.extend_from_slice(steps),
                 Greet(key) => context.send(Address::<Self>::new(*key), &vec![]).unwrap(),
             }
@@ -118,8 +120,8 @@ fn check_steps(client: &Client, key: u64, first_step: u64, vote_counts: &[usize]
 
 #[track_caller]
 fn check_suspended(client: &Client, expected: &str) {
-    let fault = wait_until("an actor is suspended", || read_faults(client).next());
-    let ActorFault::Suspended { error, .. } = fault else { panic!("{fault:?}") };
+    let (_, error) =
+        wait_until("an actor is suspended", || client.list_suspended_actors().unwrap().pop());
     assert!(error.contains(expected), "{error}");
 }
 
@@ -333,7 +335,7 @@ fn paused_layer_of_version_1_votes_for_the_next_step_of_its_recipient() {
     let directory = TempDir::new().unwrap();
     let checkpoint = convert_to_version_1(&write_checkpoint(&client, &directory), &directory);
     let (_cluster, client) = restore_cluster(&checkpoint);
-    let plan = build_plan(2..5, |step| vec![Inferred(vec![0], step)]);
+    let plan = build_plan(2..5, |step| vec![Explicit(vec![0], step)]);
     run_turn(&client, 1, vec![Skip(2), SetVoters(vec![2]), plan]);
     run_turn(&client, 2, (2..5).map(|step| Inferred(vec![1], step)).collect());
     check_steps(&client, 0, 0, &[1; 5]);
@@ -369,7 +371,7 @@ fn check_paused_actors(paused_keys: &[u64]) {
     let checkpoint = convert_to_version_1(&write_checkpoint(&client, &directory), &directory);
     let (_cluster, client) = restore_cluster(&checkpoint);
     wait_for_unknown_steps(&client, paused_keys);
-    paused_keys.iter().for_each(|key| run_turn(&client, *key, vec![Skip(3)]));
+    paused_keys.iter().for_each(|key| run_turn(&client, *key, vec![Skip(3), SetDelay(1)]));
     run_steps(&client, 3..8);
     check_steps(&client, 2, 0, &[2; 8]);
 }
@@ -443,4 +445,114 @@ fn votes_that_arrive_while_the_step_is_unknown_are_checked_after_a_skip_to_step_
     });
     run_turn(&client, 0, vec![Skip(0)]);
     check_suspended(&client, "has sent no vote for step 0");
+}
+
+fn upgrade_from_version_1(client: &Client) -> (TestCluster, Client) {
+    let directory = TempDir::new().unwrap();
+    restore_cluster(&convert_to_version_1(&write_checkpoint(client, &directory), &directory))
+}
+
+/// Actor 0 has run two steps, and has sent actor 3 one vote, for step 2.
+fn restore_actor_with_late_edge() -> (TestCluster, Client) {
+    let (_cluster, client) = start_cluster();
+    let plan =
+        build_plan(0..4, |step| Vec::from_iter((step > 0).then(|| Inferred(vec![3], step + 1))));
+    run_turn(&client, 0, vec![SetVoters(vec![1]), plan]);
+    run_turn(&client, 1, (0..2).map(|step| Inferred(vec![0], step)).collect());
+    check_steps(&client, 0, 0, &[1, 1]);
+    let (cluster, client) = upgrade_from_version_1(&client);
+    wait_for_unknown_steps(&client, &[0]);
+    run_turn(&client, 1, (2..4).map(|step| Inferred(vec![0], step)).collect());
+    (cluster, client)
+}
+
+#[test]
+fn lead_is_not_inferred_after_an_unknown_step() {
+    let (_cluster, client) = restore_actor_with_late_edge();
+    run_turn(&client, 0, vec![Skip(2)]);
+    check_suspended(&client, "Pass the step of each vote, or call set_vote_delay");
+}
+
+#[test]
+fn declared_lead_applies_after_an_unknown_step() {
+    let (_cluster, client) = restore_actor_with_late_edge();
+    run_turn(&client, 0, vec![Skip(2), SetDelay(1)]);
+    check_steps(&client, 0, 0, &[1; 4]);
+    run_turn(&client, 3, vec![Skip(2), SetVoters(vec![0])]);
+    check_steps(&client, 3, 2, &[1; 3]);
+}
+
+#[test]
+fn vote_for_a_step_before_a_declared_one_suspends_its_recipient() {
+    let (_cluster, client) = restore_rewired_actor();
+    run_turn(&client, 0, vec![Skip(2)]);
+    run_turn(&client, 2, vec![Explicit(vec![0], 1)]);
+    check_suspended(&client, "voter 1/2 has sent a vote for step 1, which ran under a release");
+}
+
+#[test]
+fn second_skip_after_an_unknown_step_discards_earlier_votes() {
+    let (_cluster, client) = restore_rewired_actor();
+    run_turn(&client, 0, vec![Skip(2), Skip(4)]);
+    (1..=2).for_each(|key| run_turn(&client, key, (1..5).map(|n| Explicit(vec![0], n)).collect()));
+    let module = wait_until("the step has run", || {
+        assert_eq!(read_faults(&client).next(), None);
+        client.read(Address::<Module>::new(0)).unwrap().filter(|it| it.steps.len() == 3)
+    });
+    assert_eq!(module.steps[2], (Some(4), vec![4, 4]));
+}
+
+/// Actors 0 and 2 have run two steps with voter 1. In step 2, actor 0 first votes for actor 2.
+fn restore_regular_actors() -> (TestCluster, Client) {
+    let (_cluster, client) = start_cluster();
+    let plan = build_plan(0..3, |step| Vec::from_iter((step == 2).then(|| Inferred(vec![2], 3))));
+    run_turn(&client, 0, vec![SetVoters(vec![1]), plan]);
+    let plan = Plan(vec![vec![], vec![], vec![SetVoters(vec![0, 1])]]);
+    run_turn(&client, 2, vec![SetVoters(vec![1]), plan]);
+    run_turn(&client, 1, (0..2).map(|step| Inferred(vec![0, 2], step)).collect());
+    [0, 2].into_iter().for_each(|key| check_steps(&client, key, 0, &[1, 1]));
+    upgrade_from_version_1(&client)
+}
+
+#[test]
+fn first_step_after_an_upgrade_does_not_make_an_actor_a_layer() {
+    let (_cluster, client) = restore_regular_actors();
+    run_turn(&client, 1, (2..4).map(|step| Inferred(vec![0, 2], step)).collect());
+    check_steps(&client, 2, 0, &[1, 1, 1, 2]);
+}
+
+#[test]
+fn vote_for_a_step_before_a_derived_one_suspends_its_recipient() {
+    let (_cluster, client) = restore_regular_actors();
+    run_turn(&client, 3, vec![Inferred(vec![2], 0)]);
+    check_suspended(&client, "voter 1/3 has sent a vote for step 0, which ran under a release");
+}
+
+#[test]
+fn type_that_lost_its_steps_in_version_2_starts_at_step_0_when_it_regains_them() {
+    let (_cluster, client) = start_cluster();
+    run_turn(&client, 0, vec![SetVoters(vec![1])]);
+    run_turn(&client, 1, (0..2).map(|step| Explicit(vec![0], step)).collect());
+    check_steps(&client, 0, 0, &[1, 1]);
+    let directories = [(); 2].map(|()| TempDir::new().unwrap());
+    let checkpoint = write_checkpoint(&client, &directories[0]);
+    // Version 2 has no voter groups, so the program without steps leaves the step numbers as they are.
+    let (reader, mut manifest) =
+        CheckpointReader::new(File::open(checkpoint.get_path()).unwrap()).unwrap();
+    manifest.description.voter_groups = Default::default();
+    let path = directories[0].path().join("version-2");
+    let mut writer = CheckpointWriter::new(File::create(&path).unwrap(), &manifest).unwrap();
+    reader.for_each(|record| writer.write_records(&encode_value(&record.unwrap())).unwrap());
+    writer.finish().unwrap();
+    let app = App::new("vote-numbering", 1).register::<Module>();
+    let cluster = TestCluster::restore(app, &Checkpoint::open(path).unwrap(), 2);
+    let checkpoint = write_checkpoint(&cluster.connect("driver"), &directories[1]);
+    let (_cluster, client) = restore_cluster(&checkpoint);
+    run_turn(&client, 0, vec![SetVoters(vec![1])]);
+    run_turn(&client, 1, (0..3).map(|step| Explicit(vec![0], step)).collect());
+    let steps = wait_until("step 2 has run", || {
+        let steps = client.read(Address::<Module>::new(0)).unwrap()?.steps;
+        (steps.last()?.0 == Some(2)).then_some(steps)
+    });
+    assert_eq!(steps, [0, 1, 0, 1, 2].map(|step| (Some(step), vec![step])));
 }

@@ -51,7 +51,7 @@ impl<'a> ConversionBuilder<'a> {
             }
             false => (self.recorded_groups.clone(), None),
         };
-        let change = VoterGroupChange::new(previous, self.application);
+        let change = VoterGroupChange::new(previous, base_counts.is_none(), self.application);
         Conversion { voter_groups, change, invalid_votes: self.invalid_votes, base_counts }
     }
 

@@ -9,7 +9,7 @@ use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::format::{DecodeError, decode_value};
 use crate::id::{ActorId, CLIENT_GROUP, SequenceNumber};
 use crate::shard::NameOwner;
-use crate::turn::{EdgeHistory, StepProgress, Timer, VoteHistory};
+use crate::turn::{EdgeHistory, StepOrigin, StepProgress, Timer, VoteHistory};
 
 /// Pair tables and delivery tags store 46 bits.
 const MAX_SEQUENCE: u64 = (1 << 46) - 1;
@@ -93,6 +93,13 @@ pub fn decode_records(bytes: &[u8]) -> impl Iterator<Item = Result<Record, Decod
         }
         Some(record)
     })
+}
+
+impl ActorRecord {
+    pub(crate) fn has_unknown_step(&self) -> bool {
+        let history = self.vote_history.as_ref();
+        history.is_some_and(|it| it.summary.step_origin == StepOrigin::Unknown)
+    }
 }
 
 impl Record {

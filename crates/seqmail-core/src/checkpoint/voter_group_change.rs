@@ -13,13 +13,19 @@ pub(super) struct VoterGroupChange<'a> {
     /// The (sender, recipient) groups whose messages change their kind.
     changed_groups: BTreeSet<(GroupId, GroupId)>,
     previous: VoterGroups,
+    /// Otherwise `previous` is derived from the data of an earlier format version.
+    is_previous_recorded: bool,
 }
 
 impl<'a> VoterGroupChange<'a> {
     /// `previous` are the voter groups of the code that has written the checkpoint.
-    pub fn new(previous: VoterGroups, application: &'a Application) -> Self {
+    pub fn new(
+        previous: VoterGroups,
+        is_previous_recorded: bool,
+        application: &'a Application,
+    ) -> Self {
         let changed_groups = previous.iter_differences(&VoterGroups::new(application)).collect();
-        Self { application, changed_groups, previous }
+        Self { application, changed_groups, previous, is_previous_recorded }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -85,8 +91,11 @@ impl<'a> VoterGroupChange<'a> {
 
     /// The votes that the actor has sent without steps count as votes before its step 0.
     fn start_steps(&self, actor: &mut ActorRecord) {
-        let is_unnumbered = actor.vote_history.as_ref().is_some_and(|it| it.summary.is_unnumbered);
-        if actor.state.is_none() || actor.step_progress.is_some() || is_unnumbered {
+        // Under an earlier release, a type that lost its step handler kept its step data.
+        if self.is_previous_recorded {
+            end_steps(actor);
+        }
+        if actor.state.is_none() || actor.step_progress.is_some() || actor.has_unknown_step() {
             return;
         }
         actor.step_progress = Some(StepProgress::default());
@@ -108,6 +117,6 @@ fn end_steps(actor: &mut ActorRecord) {
     if let Some(history) = &mut actor.vote_history {
         history.initial_votes = Default::default();
         let summary = &mut history.summary;
-        (summary.has_set_voters, summary.is_unnumbered, summary.is_discarding) = Default::default();
+        (summary.has_set_voters, summary.step_origin, summary.is_discarding) = Default::default();
     }
 }

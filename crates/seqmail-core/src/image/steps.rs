@@ -8,14 +8,16 @@ use super::operation::{END_VOTERS, VOTE_HISTORY, VOTE_SUMMARY};
 use super::{ActorImage, ShardLog};
 use crate::id::{Slot, StepNumber};
 use crate::prefetch::prefetch;
-use crate::turn::{InitialVotes, StepProgress, TurnContext, VoteHistory, VoteSummary, VoterKind};
+use crate::turn::{
+    InitialVotes, StepOrigin, StepProgress, TurnContext, VoteHistory, VoteSummary, VoterKind,
+};
 
 static EMPTY_HISTORY: VoteHistory = VoteHistory {
     summary: VoteSummary {
         source: None,
         vote_end: 0,
         has_set_voters: false,
-        is_unnumbered: false,
+        step_origin: StepOrigin::Started,
         is_discarding: false,
     },
     send_sources: SmallVec::new_const(),
@@ -53,6 +55,12 @@ impl ActorImage {
                 voter_ends.get(&self.inbound.get_peer(pair_index)).copied().unwrap_or(0)
             }
         })
+    }
+
+    /// Whether `step` has run under a release without step numbers, so that its votes were counted.
+    pub fn has_run_unnumbered_step(&self, step: StepNumber) -> bool {
+        self.get_vote_history().summary.step_origin != StepOrigin::Started
+            && self.get_step_progress().is_some_and(|progress| step.0 < progress.first_step)
     }
 
     pub(super) fn end_voters(&mut self, step: u64) {
@@ -117,7 +125,7 @@ impl ShardLog {
         let old_progress = actor.step_progress.as_deref().unwrap_or(&INITIAL_PROGRESS);
         // The votes that arrived while the step was unknown have not been checked.
         let is_rewired = new_voters.is_some()
-            || (is_numbered && actor.get_vote_history().summary.is_unnumbered)
+            || (is_numbered && actor.get_vote_history().summary.step_origin == StepOrigin::Unknown)
             || (is_numbered && old_progress.voters_step != numbering.progress.voters_step);
         let has_skipped = is_numbered && old_progress.first_step != numbering.progress.first_step;
         let has_voters = new_voters.map_or(actor.voters.len(), Vec::len) > 0;
@@ -130,7 +138,7 @@ impl ShardLog {
             summary.has_set_voters |= context.voters.is_some();
             summary.has_set_voters &= has_voters || !has_skipped;
             summary.is_discarding &= !is_step;
-            summary.is_unnumbered = !is_numbered;
+            summary.step_origin = numbering.step_origin;
         });
         if is_numbered {
             let mut progress = numbering.progress.clone();

@@ -75,9 +75,8 @@ impl<'a> BaseCounts<'a> {
 
 /// Returns `None` for a step actor of version 1, whose step only its pairs' counts can give.
 fn find_next_step(actor: &ActorRecord) -> Option<u64> {
-    let is_unnumbered = actor.vote_history.as_ref().is_some_and(|it| it.summary.is_unnumbered);
     match &actor.step_progress {
         Some(progress) => Some(progress.next_step),
-        None => (actor.voters.is_empty() && !is_unnumbered).then_some(0),
+        None => (actor.voters.is_empty() && !actor.has_unknown_step()).then_some(0),
     }
 }

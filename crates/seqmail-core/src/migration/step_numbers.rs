@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::id::{ActorId, Slot};
 use crate::image::{ActorImage, ShardLog};
-use crate::turn::{Application, InitialVotes, StepProgress, VoteHistory};
+use crate::turn::{Application, InitialVotes, StepOrigin, StepProgress, VoteHistory};
 
 /// Call before the first turn of a primary. The result is recorded, so that it does not depend on
 /// when a later primary starts.
@@ -17,7 +17,12 @@ pub(crate) fn migrate_step_actors(log: &mut ShardLog, application: &Application)
         {
             continue;
         }
-        let (progress, history) = derive_steps(actor, application);
+        let reader = application.groups[&actor.id.group].read_step_count.as_ref();
+        let stored_step_count = reader.and_then(|read_step_count| {
+            read_step_count(&log.image.get_actor_mut(slot).share_state()?)
+        });
+        let actor = log.image.get_actor(slot);
+        let (progress, history) = derive_steps(actor, stored_step_count, application);
         if !actor.has_vote_history() || history != *actor.get_vote_history() {
             log.record_vote_history(slot, history);
         }
@@ -29,13 +34,14 @@ pub(crate) fn migrate_step_actors(log: &mut ShardLog, application: &Application)
 
 fn derive_steps(
     actor: &ActorImage,
+    stored_step_count: Option<u64>,
     application: &Application,
 ) -> (Option<StepProgress>, VoteHistory) {
     let inbound = actor.inbound.iter_pairs();
     let inbound: BTreeMap<_, _> =
         inbound.filter(|(sender, _)| application.is_vote(sender.group, actor.id.group)).collect();
     let (outbound, edges) = (actor.outbound.iter_pairs(), actor.get_edge_history());
-    let is_unnumbered = actor.get_vote_history().summary.is_unnumbered;
+    let is_unnumbered = actor.get_vote_history().summary.step_origin == StepOrigin::Unknown;
     // The type of such an actor took no votes, so its messages to that type were ordinary.
     let has_gained_steps =
         actor.get_step_progress().is_none() && actor.has_vote_history() && !is_unnumbered;
@@ -72,18 +78,26 @@ fn derive_steps(
         (Some(StepProgress::default()), history)
     } else if !actor.voters.is_empty()
         && !is_unnumbered
+        // Equal counts are only a lower bound, since each step may have had other voters.
+        && stored_step_count.is_none_or(|count| count == handled_count)
         && is_regular(actor, &inbound, &outbound, handled_count)
     {
         let step = handled_count;
         add_initial_votes(&mut history, step, step);
         history.base_counts = inbound.into_keys().map(|sender| (sender, 0)).collect();
         // The voters apply from step 0, so another vote for a counted step is an error.
-        (Some(StepProgress { next_step: step, first_step: step, ..Default::default() }), history)
+        let mut progress = StepProgress { next_step: step, first_step: step, ..Default::default() };
+        if step > 0 {
+            history.summary.step_origin = StepOrigin::Derived;
+            for (recipient, count) in &outbound {
+                progress.infer_lead(recipient.group, count - step);
+            }
+        }
+        (Some(progress), history)
     } else {
-        // `skip_to_step` keeps those beyond its step, which give the actor's lead.
+        // The count of a pair that may have started in any step gives no lead.
         history.initial_votes = InitialVotes::new();
-        add_initial_votes(&mut history, 0, 0);
-        history.summary.is_unnumbered = true;
+        history.summary.step_origin = StepOrigin::Unknown;
         (None, history)
     }
 }

@@ -30,6 +30,7 @@ pub fn build_reducer_group(groups: ReductionGroups, combine: Arc<CombineFunction
         voter_groups: vec![groups.contributors, groups.reducers],
         typed_voter_groups: Vec::new(),
         is_reduction: true,
+        read_step_count: None,
         load: Box::new(load),
         batch_handler: None,
     }

@@ -125,6 +125,14 @@ impl ShardHost {
                         "voter {voter} has sent two votes for step {step}, or one after a vote for \
                          a later step. Send each recipient one vote for each step, in order"
                     ));
+                } else if actor.has_run_unnumbered_step(step) {
+                    return Err(format!(
+                        "voter {voter} has sent a vote for step {step}, which ran under a release \
+                         without step numbers; the next step is {next_step}. If that voter joined \
+                         late, restore the earlier checkpoint with code in which it passes the \
+                         step of each vote. If this actor has left the model, call skip_to_step \
+                         with a later step"
+                    ));
                 }
                 pair.stale_count += 1;
                 stale_indexes.push(index);

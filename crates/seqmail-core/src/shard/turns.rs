@@ -221,10 +221,9 @@ impl ShardHost {
         }
         if self.runtimes[slot].step.is_some() {
             let actor = log.image.get_actor(slot);
-            let initial_votes = &actor.get_vote_history().initial_votes;
             turn.context.numbering.start_turn(
                 actor.get_step_progress(),
-                initial_votes,
+                actor.get_vote_history(),
                 turn.is_step,
             );
         }

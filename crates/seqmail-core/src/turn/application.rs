@@ -42,6 +42,8 @@ pub enum SaveFormat {
 
 type LoadFunction = dyn Fn(u64, Option<&[u8]>) -> Result<Box<dyn Behavior>, String> + Send + Sync;
 
+type StepCountFunction = dyn Fn(&[u8]) -> Option<u64> + Send + Sync;
+
 pub struct Group {
     pub placement: Placement,
     /// Messages from these groups are votes, and wait for a step. Empty unless the group's actors
@@ -53,6 +55,8 @@ pub struct Group {
     pub is_reduction: bool,
     /// Builds the actor with a key from its saved state, or a new one if it has none.
     pub load: Box<LoadFunction>,
+    /// Returns the number of completed steps, if a saved state has it. Only a migration calls it.
+    pub read_step_count: Option<Box<StepCountFunction>>,
     /// If present, it replaces the handlers of [`Behavior`].
     pub batch_handler: Option<BatchHandler>,
 }

@@ -38,7 +38,7 @@ pub use edge_history::EdgeHistory;
 pub use send_sources::{SendSource, SendSources};
 pub use vote::{MAX_STEP, MAX_VOTE_DELAY, Vote};
 pub(crate) use vote::{MAX_VOTE_HEADER_BYTES, VoteStep};
-pub use vote_history::{InitialVotes, VoteHistory, VoteSource, VoteSummary};
+pub use vote_history::{InitialVotes, StepOrigin, VoteHistory, VoteSource, VoteSummary};
 pub(crate) use vote_numbering::VoterKind;
 pub use vote_numbering::{StepProgress, VoteLead};
 pub use voter_groups::{VoterGroupMismatch, VoterGroups};

@@ -31,10 +31,23 @@ pub struct VoteSummary {
     /// Without voters, such an actor has been pruned. Any other one is not set up yet, or has
     /// skipped to a step at which it returns.
     pub has_set_voters: bool,
-    /// An earlier format version has stored the actor, and its pairs' counts do not give its step.
-    pub is_unnumbered: bool,
+    pub step_origin: StepOrigin,
     /// The actor has had no voters for so long that it keeps only its newest votes.
     pub is_discarding: bool,
+}
+
+/// What `StepProgress::first_step` means. Format version 3 has the first two, as a `bool`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StepOrigin {
+    /// The actor has started at that step, or has skipped to it.
+    #[default]
+    Started,
+    /// An earlier format version has stored the actor, and its pairs' counts do not give its step.
+    Unknown,
+    /// The earlier steps have run without numbers. The pairs' counts gave the step and all leads.
+    Derived,
+    /// The earlier steps have run without numbers. `skip_to_step` gave the step, and no lead.
+    Declared,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

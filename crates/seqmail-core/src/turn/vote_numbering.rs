@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::vote::{MAX_STEP, MAX_VOTE_DELAY, Vote, VoteStep};
-use super::{InitialVotes, SendError, TurnContext};
+use super::{InitialVotes, SendError, StepOrigin, TurnContext, VoteHistory};
 use crate::config::MAX_TURN_SEND_BYTES;
 use crate::format::message::{DELIVERY_OVERHEAD_BYTES, Message};
 use crate::id::{ActorId, GroupId};
@@ -48,6 +48,8 @@ pub(crate) struct VoteNumbering {
     running_step: Option<u64>,
     /// Only for a step actor. It includes the running turn.
     pub initial_votes: InitialVotes,
+    /// Likewise.
+    pub step_origin: StepOrigin,
     /// `None` unless the turn has voted. Otherwise the step after the highest one that it has named.
     pub vote_end: Option<u64>,
     /// The step of each vote that has a number, and its range in the turn's recipients.
@@ -72,7 +74,7 @@ pub(crate) enum VoterKind {
 
 impl StepProgress {
     /// Sets the lead of `group`, unless it has a declared one.
-    fn infer_lead(&mut self, group: GroupId, step_count: u64) {
+    pub(crate) fn infer_lead(&mut self, group: GroupId, step_count: u64) {
         match self.vote_leads.iter_mut().find(|lead| lead.group == group) {
             Some(lead) if lead.is_declared => {}
             Some(lead) => lead.step_count = step_count,
@@ -94,7 +96,7 @@ impl StepProgress {
 impl VoteNumbering {
     #[inline]
     pub fn reset(&mut self) {
-        self.voter_kind = VoterKind::Ordinary;
+        (self.voter_kind, self.step_origin) = (VoterKind::Ordinary, StepOrigin::Started);
         self.exact_votes.clear();
         (self.has_backlogged_vote, self.error) = (false, None);
         self.vote_end = None;
@@ -104,13 +106,16 @@ impl VoteNumbering {
     pub fn start_turn(
         &mut self,
         progress: Option<&StepProgress>,
-        initial_votes: &InitialVotes,
+        history: &VoteHistory,
         is_step: bool,
     ) {
-        self.initial_votes.clone_from(initial_votes);
+        self.initial_votes.clone_from(&history.initial_votes);
+        self.step_origin = history.summary.step_origin;
         match progress {
             Some(progress) => self.load_progress(progress, is_step),
-            None => self.voter_kind = VoterKind::UnknownStep,
+            None => {
+                (self.voter_kind, self.step_origin) = (VoterKind::UnknownStep, StepOrigin::Unknown);
+            }
         }
     }
 
@@ -171,6 +176,13 @@ impl VoteNumbering {
             && self.progress.next_step == self.progress.first_step
     }
 
+    /// Whether votes at `first_step` may give `group` a lead. They are an actor's first votes only if
+    /// it has started there.
+    #[inline]
+    fn may_infer_lead(&self, group: GroupId) -> bool {
+        self.step_origin == StepOrigin::Started || self.progress.find_lead(group).is_some()
+    }
+
     /// The vote must not be one before the first step.
     fn choose_step(&mut self, sender_group: GroupId, group: GroupId) -> VoteStep {
         if self.voter_kind != VoterKind::Numbered {
@@ -193,6 +205,7 @@ impl VoteNumbering {
         if step == self.progress.first_step
             && self.voter_kind == VoterKind::Numbered
             && self.running_step == Some(step)
+            && self.step_origin == StepOrigin::Started
             && self.progress.find_lead(group).is_none()
         {
             self.progress.infer_lead(group, 0);
@@ -219,6 +232,16 @@ impl TurnContext {
                     .into(),
             );
         }
+        if self.numbering.step_origin == StepOrigin::Declared
+            && step.is_none()
+            && self.numbering.progress.find_vote_delay(group).is_none()
+        {
+            return self.numbering.error = Some(format!(
+                "the step of a vote for group {group} is unknown, because an earlier release has \
+                 not stored the actor's lead. Pass the step of each vote, or call set_vote_delay \
+                 after skip_to_step and before the next step"
+            ));
+        }
         let mut distinct_keys = mem::take(&mut self.numbering.keys);
         distinct_keys.clear();
         distinct_keys.extend(keys);
@@ -226,7 +249,7 @@ impl TurnContext {
             distinct_keys.sort_unstable();
             distinct_keys.dedup();
         }
-        if self.numbering.is_before_first_step() {
+        if self.numbering.is_before_first_step() && self.numbering.may_infer_lead(group) {
             self.send_initial_vote(group, &distinct_keys, step, value, &mut on_refusal);
         } else {
             let sender_group = self.get_actor().group;
@@ -393,7 +416,10 @@ impl TurnContext {
     pub fn skip_to_step(&mut self, step: u64) {
         let numbering = &mut self.numbering;
         if numbering.voter_kind == VoterKind::UnknownStep {
-            numbering.load_progress(&StepProgress::default(), false);
+            let progress = StepProgress { next_step: step.min(MAX_STEP), ..Default::default() };
+            numbering.load_progress(&progress, false);
+            (numbering.step_origin, numbering.initial_votes) =
+                (StepOrigin::Declared, InitialVotes::new());
         }
         let VoteNumbering { voter_kind, progress, running_step, error, .. } = numbering;
         let next_step = progress.next_step;
@@ -405,6 +431,9 @@ impl TurnContext {
             (progress.next_step, progress.first_step, progress.voters_step) = (step, step, step);
             *running_step = None;
             numbering.initial_votes.skip_to_step(step);
+            if step > next_step {
+                numbering.step_origin = StepOrigin::Started;
+            }
         }
     }
 }

@@ -71,6 +71,12 @@ impl ActorState {
         Ok(Self { generator, streams, snapshot, saver, is_new: false, ..Self::new(object) })
     }
 
+    /// Needs no interpreter. Returns `None` for an invalid state, which `load` reports.
+    pub fn read_step_count(saved_state: &[u8]) -> Option<u64> {
+        let (snapshot, _) = Snapshot::load_saved(saved_state).ok()?;
+        Some(u64::from_le_bytes(snapshot.step_count))
+    }
+
     #[inline]
     pub fn get_step_count(&self) -> u64 {
         u64::from_le_bytes(self.snapshot.step_count)

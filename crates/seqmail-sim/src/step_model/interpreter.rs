@@ -84,6 +84,7 @@ pub(super) fn build_groups(
                 voter_groups,
                 typed_voter_groups,
                 is_reduction: false,
+                read_step_count: None,
                 load,
                 batch_handler,
             },

@@ -182,6 +182,7 @@ impl SharedWorkload {
                     voter_groups,
                     typed_voter_groups,
                     is_reduction: false,
+                    read_step_count: None,
                     load: Box::new(load),
                     batch_handler,
                 },

@@ -139,6 +139,7 @@ impl Cut {
             voter_groups,
             typed_voter_groups: Vec::new(),
             is_reduction: false,
+            read_step_count: None,
             load: Box::new(|_, _| Err("no actor runs".into())),
             batch_handler: None,
         };
