@@ -43,6 +43,21 @@ provisional entries, and the removal of stale values.
 
 An unused key shows only when the hook ends, since a slow thread may still use it. So that one error can follow new input.
 
+## Counterexamples from an independent test
+
+Both were silent, and release `b49ea67` had refused them.
+
+- **Input that had grown before an ended wait.** A call with a key skipped the check for a new message of the hook's thread; now no stored
+  call is used after one. For a joined worker, the ambiguity above is resolved by blocking after all, but narrowly: a *new* message waits until the other
+  threads have reached their stored calls. A faster worker is then only delayed, and a joined one stalls, which is an error. A worker that varies its order of
+  recipients is not blocked, since every message that preceded a stored call is known. Workers' reads and records are not awaited, because a work-stealing
+  pool could fill all its threads with blocked tasks. The cost: a hook thread that computes for longer than `launch.client_timeout` between
+  two stored calls, beside a worker with new input, needs a higher timeout.
+- **Two records that an edit exchanged.** A record without a key now stores its function's name, or the names and constants that a lambda uses. Source
+  lines were rejected, as any edit above them would refuse the run. Requiring keys for all records at one position would break loops. So a key
+  is required only where different functions with equal descriptions come from different call sites, which one driver can see at once. A first
+  draft ignored whether the functions differ, and refused a retry in an `except` block.
+
 ## Old logs
 
 Versions 1 to 3 are converted into a subdirectory, and the old files stay, so that their release can still finish the run. Their

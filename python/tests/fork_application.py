@@ -12,6 +12,7 @@ from seqmail import Address, Batch, Context, Run
 
 app = seqmail.App("forks")
 CELL_KEYS, FIRST_FRAME_COUNT = range(8), 10
+OUTPUT_STEP = 30
 
 
 @dataclasses.dataclass
@@ -26,6 +27,8 @@ class Sensor:
         pass
 
     def handle(self, context: Context, sender: Address, frame: bytes) -> None:
+        # After a restore, the cells need some time to pause the sensor again.
+        time.sleep(0.05 * (not sender.is_client))
         context.send_vote(Cell, CELL_KEYS, frame)
 
 
@@ -34,9 +37,12 @@ class Dispatcher:
     def __init__(self, key: int) -> None:
         pass
 
-    def handle(self, context: Context, sender: Address, gain: int) -> None:
-        time.sleep(0.3)
-        context.send(Address(Cell, context.key), gain)
+    def handle(self, context: Context, sender: Address, message: int | bytes | None) -> None:
+        if isinstance(message, bytes):
+            context.send(Address(Sensor, 0), message)
+        elif message is not None:
+            time.sleep(0.3)
+            context.send(Address(Cell, context.key), message)
 
     def handle_request(self, context: Context, reply_to: seqmail.ReplyTo, message: None) -> None:
         context.reply(reply_to, None)
@@ -54,6 +60,8 @@ class Cell:
 
     def handle_step(self, context: Context, votes: Batch) -> None:
         self.count += 1
+        if self.count == OUTPUT_STEP and context.key == 0:
+            context.emit(Run.INPUT_NAME, None)
 
 
 def has_option(name: str) -> bool:
@@ -66,9 +74,11 @@ def has_run_steps(run: Run, step_count: int) -> bool:
 
 
 def send_frames(run: Run, count: int, is_paced: bool = False) -> None:
-    for _ in range(count):
+    for index in range(count):
         time.sleep(0.05 * is_paced)
-        run.send(Address(Sensor, 0), bytes(run.parse_parameters(Parameters).padding_bytes))
+        is_relayed = is_paced and has_option("relayed")
+        recipient = Address(Dispatcher, index) if is_relayed else Address(Sensor, 0)
+        run.send(recipient, bytes(run.parse_parameters(Parameters).padding_bytes))
 
 
 def interrupt_once(signal_number: int, process_id: int) -> None:
@@ -89,9 +99,20 @@ def supply_input(run: Run) -> None:
     run.request(Address(Dispatcher, 0), None)
     run.wait_until(lambda: has_run_steps(run, 2))
     if has_option("base"):
+        if has_option("deferred"):
+            run.send(Address(Dispatcher, 1), None)
+            run.wait_until(lambda: True)
         os.kill(os.getppid(), signal.SIGTERM)
         signal.pause()
     send_frames(run, step_count - first_count)
+    if has_option("deferred"):
+        # The frames are deferred until this accepted message is repeated.
+        run.send(Address(Dispatcher, 1), None)
+        if has_option("killed"):
+            time.sleep(1)
+            interrupt_once(signal.SIGKILL, os.getpid())
+    if has_option("receive"):
+        run.receive()
 
 
 @app.on_continue

@@ -194,16 +194,21 @@ def wait_behind_a_faster_worker(run: Run) -> None:
     is_ahead = threading.Event()
 
     def stream_values() -> None:
-        for index in range(1 + is_resumed()):
-            run.send(Address(Cell, 1), index)
+        run.send(Address(Cell, 1), 0)
         is_ahead.set()
-        run.wait_until(lambda: True, key="worker")
+        if not was_resumed:
+            threading.Event().wait()
+        run.send(Address(Cell, 1), 1)
+        run.wait_until(lambda: count_values(run.client, 1) == 2, key="worker")
 
+    was_resumed = is_resumed()
     future = POOL.submit(stream_values)
     is_ahead.wait()
+    time.sleep(was_resumed)
     for index in range(3):
         run.send(Address(Cell, 0), index)
         run.wait_until(lambda: not is_resumed() or index == 2)  # noqa: B023
+    interrupt_first_launch(run)
     future.result()
 
 
@@ -241,6 +246,50 @@ def run_jobs_in_a_pool(run: Run) -> None:
 def record_under_a_timestamp(run: Run) -> None:
     run.record(secrets.token_hex, key=time.time_ns())
     run.send(Address(Cell, 0), 0)
+
+
+def wait_after_samples(run: Run, sender: str, waiter: str) -> None:
+    """Each role is "main" or "worker". The file `grown` adds a sample."""
+    sample_count = 2 + Path("grown").exists()
+
+    def send_samples() -> None:
+        for sample in range(sample_count):
+            run.send(Address(Cell, 0), sample)
+
+    def wait_for_samples() -> None:
+        key = None if (sender, waiter) == ("worker", "main") else "samples"
+        run.wait_until(lambda: count_values(run.client, 0) == sample_count, key=key)
+
+    for role, function in [(sender, send_samples), (waiter, wait_for_samples)]:
+        function() if role == "main" else POOL.submit(function).result()
+    run.send(Address(Cell, 1), "test")
+
+
+def measure_gain() -> int:
+    return 2
+
+
+def measure_offset() -> int:
+    return 100
+
+
+def record_two_values(run: Run, uses_lambdas: bool) -> None:
+    """The file `exchanged` stands for an edit that exchanges the two records."""
+    functions = [measure_gain, measure_offset]
+    if uses_lambdas:
+        functions = [lambda: measure_gain() + 1, lambda: measure_offset() + 1]
+    for function in functions[:: -1 if Path("exchanged").exists() else 1]:
+        run.record(function)
+    run.send(Address(Cell, 0), 0)
+
+
+def record_methods_of_two_objects(run: Run) -> None:
+    run.record(time.time)
+    run.record(time.time)
+    print("one function needs no key", flush=True)
+    first, second = np.random.default_rng(), np.random.default_rng()
+    run.record(first.random)
+    run.record(second.random)
 
 
 def make_invalid_calls(run: Run) -> None:

@@ -1,6 +1,7 @@
 """The messages of `on_continue` precede the first step after the checkpoint, in every fork."""
 
 import json
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -8,6 +9,8 @@ from pathlib import Path
 import pytest
 
 import seqmail
+from fork_application import OUTPUT_STEP
+from launch_support import Workspace
 
 PROGRAM = Path(__file__).with_name("fork_application.py")
 BASE_STEP_COUNT, CELL_COUNT = 40, 8
@@ -41,14 +44,16 @@ def launch_run(
     )
 
 
-def interrupt_base_run(directory: Path, options: str) -> list[list[int]]:
+def interrupt_base_run(
+    directory: Path, options: str, step_count: int = BASE_STEP_COUNT
+) -> list[list[int]]:
     """Returns each cell's step count in the checkpoint, as a list of one."""
-    status, log = launch_run(directory, f"base {options}", None)
+    status, log = launch_run(directory, f"base {options}", None, step_count)
     assert status == 75, log
     status, log = run_program(directory, "", "export", "--run-dir=run", "export")
     assert status == 0, log
     cells = seqmail.read_table(directory / "export/states/Cell.parquet").sort_values("actor_key")
-    assert 0 < cells["count"].max() < BASE_STEP_COUNT
+    assert 0 < cells["count"].max() < step_count
     return [[count] for count in cells["count"]]
 
 
@@ -98,6 +103,60 @@ def test_input_that_waits_for_held_steps_fails_until_they_are_released(
     status, log = launch_run(tmp_path, options, source, step_count)
     assert status == 1 and "to actor Sensor/0" in log and "Call run.release_steps()" in log, log
     assert finish_fork(tmp_path, "release", source, step_count) == expected
+
+
+def test_caused_message_that_waits_for_held_steps_fails_each_launch(
+    tmp_path: Path, base: tuple[Path, list[list[int]]]
+) -> None:
+    source, expected = base
+    for _ in range(2):
+        status, log = launch_run(tmp_path, "paced relayed", source, 110)
+        assert status == 1 and "to actor Sensor/0" in log and "run.release_steps()" in log, log
+    assert finish_fork(tmp_path, "paced relayed release", source, 110) == expected
+
+
+def test_earlier_messages_may_wait_for_the_held_steps(tmp_path: Path) -> None:
+    (source := tmp_path / "base").mkdir()
+    expected = interrupt_base_run(source, "", 101)
+    assert finish_fork(tmp_path, "killed", source, 101) == expected
+
+
+def test_interrupted_hook_of_an_earlier_run_keeps_its_hold(
+    tmp_path: Path, base: tuple[Path, list[list[int]]]
+) -> None:
+    (source, steps), first = base, tmp_path / "first"
+    first.mkdir()
+    status, log = launch_run(first, "terminated", source)
+    assert status == 75, log
+    assert finish_fork(tmp_path, "slow", first) == [[step, step] for (step,) in steps]
+
+
+def test_timers_are_held_in_a_program_without_step_actors(tmp_path: Path) -> None:
+    workspace = Workspace(tmp_path)
+    shutil.copy(PROGRAM.with_name("fork_timer_application.py"), tmp_path / "model.py")
+    workspace.launch_run("base", 75)
+    status, log = workspace.run_command("export", "--run-dir=base", "export")
+    assert status == 0, log
+    (tick_count,) = seqmail.read_table(tmp_path / "export/states/Clock.parquet")["tick_count"]
+    workspace.launch_run("fork", 0, "--from=base")
+    assert (tmp_path / "fork/results/tick.txt").read_text() == str(tick_count)
+
+
+def test_earlier_hook_that_lacks_an_output_gets_its_steps(
+    tmp_path: Path, base: tuple[Path, list[list[int]]]
+) -> None:
+    source, steps = base
+    assert steps[0][0] < OUTPUT_STEP
+    assert finish_fork(tmp_path, "receive", source) == [[BASE_STEP_COUNT]] * CELL_COUNT
+
+
+# The second input fills the outbox of the hook.
+@pytest.mark.parametrize(("options", "step_count"), [("killed", 40), ("", 150)])
+def test_gain_follows_deferred_earlier_input(tmp_path: Path, options: str, step_count: int) -> None:
+    (source := tmp_path / "base").mkdir()
+    interrupt_base_run(source, "incomplete deferred", step_count)
+    steps = finish_fork(tmp_path, f"incomplete deferred {options}", source, step_count)
+    assert steps == [[step_count]] * CELL_COUNT
 
 
 def test_release_in_the_hook_of_an_earlier_run_has_no_effect(

@@ -78,6 +78,36 @@ def test_smaller_pool_is_refused_and_the_run_stays_resumable(tmp_path: Path) -> 
     assert workspace.count_accepted("run") == 4
 
 
+@pytest.mark.parametrize("waiter", ["main", "worker"])
+@pytest.mark.parametrize("sender", ["main", "worker"])
+def test_input_that_has_grown_before_an_ended_wait_is_refused(
+    tmp_path: Path, sender: str, waiter: str
+) -> None:
+    workspace = interrupt_hook(tmp_path, hooks.wait_after_samples, sender, waiter)
+    workspace.write_config('launch.client_timeout = "5s"')
+    (tmp_path / "grown").touch()
+    assert "the new message 3 to actor" in workspace.launch_run("run", 1)
+    assert workspace.count_accepted("run") == 3
+    (tmp_path / "grown").unlink()
+    workspace.write_config()
+    workspace.launch_run("run", 0)
+
+
+@pytest.mark.parametrize("uses_lambdas", [False, True])
+def test_exchanged_records_are_refused(tmp_path: Path, uses_lambdas: bool) -> None:
+    workspace = interrupt_hook(tmp_path, hooks.record_two_values, uses_lambdas)
+    (tmp_path / "exchanged").touch()
+    assert "run.record of another function" in workspace.launch_run("run", 1)
+    (tmp_path / "exchanged").unlink()
+    workspace.launch_run("run", 0)
+
+
+def test_records_that_look_alike_need_a_key(tmp_path: Path) -> None:
+    workspace = prepare_hook(tmp_path, hooks.record_methods_of_two_objects)
+    output = workspace.launch_run("run", 1)
+    assert "one function needs no key" in output and "Give one a key" in output
+
+
 def test_key_with_a_timestamp_fails_the_resumed_run(tmp_path: Path) -> None:
     workspace = interrupt_hook(tmp_path, hooks.record_under_a_timestamp)
     assert "has not used the key" in workspace.launch_run("run", 1)

@@ -10,7 +10,7 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyType};
 use seqmail::{ActorId, ClusterFile};
-use seqmail_cli::{Config, Program, RecordedCall};
+use seqmail_cli::{Config, Program, RecordFunction, RecordedCall};
 
 use crate::address::{Address, extract_group, extract_keys};
 use crate::application::{Application, Registry};
@@ -297,8 +297,11 @@ impl Run {
         let compute = |py: Python<'_>| -> PyResult<_> {
             Ok(Format::Pickle.encode(&function.bind(py).call0()?)?.read(<[u8]>::to_vec))
         };
+        let describe = py.import("seqmail._record_function")?.getattr("describe_function")?;
+        let (description, identity, call_site) = describe.call1((&function,))?.extract()?;
         let result = py.detach(|| {
             self.start_call(key).record_result(
+                &RecordFunction { description, identity, call_site },
                 || Python::attach(compute),
                 dump_exception,
                 load_exception,

@@ -50,7 +50,7 @@ use self::outage::{is_storage_error, start_outage_reporter};
 pub use self::outcome::OutcomeArguments;
 use self::records::{LaunchDirectory, Outcome, Plan, Status};
 use self::rendezvous::{Registration, poll_cluster_file};
-pub use self::run::{PendingReply, RecordedCall, Run};
+pub use self::run::{PendingReply, RecordFunction, RecordedCall, Run};
 pub(crate) use self::saved_run::{LiveRun, SavedRun};
 use self::signals::StopSignals;
 use self::supervisor::Supervisor;

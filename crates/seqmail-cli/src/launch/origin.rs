@@ -96,14 +96,15 @@ pub fn supply_input(run_directory: &Path, program: &Program, run: &Run) -> Resul
     for (index, config) in configs.iter().enumerate() {
         let previous_config = configs[..index].last();
         let hook = if index == 0 { &program.input_hook } else { &program.continuation_hook };
-        if index + 1 == configs.len() {
-            run.end_earlier_hooks()?;
+        if index > 0 {
+            run.start_held_part(index, index + 1 == configs.len())?;
         }
         if let Some(hook) = hook {
             hook(&run.with_configs(config, previous_config)).context("the input hook failed")?;
         }
+        run.release_steps()?;
     }
-    run.release_steps()
+    Ok(())
 }
 
 fn read_earlier_configs(run_directory: &Path) -> Result<Vec<String>> {

@@ -18,6 +18,10 @@ pub struct Backlog {
     pub handled_count: u64,
     /// Ordinary messages, and votes for past steps. They need no step to be handled.
     pub messages: Vec<Queue>,
+    /// By sender and recipient, the number of the last message of each queue in `messages`.
+    pub last_sequences: BTreeMap<(ActorId, ActorId), u64>,
+    /// For each named client, its outputs since the start of the run, acknowledged or queued.
+    pub output_counts: BTreeMap<ActorId, u64>,
     /// The votes that a finished run must not have, unless it has stopped its steps.
     pub required_votes: Vec<Queue>,
     /// Contributions of actors that no reduction has as members. No finished run may have any.
@@ -50,6 +54,8 @@ pub struct BacklogCounter<'a> {
     graph: VoteGraph,
     /// By the graph's indexes of the voter and the recipient.
     last_votes: FxHashMap<(u32, u32), LastVote>,
+    /// Of the stored messages that are no votes.
+    last_sequences: FxHashMap<(ActorId, ActorId), u64>,
     backlog: Backlog,
 }
 
@@ -84,8 +90,8 @@ impl Backlog {
 
 impl<'a> BacklogCounter<'a> {
     pub fn new(application: &'a Application) -> Self {
-        let (auditor, graph, last_votes, backlog) = Default::default();
-        Self { application, auditor, graph, last_votes, backlog }
+        let (auditor, graph, last_votes, last_sequences, backlog) = Default::default();
+        Self { application, auditor, graph, last_votes, last_sequences, backlog }
     }
 
     pub fn add_record(&mut self, record: &Record) {
@@ -96,6 +102,9 @@ impl<'a> BacklogCounter<'a> {
                 if actor.timers.iter().any(|timer| matches!(timer.pacing, Pacing::Recipient(_))) {
                     self.backlog.retrying_actors.push(actor.id);
                 }
+                if actor.id.group == CLIENT_GROUP {
+                    self.backlog.output_counts.insert(actor.id, actor.handled_total);
+                }
                 return self.graph.add_actor(actor);
             }
             Record::Sent { sender, payload, .. } | Record::Parked { sender, payload, .. } => {
@@ -104,9 +113,12 @@ impl<'a> BacklogCounter<'a> {
         };
         let step = Vote::decode(payload).map_or(VoteStep::Counted, |vote| vote.step);
         for delivery in record.get_deliveries() {
-            if delivery.kind != DeliveryKind::Close
-                && self.application.is_vote(sender.group, delivery.recipient.group)
-            {
+            if delivery.kind == DeliveryKind::Close {
+                continue;
+            } else if !self.application.is_vote(sender.group, delivery.recipient.group) {
+                let last = self.last_sequences.entry((sender, delivery.recipient)).or_default();
+                *last = delivery.sequence.max(*last);
+            } else {
                 let pair = self.graph.find_pair(sender, delivery.recipient);
                 let vote = LastVote { sequence: delivery.sequence, step };
                 let last_vote = self.last_votes.entry(pair).or_insert(vote);
@@ -118,15 +130,21 @@ impl<'a> BacklogCounter<'a> {
     }
 
     pub fn finish(self) -> Backlog {
-        let Self { application, auditor, mut graph, last_votes, mut backlog } = self;
+        let Self { application, auditor, mut graph, last_votes, last_sequences, mut backlog } =
+            self;
         let report = auditor.finish_with(|sender, recipient, mut count| {
+            let mut last_sequence = last_sequences.get(&(sender, recipient)).copied();
             if application.is_vote(sender.group, recipient.group) {
                 let pair = graph.find_pair(sender, recipient);
                 let vote_count = graph.add_votes(pair, count, last_votes[&pair]);
+                last_sequence = Some(last_votes[&pair].sequence);
                 backlog.vote_count += vote_count;
                 count -= vote_count;
             }
-            if count > 0 && recipient.group != CLIENT_GROUP {
+            if recipient.group == CLIENT_GROUP {
+                *backlog.output_counts.entry(recipient).or_default() += count;
+            } else if count > 0 {
+                backlog.last_sequences.extend(last_sequence.map(|it| ((sender, recipient), it)));
                 backlog.messages.push(Queue { sender, recipient, count });
             }
         });

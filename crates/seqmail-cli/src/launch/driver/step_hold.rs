@@ -2,14 +2,20 @@
 //!
 //! The table records the hold, so it outlasts the driver. A restore always starts with it, because a
 //! checkpoint does not record it, and the hook ends it at the same call as before.
+//!
+//! The files in `input-digests/holds/` have what a later driver cannot measure again. They follow
+//! from the origin's checkpoint, so they stay true after `--abandon` and in a run that continues this one.
 
-use std::collections::HashSet;
+use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use seqmail::{ActorId, Backlog, Checkpoint, CheckpointError, Client, RunLimits};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use super::Driver;
 use super::backlog_poller::BacklogPoller;
@@ -19,10 +25,11 @@ use crate::launch::origin::read_origin;
 use crate::launch::outage::retry_storage_errors;
 use crate::launch::records::{Status, StopRequest};
 use crate::launch::run::{Run, SendWait, StepGate};
-use crate::launch::shared_file::read_text;
+use crate::launch::shared_file::{create_directory, read_record};
 
-/// Exists once the steps have run for input that the checkpoint of the earlier run lacked.
-const MARKER_NAME: &str = "earlier-input-was-incomplete";
+/// Exists once the steps have run for input of that hook which the origin's checkpoint lacked.
+const INCOMPLETE_RECORD: &str = "incomplete";
+const HELD_PART_RECORD: &str = "held-part";
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
 const WARNING_DELAY: Duration = Duration::from_secs(10);
 
@@ -32,14 +39,46 @@ pub(super) struct StepHold {
     send_wait: Arc<SendWait>,
     /// When the steps were last held. It is locked while the limits change.
     start_time: Mutex<Option<Instant>>,
+    last_cut: Mutex<HeldCut>,
+}
+
+/// A cut at which nothing can run until the steps are released.
+#[derive(Default)]
+struct HeldCut {
+    blocked_work: BlockedWork,
+    /// Of the messages to `Run::INPUT_NAME`.
+    output_count: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct IncompleteInput {}
+
+#[derive(Serialize, Deserialize)]
+struct HeldPart {
+    /// From before the part's first message. `None` once the part has ended.
+    earlier_work: Option<BlockedWork>,
+}
+
+/// What waits for room that only steps can make.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct BlockedWork {
+    /// The sender, the recipient and the number of the last message.
+    queues: BTreeSet<(ActorId, ActorId, u64)>,
+    retrying_actors: BTreeSet<ActorId>,
+}
+
+impl BlockedWork {
+    /// Returns an actor that has received a message or set a timer since `earlier`.
+    fn find_new_recipient(&self, earlier: &Self) -> Option<ActorId> {
+        let recipients = self.queues.difference(&earlier.queues).map(|(_, recipient, _)| recipient);
+        recipients.chain(self.retrying_actors.difference(&earlier.retrying_actors)).next().copied()
+    }
 }
 
 impl Driver {
     /// Whether the run starts with its steps held.
     pub(super) fn needs_step_hold(&self, program: &Program) -> Result<bool> {
-        let groups = self.app.build_application().groups;
         Ok(program.continuation_hook.is_some()
-            && groups.values().any(|group| !group.voter_groups.is_empty())
             && read_origin(&self.launch.directory.run_directory)?.is_some())
     }
 
@@ -62,9 +101,10 @@ impl StepHold {
             should_stop_steps: program.should_stop_steps,
             send_wait: run.get_send_wait(),
             start_time: Mutex::new(is_held.then(Instant::now)),
+            last_cut: Mutex::default(),
         });
         // Whether a wait of an earlier hook needs steps must not depend on timing.
-        hold.wait_for_messages(&HashSet::new())?;
+        hold.wait_for_messages()?;
         let weak_hold = Arc::downgrade(&hold);
         thread::Builder::new().name("seqmail-step-hold".to_owned()).spawn(move || {
             let mut has_warned = false;
@@ -103,18 +143,15 @@ impl StepHold {
         }
     }
 
-    /// Waits until each message is handled or waits for the held steps. The latter fails the launch
-    /// for input to one of `recipients`.
-    fn wait_for_messages(&self, recipients: &HashSet<ActorId>) -> Result<()> {
+    /// Waits until each message is handled or waits for the held steps, and updates `last_cut`.
+    fn wait_for_messages(&self) -> Result<()> {
         let (start_time, mut poller) = (self.lock_start_time(), BacklogPoller::new(&self.driver));
         let timeout = self.driver.launch.config.get_launch_settings().finish_timeout.0;
         while start_time.is_some() {
             let backlog = poller.measure_backlog(&RunLimits::FROZEN)?;
             if backlog.is_idle(&RunLimits::FROZEN) || poller.is_blocked(&backlog)? {
-                return match iter_input_recipients(&backlog).find(|it| recipients.contains(it)) {
-                    Some(recipient) => self.fail_launch(self.describe_blocked_input(recipient)),
-                    None => Ok(()),
-                };
+                *self.lock_last_cut() = HeldCut::from(backlog);
+                return Ok(());
             } else if poller.elapsed >= timeout {
                 let actor = backlog.iter_actors_with_messages().next().expect("it is not idle");
                 return self.fail_launch(format!(
@@ -130,9 +167,10 @@ impl StepHold {
 
     fn describe_blocked_input(&self, recipient: ActorId) -> String {
         format!(
-            "a message of on_continue to actor {} waits for room that only steps can make, and \
-             the steps are held until that hook's first messages are handled. Call \
-             run.release_steps() after the messages that must precede every step, and before this one",
+            "a message to actor {} that on_continue has sent or caused waits for room that only \
+             steps can make, and the steps are held until that hook's first messages are handled. \
+             Call run.release_steps() after the messages that must precede every step, and before \
+             the one that leads to this actor",
             self.driver.app.format_address(recipient)
         )
     }
@@ -155,37 +193,112 @@ impl StepHold {
         Ok(())
     }
 
+    fn read_hook_record<T: DeserializeOwned>(&self, name: &str, index: usize) -> Result<Option<T>> {
+        retry_storage_errors(|| read_record(&self.build_record_path(name, index)))
+    }
+
+    fn write_hook_record(&self, name: &str, index: usize, record: &impl Serialize) -> Result<()> {
+        let path = self.build_record_path(name, index);
+        retry_storage_errors(|| {
+            create_directory(path.parent().expect("it is in the run directory"))?;
+            self.driver.launch.directory.writer.replace_record(&path, record)
+        })
+    }
+
+    fn build_record_path(&self, name: &str, hook_index: usize) -> PathBuf {
+        let directory = self.driver.launch.directory.get_input_directory();
+        directory.join(format!("holds/{hook_index}-{name}.json"))
+    }
+
+    /// Lets the steps of the earlier input end, and holds the later ones.
+    fn finish_earlier_steps(&self) -> Result<()> {
+        tracing::info!("the checkpoint lacked some earlier input, whose steps precede on_continue");
+        *self.lock_start_time() = None;
+        match self.driver.wait_for_final_cut(self.should_stop_steps)? {
+            // The hook may send the missing votes.
+            Ok(_) | Err(FinishError::MissingVotes(_)) => self.set_held(true)?,
+            Err(FinishError::Timeout(text)) => {
+                self.fail_launch(format!("on_continue follows the earlier input, but {text}"))?;
+            }
+        }
+        self.wait_for_messages()
+    }
+
+    fn is_held(&self) -> bool {
+        self.lock_start_time().is_some()
+    }
+
+    fn lock_last_cut(&self) -> MutexGuard<'_, HeldCut> {
+        self.last_cut.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     fn lock_start_time(&self) -> MutexGuard<'_, Option<Instant>> {
         self.start_time.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
 impl StepGate for StepHold {
-    fn release_for_earlier_input(&self) -> Result<()> {
-        let directory = &self.driver.launch.directory;
-        let path = directory.run_directory.join(MARKER_NAME);
-        retry_storage_errors(|| directory.writer.replace_bytes(&path, b""))?;
+    fn start_held_part(&self, hook_index: usize, is_repeated: bool) -> Result<()> {
+        if !is_repeated
+            && self
+                .read_hook_record::<IncompleteInput>(INCOMPLETE_RECORD, hook_index - 1)?
+                .is_some()
+        {
+            self.finish_earlier_steps()?;
+        }
+        // An earlier release has written no record.
+        let record = self.read_hook_record::<HeldPart>(HELD_PART_RECORD, hook_index)?;
+        if self.is_held() && (!is_repeated || record.is_none()) {
+            let earlier_work = Some(self.lock_last_cut().blocked_work.clone());
+            self.write_hook_record(HELD_PART_RECORD, hook_index, &HeldPart { earlier_work })?;
+        }
+        Ok(())
+    }
+
+    fn end_held_part(&self, hook_index: usize) -> Result<()> {
+        self.wait_for_messages()?;
+        let record = self.read_hook_record::<HeldPart>(HELD_PART_RECORD, hook_index)?;
+        let Some(earlier_work) = record.and_then(|part| part.earlier_work) else { return Ok(()) };
+        let recipient = self.lock_last_cut().blocked_work.find_new_recipient(&earlier_work);
+        match recipient {
+            Some(recipient) => self.fail_launch(self.describe_blocked_input(recipient)),
+            None => self.write_hook_record(
+                HELD_PART_RECORD,
+                hook_index,
+                &HeldPart { earlier_work: None },
+            ),
+        }
+    }
+
+    fn release_until_next_hook(&self, hook_index: usize) -> Result<()> {
+        if self.is_held() {
+            self.write_hook_record(INCOMPLETE_RECORD, hook_index, &IncompleteInput {})?;
+        }
         self.set_held(false)
     }
 
-    fn hold_after_earlier_input(&self) -> Result<()> {
-        if read_text(&self.driver.launch.directory.run_directory.join(MARKER_NAME))?.is_none() {
-            return Ok(());
-        }
-        tracing::info!("the checkpoint lacked some earlier input, whose steps precede on_continue");
-        self.set_held(false)?;
-        match self.driver.wait_for_final_cut(self.should_stop_steps)? {
-            // The hook may send the missing votes.
-            Ok(_) | Err(FinishError::MissingVotes(_)) => self.set_held(true),
-            Err(FinishError::Timeout(text)) => {
-                self.fail_launch(format!("on_continue follows the earlier input, but {text}"))
-            }
-        }
+    fn release_steps(&self) -> Result<()> {
+        self.set_held(false)
     }
 
-    fn release_after_messages(&self, recipients: &HashSet<ActorId>) -> Result<()> {
-        self.wait_for_messages(recipients)?;
-        self.set_held(false)
+    fn get_output_count(&self) -> u64 {
+        self.lock_last_cut().output_count
+    }
+}
+
+impl From<Backlog> for HeldCut {
+    fn from(backlog: Backlog) -> Self {
+        let output_count = backlog.output_counts.get(&ActorId::for_client(Run::INPUT_NAME));
+        let queues = backlog.last_sequences.into_iter();
+        Self {
+            blocked_work: BlockedWork {
+                queues: queues
+                    .map(|((sender, recipient), last)| (sender, recipient, last))
+                    .collect(),
+                retrying_actors: backlog.retrying_actors.into_iter().collect(),
+            },
+            output_count: output_count.copied().unwrap_or(0),
+        }
     }
 }
 

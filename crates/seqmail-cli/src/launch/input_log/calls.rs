@@ -1,10 +1,11 @@
 //! Finds the entry of a call: by its key, or by its position in the hook's thread.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use anyhow::{Result, ensure};
 use seqmail::ActorId;
 
+use super::CallKind;
 use super::file::{CallId, CallSignature, Entry, Position};
 
 /// The entries that count and that the hook has not used yet, and its position.
@@ -18,16 +19,32 @@ pub struct RecordedCalls {
     /// By message count.
     waits: HashMap<u64, RecordedWaits>,
     used_keys: HashSet<String>,
+    awaited: AwaitedCalls,
     /// The messages of the hook's thread, and its calls without a key since the last one.
     position: Position,
     call_count: u64,
     wait_count: u64,
 }
 
+/// The stored calls that a new message waits for. Without that wait, input that has grown in a
+/// joined thread would look like that of a faster thread, and those calls would ignore it.
+///
+/// Other threads' reads and records are not awaited: a pool may start their tasks last.
+#[derive(Default)]
+struct AwaitedCalls {
+    hook_thread_keys: BTreeSet<String>,
+    worker_wait_keys: BTreeSet<String>,
+    /// The last read or record without a key, by message count and index.
+    last_position: Option<(u64, u64)>,
+    /// The last wait without a key, by message count and `ended_count`.
+    last_wait: (u64, u64),
+}
+
 #[derive(Clone, Copy)]
 pub struct RecordedCall {
     pub signature: CallSignature,
     pub is_failure: bool,
+    pub is_hook_thread_key: bool,
     pub continuation_count: u32,
     pub file_number: u32,
     pub offset: u64,
@@ -57,6 +74,42 @@ impl RecordedCalls {
         self.waits.insert(message_count, waits);
     }
 
+    /// Call it after the last `add_call`. A continued run may add input before an earlier run's calls.
+    pub fn select_awaited_calls(&mut self, continuation_count: u32) {
+        let is_awaited =
+            |call: &RecordedCall| !call.is_failure && call.continuation_count == continuation_count;
+        for (key, call) in self.by_key.iter().filter(|(_, call)| is_awaited(call)) {
+            if call.is_hook_thread_key {
+                self.awaited.hook_thread_keys.insert(key.clone());
+            } else if call.signature.kind == CallKind::Wait {
+                self.awaited.worker_wait_keys.insert(key.clone());
+            }
+        }
+        self.awaited.last_position = self
+            .by_position
+            .iter()
+            .rfind(|(_, (_, call))| is_awaited(call))
+            .map(|(index, _)| *index);
+        let waits = self.waits.iter().filter(|(_, waits)| {
+            waits.set_digest.is_some() && waits.continuation_count == continuation_count
+        });
+        self.awaited.last_wait =
+            waits.map(|(count, waits)| (*count, waits.ended_count)).max().unwrap_or_default();
+    }
+
+    /// Describes a stored call of another thread that a new message must wait for.
+    pub fn find_awaited_call(&self, is_hook_thread: bool) -> Option<String> {
+        let AwaitedCalls { hook_thread_keys, worker_wait_keys, last_position, last_wait } =
+            &self.awaited;
+        let hook_thread_key = hook_thread_keys.first().filter(|_| !is_hook_thread);
+        if let Some(key) = worker_wait_keys.first().or(hook_thread_key) {
+            return Some(format!("the call with the key {key}"));
+        }
+        let has_unused_call = last_position.is_some_and(|it| self.by_position.contains_key(&it))
+            || (self.position.message_count, self.wait_count) < *last_wait;
+        (has_unused_call && !is_hook_thread).then(|| "a call of the hook's own thread".to_owned())
+    }
+
     pub fn reserve_key(&mut self, key: &str) -> Result<()> {
         ensure!(
             self.used_keys.insert(key.to_owned()),
@@ -73,7 +126,11 @@ impl RecordedCalls {
 
     pub fn take_call(&mut self, id: &CallId) -> Result<Option<RecordedCall>, OrderMismatch> {
         match id {
-            CallId::Key(key) => Ok(self.by_key.remove(key)),
+            CallId::Key(key) => {
+                self.awaited.hook_thread_keys.remove(key);
+                self.awaited.worker_wait_keys.remove(key);
+                Ok(self.by_key.remove(key))
+            }
             CallId::Position(position, index) => {
                 match self.by_position.remove(&(position.message_count, *index)) {
                     Some((digest, _)) if digest != position.set_digest => Err(OrderMismatch),

@@ -55,6 +55,8 @@ struct FileScan {
     number: u32,
     start: FileStart,
     unaccepted_counts: HashMap<ActorId, u64>,
+    /// Whether the previous entry was `Entry::HookThreadKey`.
+    is_hook_thread_key: bool,
     calls: Vec<(CallId, RecordedCall)>,
     waits: Vec<(u64, RecordedWaits)>,
 }
@@ -106,14 +108,23 @@ impl EarlierFiles {
 
     fn add_entry(&mut self, scan: &mut FileScan, offset: u64, entry: Entry) {
         let (file_number, continuation_count) = (scan.number, scan.start.continuation_count);
+        let is_hook_thread_key = mem::take(&mut scan.is_hook_thread_key);
         match entry {
+            Entry::HookThreadKey => scan.is_hook_thread_key = true,
             Entry::Start(start) => scan.start = start,
             Entry::Message { recipient, prefix, is_from_hook_thread } => {
                 self.add_message(scan, recipient, prefix, is_from_hook_thread);
             }
             Entry::Call { id, signature, is_failure, .. } => scan.calls.push((
                 id,
-                RecordedCall { signature, is_failure, continuation_count, file_number, offset },
+                RecordedCall {
+                    signature,
+                    is_failure,
+                    is_hook_thread_key,
+                    continuation_count,
+                    file_number,
+                    offset,
+                },
             )),
             Entry::Waits { message_count, set_digest, ended_count } => {
                 let waits = RecordedWaits { set_digest, ended_count, continuation_count };

@@ -46,6 +46,8 @@ pub enum Entry<'a> {
     Unverified(ActorId, u64),
     /// Only in a converted file.
     ConvertedCall(ConvertedCall),
+    /// The next entry is a call with a key of the hook's thread.
+    HookThreadKey,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]

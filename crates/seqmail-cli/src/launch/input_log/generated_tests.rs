@@ -120,7 +120,7 @@ impl<'a> Driver<'a> {
 
     fn accept_message(&mut self, actor: usize, cluster: &mut Cluster) {
         let log = self.log.as_mut().unwrap();
-        if log.get_replay_progress().is_none()
+        if log.replay.is_complete()
             && let Some((payload, results)) = self.pending[actor].pop_front()
         {
             log.sync_file().unwrap();
@@ -153,10 +153,7 @@ impl<'a> Driver<'a> {
                 true
             }
             Step::Join(other) => self.is_done(other),
-            Step::Send(actor) => {
-                self.send_message(task, actor, cluster);
-                true
-            }
+            Step::Send(actor) => self.send_message(task, actor, cluster),
             Step::Request(actor) => self.run_request(task, actor, cluster),
             Step::Call { kind, has_key } => {
                 let key = has_key.then(|| format!("{task}.{index}"));
@@ -178,24 +175,29 @@ impl<'a> Driver<'a> {
         *digest = digest.wrapping_mul(31).wrapping_add(value);
     }
 
-    fn send_message(&mut self, task: usize, actor: usize, cluster: &Cluster) {
+    /// Returns false while the message must wait.
+    fn send_message(&mut self, task: usize, actor: usize, cluster: &Cluster) -> bool {
+        let recipient = get_actor(actor as u64);
+        if !self.call_log(task, move |log| log.check_send(recipient, Duration::ZERO, Duration::MAX))
+        {
+            return false;
+        }
         let payload = self.states[task].digest;
-        self.call_log(task, move |log| {
-            log.add_message(get_actor(actor as u64), &payload.to_le_bytes())
-        });
+        self.call_log(task, move |log| log.add_message(recipient, &payload.to_le_bytes()));
         match cluster.payloads[actor].get(self.sent_counts[actor]) {
             Some(accepted) => assert_eq!(payload, *accepted),
             None => self.pending[actor].push_back((payload, self.results.clone())),
         }
         self.sent_counts[actor] += 1;
+        true
     }
 
     fn run_request(&mut self, task: usize, actor: usize, cluster: &Cluster) -> bool {
         let is_live = self.states[task].is_awaiting_reply && !self.pending[actor].is_empty();
-        if !self.call_log(task, move |log| log.check_wait("run.request", is_live)) {
+        if !self.call_log(task, move |log| log.check_wait("run.request", is_live))
+            || (!self.states[task].is_awaiting_reply && !self.send_message(task, actor, cluster))
+        {
             return false;
-        } else if !self.states[task].is_awaiting_reply {
-            self.send_message(task, actor, cluster);
         }
         let has_reply = self.states[task].is_awaiting_reply && !is_live;
         self.states[task].is_awaiting_reply = !has_reply;

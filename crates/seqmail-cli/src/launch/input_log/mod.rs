@@ -48,10 +48,14 @@ pub struct InputLog {
     unsynced: Vec<u8>,
     /// What this run of the hook has sent to each recipient, skipped messages included.
     prefixes: HashMap<ActorId, Prefix>,
-    message_count: u64,
+    /// The messages so far, and the stored calls that the hook has reached.
+    progress_count: u64,
     request_counts: HashMap<ActorId, u64>,
     replay: Replay,
     calls: RecordedCalls,
+    /// By description, the identity and the call site of the records without a key since the last
+    /// message of the hook's thread.
+    record_sites: HashMap<u64, (String, String)>,
     converted: ConvertedInput,
     /// That of the last run with accepted input.
     earlier_continuation_count: u32,
@@ -127,7 +131,8 @@ impl InputLog {
     ) -> Result<Self> {
         create_directory(directory)?;
         let log_directory = convert_files(directory, writer, accepted_counts, may_lack_digests)?;
-        let earlier = EarlierFiles::read(&log_directory, accepted_counts)?;
+        let mut earlier = EarlierFiles::read(&log_directory, accepted_counts)?;
+        earlier.calls.select_awaited_calls(continuation_count);
         let content = encode_start(FileStart {
             predecessor_bytes: earlier.last_bytes,
             continuation_count,
@@ -142,10 +147,11 @@ impl InputLog {
             synced_bytes: content.len() as u64,
             unsynced: Vec::new(),
             prefixes: HashMap::new(),
-            message_count: 0,
+            progress_count: 0,
             request_counts: HashMap::new(),
             replay: Replay::new(earlier.recipients, continuation_count),
             calls: earlier.calls,
+            record_sites: HashMap::new(),
             converted: earlier.converted.with_directory(directory),
             earlier_continuation_count: earlier.continuation_count,
             error: None,
@@ -168,9 +174,10 @@ impl InputLog {
         self.check_value_bytes()?;
         let prefix = self.extend_prefix(recipient, content.into());
         let is_from_hook_thread = self.replay.is_hook_thread();
-        self.message_count += 1;
+        self.progress_count += 1;
         let is_accepted = self.keep_error(|log| {
             if is_from_hook_thread {
+                log.record_sites.clear();
                 log.calls.add_message(recipient, prefix.count)?;
             }
             // A wrong number of calls also changes the digest, and is the more useful error.
@@ -183,6 +190,29 @@ impl InputLog {
         if !is_accepted {
             self.append_entry(Entry::Message { recipient, prefix, is_from_hook_thread });
         }
+        Ok(())
+    }
+
+    /// Refuses a record without a key if only its position tells it from a record of another
+    /// function at another `call_site`, because an edit could exchange the two unnoticed.
+    pub fn check_record_site(
+        &mut self,
+        description: &[u8],
+        identity: &str,
+        call_site: &str,
+    ) -> Result<()> {
+        if !self.replay.is_hook_thread() {
+            return Ok(());
+        }
+        let entry = self.record_sites.entry(compute_digest(description));
+        let (first_identity, first_site) =
+            entry.or_insert_with(|| (identity.into(), call_site.into()));
+        ensure!(
+            first_identity == identity || first_site == call_site,
+            "the calls of run.record at {first_site} and {call_site} have functions that look alike \
+             and no message between them, so the next driver could not tell them apart after an \
+             edit. Give one a key: pass key=(name, step), or in Rust call it on run.with_key(...)"
+        );
         Ok(())
     }
 
@@ -214,6 +244,9 @@ impl InputLog {
         self.calls.count_call(&id);
         self.value_bytes = self.value_bytes.saturating_add(value.len() + VALUE_OVERHEAD_BYTES);
         if self.value_bytes <= MAX_VALUE_BYTES {
+            if matches!(id, CallId::Key(_)) && self.replay.is_hook_thread() {
+                self.append_entry(Entry::HookThreadKey);
+            }
             self.append_entry(Entry::Call { id, signature, is_failure: result.is_err(), value });
         }
     }
@@ -251,6 +284,34 @@ impl InputLog {
         })
     }
 
+    /// Returns false while the next message to `recipient` is new, and another thread has not reached
+    /// a stored call. `idle_time` and `timeout` are those of `check_progress`.
+    pub fn check_send(
+        &mut self,
+        recipient: ActorId,
+        idle_time: Duration,
+        timeout: Duration,
+    ) -> Result<bool> {
+        let Some(call) = self.calls.find_awaited_call(self.replay.is_hook_thread()) else {
+            return Ok(true);
+        };
+        let count = self.prefixes.get(&recipient).map_or(0, |prefix| prefix.count) + 1;
+        if !self.replay.is_new_message(recipient, count) {
+            return Ok(true);
+        }
+        self.keep_error(|log| {
+            ensure!(
+                idle_time < log.get_max_idle_time(timeout),
+                "the input hook sends the new message {count} to actor {recipient} before it has \
+                 reached {call}, which an earlier driver has made first. Restore the input files, \
+                 the keys and the number of threads, or pass another --run-dir. If a thread needs \
+                 over {} s to reach that call, raise launch.client_timeout",
+                idle_time.as_secs()
+            );
+            Ok(false)
+        })
+    }
+
     pub fn check_receive(&self) -> Result<()> {
         ensure!(
             self.replay.is_hook_thread(),
@@ -270,9 +331,10 @@ impl InputLog {
         Ok(converted_number.unwrap_or(hash_message(recipient, *count)))
     }
 
-    /// Returns the number of messages so far, while the hook is repeating accepted input.
+    /// Returns a number that grows while the hook repeats accepted input and stored calls.
     pub fn get_replay_progress(&self) -> Option<u64> {
-        (!self.replay.is_complete()).then_some(self.message_count)
+        (!self.replay.is_complete() || self.calls.find_awaited_call(false).is_some())
+            .then_some(self.progress_count)
     }
 
     /// Whether a wait that is polled may have ended in an earlier driver.
@@ -288,7 +350,7 @@ impl InputLog {
         idle_time: Duration,
         timeout: Duration,
     ) -> Result<()> {
-        let max_idle_time = timeout.saturating_add(self.max_send_interval.saturating_mul(2));
+        let max_idle_time = self.get_max_idle_time(timeout);
         self.keep_error(|log| {
             ensure!(
                 log.replay.is_complete() || idle_time < max_idle_time,
@@ -327,6 +389,10 @@ impl InputLog {
         Ok(())
     }
 
+    fn get_max_idle_time(&self, timeout: Duration) -> Duration {
+        timeout.saturating_add(self.max_send_interval.saturating_mul(2))
+    }
+
     fn identify_call(
         &mut self,
         kind: CallKind,
@@ -358,7 +424,7 @@ impl InputLog {
         if entry.is_none() && !is_converted && !needs_result {
             return Ok(None);
         } else if self.replay.follows_later_input(continuation_count)
-            || ((has_no_key || is_converted) && self.replay.follows_own_new_message())
+            || self.replay.follows_own_new_message()
         {
             return Err(self.replay.build_order_error(name));
         }
@@ -376,12 +442,17 @@ impl InputLog {
         let name = call.signature.kind.get_name();
         let entry =
             self.calls.take_call(&call.id).map_err(|_| self.replay.build_order_error(name))?;
+        self.progress_count += u64::from(entry.is_some());
         if let Some(entry) = entry.filter(|entry| entry.signature != call.signature) {
             bail!(
                 "{name} {} differs from an earlier driver's call, which was {}{}. {CALL_ADVICE}",
                 RecordedCalls::describe_id(&call.id),
                 entry.signature.kind.get_name(),
-                if entry.signature.kind == call.signature.kind { " of other actors" } else { "" }
+                match entry.signature.kind {
+                    kind if kind != call.signature.kind => "",
+                    CallKind::Record => " of another function",
+                    _ => " of other actors",
+                }
             );
         }
         Ok(entry)
@@ -409,7 +480,11 @@ impl InputLog {
             }
         };
         let entry = self.take_entry(&LiveCall { id, signature: call.signature })?;
-        match entry.filter(|entry| !self.replay.follows_later_input(entry.continuation_count)) {
+        let is_current = |entry: &RecordedCall| {
+            !self.replay.follows_later_input(entry.continuation_count)
+                && !self.replay.follows_own_new_message()
+        };
+        match entry.filter(is_current) {
             Some(entry) if entry.is_failure => self.load_result(call, entry).map(Some),
             entry => Ok((has_ended || entry.is_some()).then(|| Ok(Vec::new()))),
         }
@@ -418,6 +493,7 @@ impl InputLog {
     fn has_wait_without_key_ended(&mut self) -> Result<bool> {
         let name = CallKind::Wait.get_name();
         let entry = self.calls.start_wait().map_err(|_| self.replay.build_order_error(name))?;
+        self.progress_count += u64::from(entry.is_some_and(|(_, has_ended)| has_ended));
         let continuation_count =
             entry.map_or(self.earlier_continuation_count, |(waits, _)| waits.continuation_count);
         Ok(!self.replay.follows_later_input(continuation_count)

@@ -60,6 +60,11 @@ impl Replay {
         self.hook_thread_recipient_count > 0 && self.is_hook_thread()
     }
 
+    /// Whether no earlier driver has sent message `count` before its last accepted one.
+    pub fn is_new_message(&self, recipient: ActorId, count: u64) -> bool {
+        self.recipients.get(&recipient).and_then(|it| it.find_continuation_count(count)).is_none()
+    }
+
     pub fn has_deferred_messages(&self) -> bool {
         !self.deferring_threads.is_empty()
     }

@@ -113,7 +113,8 @@ fn values_beyond_the_limit_fail_only_the_next_message() {
 /// Runs `script` as one driver, after actors 0 and 1 have accepted `accepted_counts`.
 ///
 /// A step is a message to actor `0` or `1`, a read of actor `a` or `b`, a record `r`, a wait `w`,
-/// or a wait that stays open `o`, fails `f` or is interrupted `i`.
+/// or a wait that stays open `o`, fails `f` or is interrupted `i`. `s` asks whether the next message to
+/// actor 0 is `allowed` or `blocked`.
 /// `:KEY` adds a key, and `+` runs the step in a worker thread.
 /// Returns each call's outcome: a read's or record's value, which is `base` plus the step's index if
 /// it runs, and `skipped`, `failed`, `polled` or `blocked` for a wait.
@@ -147,6 +148,10 @@ fn run_step(log: &mut InputLog, step: &str, value: u8) -> Result<Option<String>>
     let (name, key) = step.split_once(':').map_or((step, None), |(name, key)| (name, Some(key)));
     Ok(Some(match name {
         "0" | "1" => return log.add_message(get_actor(name.parse()?), "").map(|()| None),
+        "s" => match log.check_send(get_actor(0), Duration::ZERO, Duration::MAX)? {
+            true => "allowed".to_owned(),
+            false => "blocked".to_owned(),
+        },
         "r" => make_call(log, (CallKind::Record, key, b""), value)?.to_string(),
         "a" | "b" => make_call(log, (CallKind::Read, key, name.as_bytes()), value)?.to_string(),
         _ => match log.start_wait(key)? {
@@ -220,6 +225,9 @@ fn other_kind_argument_count_or_order_is_refused() {
         ("0 a 1", "1 a 0", "the order of the recipients"),
         ("0 w 1", "1 w 0", "the order of the recipients"),
         ("0 w 1", "0 0 w 1", "after the new message 2 to actor 1/0"),
+        ("0 w:x 1", "0 0 w:x 1", "after the new message 2 to actor 1/0"),
+        ("0 a:x 1", "0 0 a:x 1", "after the new message 2 to actor 1/0"),
+        ("0 r:x 1", "0 0 r:x 1", "after the new message 2 to actor 1/0"),
         ("r +0", "+0", "has ended after fewer calls"),
         ("r:x 0", "w:x 0", "with the key x differs"),
     ] {
@@ -297,6 +305,36 @@ fn live_wait_is_blocked_until_the_deferred_messages_are_sent() {
 fn messages_of_other_threads_do_not_affect_the_hook_thread() {
     assert_eq!(resume_script("+0 a +1", 0, "+1 a +0").unwrap(), "1");
     assert_eq!(resume_script("+1 0 w r 0", 0, "+1 +1 0 w r 0").unwrap(), "skipped 3");
+}
+
+#[test]
+fn new_message_waits_for_the_stored_calls_of_other_threads() {
+    for (call, outcome) in
+        [("w", "skipped"), ("w:x", "skipped"), ("a", "1"), ("r:x", "1"), ("+w:x", "skipped")]
+    {
+        let script = format!("+s +0 +s {call} +s 1");
+        let outcomes = resume_script(&format!("+0 {call} 1"), 0, &script).unwrap();
+        assert_eq!(outcomes, format!("allowed blocked {outcome} allowed"), "{call}");
+    }
+    assert_eq!(resume_script("0 +w:x +1", 0, "0 s +w:x s +1").unwrap(), "blocked skipped allowed");
+    // A pool may start the task of a record last, and a continued run may add input before a wait.
+    assert_eq!(resume_script("+0 +r:x 1", 0, "+0 +s +r:x 1").unwrap(), "allowed 1");
+    assert_eq!(resume_script("+0 +w:x 1", 1, "+0 +s +w:x 1").unwrap(), "allowed skipped");
+}
+
+#[test]
+fn records_of_different_functions_with_one_description_need_a_key() {
+    let directory = tempdir().unwrap();
+    let mut log = open_log(directory.path(), 0).unwrap();
+    for (description, identity, call_site) in
+        [(b"f", "a", "line 1"), (b"f", "b", "line 1"), (b"f", "a", "line 2"), (b"g", "c", "line 2")]
+    {
+        log.check_record_site(description, identity, call_site).unwrap();
+    }
+    let error = log.check_record_site(b"f", "b", "line 3").unwrap_err().to_string();
+    assert!(error.contains("line 1 and line 3") && error.contains("key"), "{error}");
+    log.add_message(RECIPIENT, "").unwrap();
+    log.check_record_site(b"f", "b", "line 3").unwrap();
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! The calls whose results the next driver gets again: reads, records and waits.
 
+use std::any::type_name;
 use std::fmt::Display;
+use std::panic::Location;
 
 use anyhow::{Context, Result};
 use seqmail::{Actor, ActorId, Address, Client, ClientError, GroupInfo, Payload};
@@ -19,6 +21,29 @@ pub struct RecordedCall<'a> {
     key: Option<String>,
 }
 
+/// What identifies a record that has no key, apart from its position.
+#[doc(hidden)]
+pub struct RecordFunction {
+    /// The next driver compares it, so it must not change when other code is edited.
+    pub description: String,
+    /// Equal only for the same function. Like `call_site`, it is compared only within one driver.
+    pub identity: String,
+    pub call_site: String,
+}
+
+impl RecordFunction {
+    /// Omits the path, which changes when code moves. All closures have one name.
+    #[track_caller]
+    fn describe_function<F>(_: &F) -> Self {
+        let path = type_name::<F>().trim_end_matches('>');
+        let description = path.rsplit("::").next().unwrap_or(path).to_owned();
+        let call_site = Location::caller().to_string();
+        let is_named = !description.contains("{{closure}}") && size_of::<F>() == 0;
+        let identity = if is_named { path.to_owned() } else { call_site.clone() };
+        Self { description, identity, call_site }
+    }
+}
+
 impl Run {
     /// For the input hook: like `Client::read`, but a hook that runs again gets the same state.
     pub fn read<A: Actor>(&self, address: Address<A>) -> Result<Option<A>> {
@@ -35,6 +60,7 @@ impl Run {
     ///
     /// An error is returned again too. It keeps its messages, and the type of its root cause if that
     /// is an `io::Error` or a `ClientError::Timeout`.
+    #[track_caller]
     pub fn record<T: Serialize + DeserializeOwned>(
         &self,
         compute: impl FnOnce() -> Result<T>,
@@ -43,6 +69,7 @@ impl Run {
     }
 
     /// Like [`Run::record`], for a value that is already encoded.
+    #[track_caller]
     pub fn record_bytes(&self, compute: impl FnOnce() -> Result<Vec<u8>>) -> Result<Vec<u8>> {
         self.start_call(None).record_bytes(compute)
     }
@@ -115,17 +142,28 @@ impl RecordedCall<'_> {
     }
 
     /// See [`Run::record`].
+    #[track_caller]
     pub fn record<T: Serialize + DeserializeOwned>(
         self,
         compute: impl FnOnce() -> Result<T>,
     ) -> Result<T> {
+        let function = RecordFunction::describe_function(&compute);
         let encode = || Ok(compute()?.encode_with(<[u8]>::to_vec)?);
-        Ok(T::decode(&self.record_bytes(encode)?)?)
+        Ok(T::decode(&self.record_function(&function, encode)?)?)
     }
 
     /// See [`Run::record_bytes`].
+    #[track_caller]
     pub fn record_bytes(self, compute: impl FnOnce() -> Result<Vec<u8>>) -> Result<Vec<u8>> {
-        self.record_result(compute, |error| Some(encode_failure(error)), decode_failure)?
+        self.record_function(&RecordFunction::describe_function(&compute), compute)
+    }
+
+    fn record_function(
+        self,
+        function: &RecordFunction,
+        compute: impl FnOnce() -> Result<Vec<u8>>,
+    ) -> Result<Vec<u8>> {
+        self.record_result(function, compute, |error| Some(encode_failure(error)), decode_failure)?
     }
 
     /// For an interpreter: like `record_bytes`, for any error type. An error that `encode_error`
@@ -133,12 +171,22 @@ impl RecordedCall<'_> {
     #[doc(hidden)]
     pub fn record_result<E>(
         self,
+        function: &RecordFunction,
         compute: impl FnOnce() -> Result<Vec<u8>, E>,
         encode_error: impl FnOnce(&E) -> Option<Vec<u8>>,
         decode_error: impl FnOnce(&[u8]) -> E,
     ) -> Result<Result<Vec<u8>, E>> {
-        let call = (CallKind::Record, self.key.as_deref(), &[][..]);
-        self.run.shared.recorder.record_call(call, compute, encode_error, decode_error)
+        let (recorder, mut arguments) = (&self.run.shared.recorder, &[][..]);
+        if self.key.is_none() {
+            arguments = function.description.as_bytes();
+            recorder
+                .update_log(|log| {
+                    log.check_record_site(arguments, &function.identity, &function.call_site)
+                })
+                .transpose()?;
+        }
+        let call = (CallKind::Record, self.key.as_deref(), arguments);
+        recorder.record_call(call, compute, encode_error, decode_error)
     }
 
     /// See [`Run::wait_until`].
@@ -191,7 +239,7 @@ impl Run {
             result = run_skippable(&mut condition);
             let is_open = matches!(result, Ok(false));
             if is_open {
-                self.release_for_earlier_hook()?;
+                self.lock_input().release_for_earlier_hook()?;
             }
             if is_open && recorder.update_log(|log| log.has_unrecorded_waits()) == Some(true) {
                 self.check_stall(name, &mut stall)?;

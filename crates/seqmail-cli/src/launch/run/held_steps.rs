@@ -1,37 +1,39 @@
-//! Decides at which call of the hooks the held steps of a continued run are released.
+//! Decides at which calls of the hooks the held steps of a continued run are released.
+//!
+//! Each `on_continue` of the chain has a *held part*, up to its first wait, request, `release_steps`
+//! or return. After it, the run's own hook releases the steps. An earlier run's hook does so only if
+//! it needs them: for a new message, or for a wait that the checkpoint does not satisfy.
 
-use std::collections::HashSet;
-use std::mem;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use seqmail::ActorId;
 
 use super::Run;
 use super::recorder::check_not_skippable;
 
-/// The driver's side of the hold. Each method may be called when the steps are not held.
+/// The driver's side of the hold. `hook_index` is 0 for `on_start`, and counts the continuations.
+/// Each method may be called when the steps are not held.
 pub trait StepGate: Send + Sync {
-    /// The hook of an earlier run has passed the end of its accepted input, and needs steps.
-    fn release_for_earlier_input(&self) -> Result<()>;
+    /// `is_repeated` says that input of this hook or a later one has been accepted.
+    fn start_held_part(&self, hook_index: usize, is_repeated: bool) -> Result<()>;
 
-    /// If any driver has made that call, lets those steps end, and holds the later ones.
-    fn hold_after_earlier_input(&self) -> Result<()>;
+    /// Waits until the messages of that part, and all that they cause, are handled.
+    fn end_held_part(&self, hook_index: usize) -> Result<()>;
 
-    /// Releases the steps once the input to `recipients`, and all that it causes, is handled.
-    fn release_after_messages(&self, recipients: &HashSet<ActorId>) -> Result<()>;
+    /// Releases the steps, which must then end before the next hook starts.
+    fn release_until_next_hook(&self, hook_index: usize) -> Result<()>;
+
+    fn release_steps(&self) -> Result<()>;
+
+    /// Returns how many messages the hooks can receive in total, unless the steps are released.
+    fn get_output_count(&self) -> u64;
 }
 
-#[derive(Default)]
-pub(super) enum HeldSteps {
-    /// The run holds no steps, or `on_continue` has released them.
-    #[default]
-    None,
-    /// The hooks of the earlier runs are being repeated.
-    EarlierHooks { gate: Arc<dyn StepGate>, has_new_input: bool, is_released: bool },
-    /// `on_continue` has sent to `recipients`.
-    OwnHook { gate: Arc<dyn StepGate>, recipients: HashSet<ActorId> },
+pub(super) struct HeldSteps {
+    gate: Arc<dyn StepGate>,
+    /// The hook that is in its held part, and whether it is the run's own.
+    held_hook: Option<(usize, bool)>,
 }
 
 /// Measures for how long the hook has been waiting for one of its messages to be accepted.
@@ -66,17 +68,24 @@ impl Run {
         self.prepare_wait()
     }
 
-    /// Call before each wait, also one that is skipped.
+    /// Ends the held part. Call before each wait, also one that is skipped.
     pub(super) fn prepare_wait(&self) -> Result<()> {
-        let mut held_steps = self.lock_held_steps();
-        if let HeldSteps::OwnHook { gate, recipients } = &mut *held_steps {
-            self.lock_input().flush_sends()?;
-            // Input from after this call is queued behind those messages, and may need steps.
-            if self.has_earlier_input() {
-                recipients.clear();
+        if let Some(HeldSteps { gate, held_hook }) = &mut *self.lock_held_steps()
+            && let Some((hook_index, is_own_hook)) = *held_hook
+        {
+            // Other threads' messages follow the held part.
+            let mut input = self.lock_input();
+            input.flush_sends()?;
+            // Otherwise an earlier driver has passed this point.
+            if input.skip_counts.is_empty() {
+                gate.end_held_part(hook_index)?;
             }
-            gate.release_after_messages(recipients)?;
-            *held_steps = HeldSteps::None;
+            if is_own_hook {
+                gate.release_steps()?;
+            } else {
+                input.pending_release = Some((gate.clone(), hook_index));
+            }
+            *held_hook = None;
         }
         Ok(())
     }
@@ -85,60 +94,40 @@ impl Run {
         self.lock_input().send_wait.clone()
     }
 
-    /// Call before the hooks of the earlier runs.
+    /// Call before the hooks.
     pub(in crate::launch) fn set_step_gate(&self, gate: Arc<dyn StepGate>) {
-        *self.lock_held_steps() =
-            HeldSteps::EarlierHooks { gate, has_new_input: false, is_released: false };
+        self.lock_input().pending_release = Some((gate.clone(), 0));
+        *self.lock_held_steps() = Some(HeldSteps { gate, held_hook: None });
     }
 
-    /// Call before this run's own hook.
-    pub(in crate::launch) fn end_earlier_hooks(&self) -> Result<()> {
-        let mut held_steps = self.lock_held_steps();
-        let HeldSteps::EarlierHooks { gate, has_new_input, .. } = mem::take(&mut *held_steps)
-        else {
-            return Ok(());
-        };
-        // Otherwise an earlier driver has passed this point.
-        if !self.has_earlier_input() {
-            if has_new_input {
-                gate.release_for_earlier_input()?;
-            }
-            self.lock_input().flush_sends()?;
-            gate.hold_after_earlier_input()?;
-        }
-        *held_steps = HeldSteps::OwnHook { gate, recipients: HashSet::new() };
-        Ok(())
-    }
-
-    pub(super) fn prepare_send(&self, recipient: ActorId) -> Result<()> {
-        let is_past_accepted_input = match &mut *self.lock_held_steps() {
-            HeldSteps::None => false,
-            HeldSteps::EarlierHooks { has_new_input, .. } => {
-                *has_new_input |= !self.lock_input().skip_counts.contains_key(&recipient);
-                *has_new_input
-            }
-            HeldSteps::OwnHook { recipients, .. } => {
-                recipients.insert(recipient);
-                false
-            }
-        };
-        if is_past_accepted_input { self.release_for_earlier_hook() } else { Ok(()) }
-    }
-
-    /// Call when a hook needs steps. It has an effect only in the hook of an earlier run, and only
-    /// once the accepted input is repeated, so that a hook with other input changes nothing.
-    pub(super) fn release_for_earlier_hook(&self) -> Result<()> {
-        if let HeldSteps::EarlierHooks { gate, is_released, .. } = &mut *self.lock_held_steps()
-            && !*is_released
-            && !self.has_earlier_input()
-        {
-            gate.release_for_earlier_input()?;
-            *is_released = true;
+    /// Call before each `on_continue`.
+    pub(in crate::launch) fn start_held_part(
+        &self,
+        hook_index: usize,
+        is_own_hook: bool,
+    ) -> Result<()> {
+        if let Some(HeldSteps { gate, held_hook }) = &mut *self.lock_held_steps() {
+            let mut input = self.lock_input();
+            input.flush_sends()?;
+            input.pending_release = None;
+            gate.start_held_part(hook_index, !input.skip_counts.is_empty())?;
+            *held_hook = Some((hook_index, is_own_hook));
         }
         Ok(())
     }
 
-    fn lock_held_steps(&self) -> MutexGuard<'_, HeldSteps> {
+    /// Call when the hook waits for a message after it has received `received_count`.
+    pub(super) fn release_for_output(&self, received_count: u64) -> Result<()> {
+        let mut input = self.lock_input();
+        match &input.pending_release {
+            Some((gate, _)) if received_count >= gate.get_output_count() => {
+                input.release_for_earlier_hook()
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn lock_held_steps(&self) -> MutexGuard<'_, Option<HeldSteps>> {
         self.shared.held_steps.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

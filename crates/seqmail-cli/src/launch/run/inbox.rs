@@ -21,6 +21,8 @@ pub struct Inbox {
     stored: Box<dyn Iterator<Item = io::Result<Received>> + Send>,
     store: OutputStore,
     activity: Arc<HookActivity>,
+    /// The messages that `poll_message` has moved.
+    pub received_count: u64,
     pub outputs: VecDeque<Received>,
     /// By the number of their request.
     pub replies: HashMap<u64, Received>,
@@ -30,7 +32,7 @@ impl Inbox {
     pub fn new(client: Arc<Client>, stored_count: u64, store: OutputStore) -> Self {
         let stored = Box::new(read_outputs(store.get_directory()));
         let (activity, outputs, replies) = Default::default();
-        Self { client, stored_count, stored, store, activity, outputs, replies }
+        Self { client, stored_count, stored, store, activity, received_count: 0, outputs, replies }
     }
 
     /// Call it before the first message.
@@ -51,6 +53,7 @@ impl Inbox {
             message
         };
         self.activity.record_progress();
+        self.received_count += 1;
         match message.split_numbered_reply() {
             Some((number, reply)) => drop(self.replies.entry(number).or_insert(reply)),
             None => self.outputs.push_back(message),

@@ -8,7 +8,7 @@ use anyhow::{Result, anyhow, bail, ensure};
 use seqmail::{ActorId, Client, ClientError, PendingSend, SendFailure};
 
 use super::deferred::DeferredMessages;
-use super::held_steps::SendWait;
+use super::held_steps::{SendWait, StepGate};
 use super::recorder::Recorder;
 use crate::launch::input_log::{InputLog, MessageContent};
 use crate::launch::stalls::HookActivity;
@@ -22,6 +22,8 @@ pub struct Input {
     pub deferred: DeferredMessages,
     /// Called once the run has input of this hook, before a new message is sent.
     pub on_first_input: Option<Box<dyn FnOnce() -> Result<()> + Send>>,
+    /// With the index of an earlier run's hook, while that is past its held part and has not needed steps.
+    pub pending_release: Option<(Arc<dyn StepGate>, usize)>,
     pending_sends: VecDeque<(ActorId, PendingSend)>,
     pub activity: Arc<HookActivity>,
     pub send_wait: Arc<SendWait>,
@@ -46,6 +48,7 @@ impl Input {
             skip_counts: accepted_counts.into_iter().filter(|(_, count)| *count > 0).collect(),
             deferred: DeferredMessages::default(),
             on_first_input: None,
+            pending_release: None,
             pending_sends: VecDeque::new(),
             activity: Arc::default(),
             send_wait: Arc::default(),
@@ -113,6 +116,18 @@ impl Input {
         }
     }
 
+    /// Call when a hook needs steps. It has no effect until the accepted input is repeated, so that
+    /// a hook with other input changes nothing.
+    pub fn release_for_earlier_hook(&mut self) -> Result<()> {
+        if let Some((gate, hook_index)) = &self.pending_release
+            && self.skip_counts.is_empty()
+        {
+            gate.release_until_next_hook(*hook_index)?;
+            self.pending_release = None;
+        }
+        Ok(())
+    }
+
     fn verify_payload(&mut self, recipient: ActorId, content: MessageContent) -> Result<()> {
         self.activity.record_progress();
         if let Some(log) = self.recorder.lock_log().as_mut() {
@@ -148,7 +163,9 @@ impl Input {
         self.deferred.push_message(recipient, payload)
     }
 
+    /// Every new message passes here, also a deferred one.
     fn hold_message(&mut self, recipient: ActorId, payload: &[u8], log_bytes: usize) -> Result<()> {
+        self.release_for_earlier_hook()?;
         if let Some(notifier) =
             self.hold_notifier.as_ref().filter(|_| self.held_messages.is_empty())
         {

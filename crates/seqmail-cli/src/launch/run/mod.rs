@@ -20,7 +20,7 @@ use seqmail::{Actor, ActorId, Address, App, Client, ClusterFile, Payload, Receiv
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub use self::calls::RecordedCall;
+pub use self::calls::{RecordFunction, RecordedCall};
 use self::failure::decode_failure;
 use self::held_steps::HeldSteps;
 pub(super) use self::held_steps::{SendWait, StepGate};
@@ -154,7 +154,7 @@ impl Run {
         fingerprint: Option<u64>,
     ) -> Result<()> {
         check_not_skippable()?;
-        self.prepare_send(recipient)?;
+        self.wait_for_stored_calls(recipient)?;
         message.encode_with(|payload| {
             self.lock_input().send_payload(recipient, MessageContent { payload, fingerprint })
         })?
@@ -322,23 +322,37 @@ impl Run {
         Ok(())
     }
 
+    /// Waits while the next message to `recipient` is new, and must follow another thread's stored call.
+    fn wait_for_stored_calls(&self, recipient: ActorId) -> Result<()> {
+        let timeout = self.config.get_launch_settings().client_timeout.0;
+        let mut stall = ReplayStall::default();
+        let mut check = |log: &mut InputLog| {
+            let idle_time = stall.measure_idle_time(log.get_replay_progress());
+            log.check_send(recipient, idle_time, timeout)
+        };
+        while self.shared.recorder.update_log(&mut check).transpose()? == Some(false) {
+            thread::sleep(RECEIVE_INTERVAL);
+        }
+        Ok(())
+    }
+
     fn wait_for_message(
         &self,
         name: &str,
         mut take: impl FnMut(&mut Inbox) -> Option<Received>,
     ) -> Result<Received> {
         self.prepare_wait()?;
-        let (mut stall, start_time) = (ReplayStall::default(), Instant::now());
+        let mut stall = ReplayStall::default();
         loop {
-            if start_time.elapsed() >= STORED_MESSAGE_TIMEOUT {
-                self.release_for_earlier_hook()?;
-            }
             // The message may depend on input that is held, or that has been refused.
             self.lock_input().poll_sends()?;
             let mut inbox = self.lock_inbox();
             if let Some(message) = take(&mut inbox) {
                 return Ok(message);
             } else if !inbox.poll_message(RECEIVE_INTERVAL)? {
+                let received_count = inbox.received_count;
+                drop(inbox);
+                self.release_for_output(received_count)?;
                 self.check_stall(name, &mut stall)?;
             }
         }
@@ -348,14 +362,8 @@ impl Run {
     fn check_stall(&self, name: &str, stall: &mut ReplayStall) -> Result<()> {
         let timeout = self.config.get_launch_settings().client_timeout.0;
         let check = |log: &mut InputLog| {
-            let progress = log.get_replay_progress();
-            let poll_time = stall.poll_time.replace(Instant::now());
-            let interval = poll_time.map_or(Duration::ZERO, |time| time.elapsed());
-            stall.idle_time = match std::mem::replace(&mut stall.progress, progress) == progress {
-                true => stall.idle_time + interval.min(MAX_POLL_INTERVAL),
-                false => Duration::ZERO,
-            };
-            log.check_progress(name, stall.idle_time, timeout)
+            let idle_time = stall.measure_idle_time(log.get_replay_progress());
+            log.check_progress(name, idle_time, timeout)
         };
         self.shared.recorder.update_log(check).unwrap_or(Ok(()))
     }
@@ -384,8 +392,6 @@ const INPUT_TIMEOUT: Duration = Duration::from_secs(365 * 86_400);
 /// The messages of this long share one sync of their digests.
 const MAX_HOLD_TIME: Duration = Duration::from_millis(10);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// A message that the cluster already has for the hook arrives within this time.
-const STORED_MESSAGE_TIMEOUT: Duration = Duration::from_secs(3);
 const RECEIVE_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
@@ -396,6 +402,19 @@ struct ReplayStall {
     idle_time: Duration,
 }
 
+impl ReplayStall {
+    /// Returns for how long `progress` has not changed.
+    fn measure_idle_time(&mut self, progress: Option<u64>) -> Duration {
+        let poll_time = self.poll_time.replace(Instant::now());
+        let interval = poll_time.map_or(Duration::ZERO, |time| time.elapsed());
+        self.idle_time = match std::mem::replace(&mut self.progress, progress) == progress {
+            true => self.idle_time + interval.min(MAX_POLL_INTERVAL),
+            false => Duration::ZERO,
+        };
+        self.idle_time
+    }
+}
+
 struct Shared {
     client: Arc<Client>,
     live_client: Arc<Client>,
@@ -404,7 +423,7 @@ struct Shared {
     inbox: Mutex<Inbox>,
     recorder: Arc<Recorder>,
     request_count: AtomicU64,
-    held_steps: Mutex<HeldSteps>,
+    held_steps: Mutex<Option<HeldSteps>>,
 }
 
 impl Shared {

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::old_file::{build_path, read_result};
 use crate::launch::input_log::file::{CallId, Position};
-use crate::launch::input_log::{CallResult, LiveCall, compute_digest};
+use crate::launch::input_log::{CallKind, CallResult, LiveCall, compute_digest};
 use crate::launch::outage::retry_storage_errors;
 
 /// A read or a record, whose value stays in its old file. Version 2 lacks the optional fields.
@@ -107,14 +107,14 @@ impl ConvertedInput {
     pub fn may_have_result(&self, call: &LiveCall) -> bool {
         let has_no_key = matches!(call.id, CallId::Position(..));
         !self.is_repeated()
-            && (self.argument_digests.contains(&call.signature.argument_digest)
+            && (self.argument_digests.contains(&get_old_digest(call))
                 || (has_no_key && self.is_hook_thread_presumed_sender()))
     }
 
     pub fn take_result(&mut self, call: &LiveCall, is_hook_thread: bool) -> Result<CallResult> {
         let Position { message_count, set_digest } = self.position;
         let calls = self.calls.entry(message_count).or_default();
-        let calls = calls.entry(call.signature.argument_digest).or_default();
+        let calls = calls.entry(get_old_digest(call)).or_default();
         let index = calls.iter().position(|it| it.fits_call(set_digest, is_hook_thread));
         let Some(taken) = index.and_then(|index| calls.remove(index)) else {
             bail!(
@@ -235,6 +235,14 @@ impl ConvertedCall {
     fn fits_call(&self, set_digest: u64, is_hook_thread: bool) -> bool {
         self.set_digest.is_none_or(|digest| digest == set_digest)
             && self.is_from_hook_thread.is_none_or(|own| own == is_hook_thread)
+    }
+}
+
+/// Versions 1 to 3 have stored no function of a record.
+fn get_old_digest(call: &LiveCall) -> u64 {
+    match call.signature.kind {
+        CallKind::Record => compute_digest(&[]),
+        _ => call.signature.argument_digest,
     }
 }
 
