@@ -258,6 +258,50 @@ fn new_type_is_accepted_and_then_recorded() {
     check_start_is_refused(&cluster, &build_new_app(), ADDED_GROUP);
 }
 
+/// Only node 0 has ever had the readout's type.
+fn check_record_survives_disk(mut cluster: TestCluster) {
+    let client = cluster.connect("driver");
+    let sensor = wait_until("a sensor is on node 0", || {
+        let mut sensors = (0..1000).map(Address::<Sensor>::new);
+        sensors.find(|sensor| cluster.find_primary(&client, (*sensor).into()) == 0)
+    });
+    client.send(sensor, &Command::Send(VALID_VOTE)).unwrap();
+    wait_until("the sensor has run", || client.read(sensor).unwrap());
+    cluster.stop_node(0);
+    cluster.wipe_node(0);
+    cluster.app = build_base_app().register::<Sensor>();
+    cluster.start_node(0);
+    let directory = TempDir::new().unwrap();
+    write_checkpoint(&cluster, &directory);
+    cluster.stop_all();
+    for index in 1..3 {
+        let result = Node::start(&build_new_app(), &cluster.file, cluster.build_options(index));
+        let error = result.err().expect("the node has started").to_string();
+        assert!(error.contains(ADDED_GROUP), "{error}");
+    }
+}
+
+#[test]
+fn voter_groups_of_an_added_type_survive_the_disk_of_its_only_node() {
+    let mut cluster = TestCluster::start(build_base_app().register::<Sensor>());
+    cluster.stop_all();
+    (1..3).for_each(|index| cluster.start_node(index));
+    cluster.app = build_failing_app();
+    cluster.start_node(0);
+    check_record_survives_disk(cluster);
+}
+
+#[test]
+fn voter_groups_at_the_creation_survive_the_disk_of_their_only_node() {
+    let mut cluster =
+        TestCluster::prepare(build_base_app().register::<Sensor>(), Limits::default());
+    (1..3).for_each(|index| cluster.start_node(index));
+    cluster.app = build_failing_app();
+    cluster.start_node(0);
+    Client::create_cluster(&cluster.file, TIMEOUT).unwrap();
+    check_record_survives_disk(cluster);
+}
+
 #[test]
 fn voter_groups_of_a_removed_type_survive_a_restore() {
     let directories = [(); 2].map(|()| TempDir::new().unwrap());

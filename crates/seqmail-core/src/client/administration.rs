@@ -101,7 +101,9 @@ fn is_applied(administration: &Administration, table: &Table) -> bool {
             table.limits.version != *expected_version
         }
         Administration::DeclareLost { node_id, .. } => table.is_lost(*node_id),
-        Administration::DeclareAddressesLost { .. } | Administration::RecordConflict(_) => false,
+        Administration::DeclareAddressesLost { .. }
+        | Administration::RecordConflict(_)
+        | Administration::RecordVoterGroups(_) => false,
         Administration::DiscardGeneration { generation } => {
             table.recovery.discarded_generations.contains(generation)
         }

@@ -87,14 +87,15 @@ impl Creation {
             }
         }
         // A node may restart with another program before it gets the table.
-        if let Err(error) = check_voter_groups(&seeds, self.restore.as_ref(), links) {
-            return Some(Err(error.into()));
-        }
+        let voter_groups = match merge_voter_groups(&seeds, self.restore.as_ref(), links) {
+            Ok(voter_groups) => voter_groups,
+            Err(error) => return Some(Err(error.into())),
+        };
         if self.genesis.is_none() {
             if let Err(error) = check_seed_code(&seeds, links) {
                 return Some(Err(error.into()));
             }
-            match choose_genesis(&seeds, self.restore.as_ref(), links, routing) {
+            match choose_genesis(&seeds, self.restore.as_ref(), voter_groups, links, routing) {
                 Ok(genesis) => self.genesis = Some(genesis?),
                 Err(error) => return Some(Err(error.into())),
             }
@@ -187,11 +188,12 @@ fn check_seed_code(seeds: &[Seed], links: &Links) -> Result<(), CreationError> {
     })
 }
 
-fn check_voter_groups(
+/// Returns the voter groups of all types of the nodes and of the checkpoint, if they agree.
+fn merge_voter_groups(
     seeds: &[Seed],
     restore: Option<&Restore>,
     links: &Links,
-) -> Result<(), CreationError> {
+) -> Result<VoterGroups, CreationError> {
     let mut expected = restore.map(|restore| restore.voter_groups.clone()).unwrap_or_default();
     for seed in seeds {
         let Some(code) = links.get_code(seed.connection) else { continue };
@@ -201,13 +203,14 @@ fn check_voter_groups(
         })?;
         expected.add_missing_types(&code.voter_groups);
     }
-    Ok(())
+    Ok(expected)
 }
 
 /// Returns the table to send, or `None` while more answers are needed.
 fn choose_genesis(
     seeds: &[Seed],
     restore: Option<&Restore>,
+    voter_groups: VoterGroups,
     links: &mut Links,
     routing: &Routing,
 ) -> Result<Option<Table>, CreationError> {
@@ -216,10 +219,12 @@ fn choose_genesis(
     let Some(newest) = newest.filter(|seed| seed.node.table_version > 0) else {
         let nodes: Vec<_> = seeds.iter().map(|seed| seed.node.clone()).collect();
         let mut genesis = has_all_seeds.then(|| build_genesis_table(&nodes)).transpose()?;
-        if let Some((table, restore)) = genesis.as_mut().zip(restore) {
-            table.run.phase = RunPhase::Restoring { checkpoint_id: restore.checkpoint_id };
-            table.shard_map.graphs.clone_from(&restore.shard_map.graphs);
-            table.voter_groups.clone_from(&restore.voter_groups);
+        if let Some(table) = &mut genesis {
+            if let Some(restore) = restore {
+                table.run.phase = RunPhase::Restoring { checkpoint_id: restore.checkpoint_id };
+                table.shard_map.graphs.clone_from(&restore.shard_map.graphs);
+            }
+            table.voter_groups = voter_groups;
             table.assign_creation_id();
         }
         return Ok(genesis);

@@ -207,6 +207,7 @@ fn apply_administration(table: &mut Table, request: &Administration) {
         }
         Administration::DeclareAddressesLost { .. } | Administration::DiscardGeneration { .. } => {}
         Administration::RecordConflict(report) => table.record_conflict(report),
+        Administration::RecordVoterGroups(groups) => table.voter_groups.add_missing_types(groups),
         Administration::SetDraining { node_id, is_draining, min_machine_count, sequence } => {
             let has_enough_machines = table.count_machines_without(*node_id) >= *min_machine_count;
             if let Some(member) = table.members.get_mut(node_id)

@@ -172,6 +172,8 @@ pub enum Administration {
     /// Gives up the commits that only `generation` has. Ignored in a generation that does not conflict with it.
     /// It expires unless it is repeated.
     DiscardGeneration { generation: u64 },
+    /// From a node. Adds the types that the table lacks, and changes no other.
+    RecordVoterGroups(VoterGroups),
 }
 
 /// From a node that has rejected a table, because each of the two histories lacks commits of the other.

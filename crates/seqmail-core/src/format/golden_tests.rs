@@ -362,6 +362,7 @@ impl Listing {
                 limits: build_table().limits.value,
             },
             Administration::DiscardGeneration { generation: 7 },
+            Administration::RecordVoterGroups(build_voter_groups()),
         ]);
         self.add_enum(&[
             RunPhase::Running,
@@ -510,6 +511,7 @@ fn build_delta() -> TableDelta {
         graphs: vec![(2, build_graph())],
         run: Some(run),
         limits: Some(build_table().limits),
+        voter_groups: Some(build_voter_groups()),
     }
 }
 

@@ -100,6 +100,7 @@ impl Node {
         if let Some(table) = &self.tables.table {
             self.tables.conflicts.send_reports(now, table, &mut self.links, &self.storage);
         }
+        self.request_voter_group_record();
         self.controller.handle_tick(now, &self.tables, &self.config, &mut self.links);
         let delivery_count = self.received_count + self.outbox.routed_count;
         self.schedule.handle_tick(now, delivery_count, &self.config.limits);

@@ -50,6 +50,7 @@ use self::shards::Shards;
 use self::snapshots::ClientSnapshots;
 use self::timer_admission::TimerAdmission;
 use self::turn_summary::TurnSummary;
+use self::voter_groups::VoterGroupRegistration;
 use crate::checkpoint::RunDescription;
 use crate::config::NodeConfig;
 use crate::controller::Controller;
@@ -110,6 +111,7 @@ pub struct Node {
     offered_table: Option<Box<Table>>,
     /// The most graph maps in any peer's table.
     known_graph_count: usize,
+    voter_group_registration: VoterGroupRegistration,
     /// `None` while the actors must not run, or the node lacks a table or a peer's graph map.
     admission: Option<Arc<Admission>>,
     admission_count: u64,
@@ -199,6 +201,7 @@ impl Node {
             fenced_peers: BTreeSet::new(),
             offered_table: None,
             known_graph_count: 0,
+            voter_group_registration: VoterGroupRegistration::default(),
             admission: None,
             admission_count: 0,
             shards: Shards::new(replicas),

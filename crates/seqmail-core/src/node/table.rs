@@ -34,6 +34,7 @@ impl Node {
         self.measure_load();
         self.count_failovers();
         self.apply_run_state();
+        self.compare_voter_groups();
         self.update_admission();
     }
 
@@ -118,6 +119,7 @@ impl Node {
         self.outbox.is_admission_changed = false;
         let table = self.tables.table.as_ref().filter(|table| table.run.is_running());
         let table = table.filter(|_| !self.tables.has_conflict());
+        let table = table.filter(|_| !self.voter_group_registration.is_blocking_turns);
         let table = table.filter(|table| table.shard_map.graphs.len() >= self.known_graph_count);
         self.admission_count += 1;
         self.admission = table.map(|table| {

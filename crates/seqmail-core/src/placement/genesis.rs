@@ -71,6 +71,7 @@ impl Table {
     /// Derives the id from a first table, which has its founders' random node ids and incarnations.
     /// A `create` that is repeated on the same processes thus builds the same table.
     pub(crate) fn assign_creation_id(&mut self) {
+        self.creation_id = CreationId::default();
         let digest = crc_fast::checksum(CrcAlgorithm::Crc64Nvme, &encode_value(self));
         self.creation_id =
             CreationId(if planted_bug!(CreationsShareIdentity) { 1 } else { digest.max(1) });

@@ -24,7 +24,8 @@ pub struct Table {
     pub limits: VersionedRunLimits,
     pub recovery: RecoveryState,
     pub creation_id: CreationId,
-    /// Those for which a restore has converted its checkpoint. Empty after `create`. They never change.
+    /// Of every type that a node has run. Those of a type never change. Empty in the table of an
+    /// earlier release, until every shard has restarted under this one.
     pub voter_groups: VoterGroups,
 }
 
@@ -116,6 +117,7 @@ pub struct TableDelta {
     pub run: Option<RunState>,
     pub limits: Option<VersionedRunLimits>,
     pub recovery: Option<RecoveryState>,
+    pub voter_groups: Option<VoterGroups>,
 }
 
 impl Table {
@@ -225,6 +227,9 @@ impl Table {
         if let Some(recovery) = &delta.recovery {
             self.recovery.clone_from(recovery);
         }
+        if let Some(voter_groups) = &delta.voter_groups {
+            self.voter_groups.clone_from(voter_groups);
+        }
         true
     }
 
@@ -250,6 +255,8 @@ impl Table {
             run: (self.run != next.run).then_some(next.run),
             limits: (self.limits != next.limits).then(|| next.limits.clone()),
             recovery: (self.recovery != next.recovery).then(|| next.recovery.clone()),
+            voter_groups: (self.voter_groups != next.voter_groups)
+                .then(|| next.voter_groups.clone()),
         };
         (delta != TableDelta { base_version: self.version, ..Default::default() }).then_some(delta)
     }

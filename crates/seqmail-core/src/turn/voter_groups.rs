@@ -34,6 +34,10 @@ impl VoterGroups {
         self.0.is_empty()
     }
 
+    pub(crate) fn has_all_types(&self, other: &Self) -> bool {
+        other.0.keys().all(|group| self.0.contains_key(group))
+    }
+
     /// Adds the types that only `other` has.
     pub fn add_missing_types(&mut self, other: &Self) {
         for (group, voter_groups) in &other.0 {

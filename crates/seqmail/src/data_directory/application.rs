@@ -73,11 +73,12 @@ impl ApplicationRecord {
             let version = version.min(table.version);
             (!table.has_every_shard_restarted(version)).then_some(version)
         });
-        let mut recorded = match next.upgrade_version {
+        // The table has precedence: a node has run no turn with groups that differ from it.
+        let mut recorded = table.map(|table| table.voter_groups.clone()).unwrap_or_default();
+        recorded.add_missing_types(&match next.upgrade_version {
             Some(_) => core.derive_stored_voter_groups(),
             None => self.voter_groups.clone(),
-        };
-        table.into_iter().for_each(|table| recorded.add_missing_types(&table.voter_groups));
+        });
         if let Err(mismatch) = recorded.check_agreement(&next.voter_groups) {
             let VoterGroupMismatch { group, expected: found, found: expected } = mismatch;
             let path = path.into();

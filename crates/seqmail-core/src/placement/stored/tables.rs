@@ -107,6 +107,7 @@ impl From<DeltaVersion3> for TableDelta {
             run: delta.run.map(Into::into),
             limits: None,
             recovery: delta.recovery.map(Into::into),
+            voter_groups: None,
         }
     }
 }
