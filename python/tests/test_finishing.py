@@ -176,8 +176,10 @@ def test_input_for_steps_that_cannot_run_fails_without_a_timeout(
     ],
 )
 def test_input_that_no_timer_completes_fails_at_the_timeout(tmp_path: Path, scenario: str) -> None:
-    message = Launcher(tmp_path, scenario).fail_run(SHORT_TIMEOUT)
-    assert TIMEOUT_ERROR in message and "votes are queued" in message and " to Cell/" in message
+    # The timeout must outlast the steps that can run, so that only the surplus input is left.
+    message = Launcher(tmp_path, scenario).fail_run("launch.finish_timeout = 5")
+    assert "has not ended within launch.finish_timeout (5s)" in message
+    assert "votes are queued" in message and " to Cell/" in message
 
 
 @pytest.mark.parametrize(
@@ -315,6 +317,16 @@ def test_ring_that_timers_drive_is_stopped(
     counts = launcher.read_counts()
     assert max(counts) >= 3 and max(counts) - min(counts) <= max_difference
     assert f"{count_queued_messages(log)} votes stay queued" in log
+
+
+@pytest.mark.parametrize(
+    ("mode", "max_queued_count"), [("endless-steps", 8), ("endless-clocks", 16)]
+)
+def test_stopped_ring_leaves_at_most_one_vote_for_each_edge(
+    tmp_path: Path, mode: str, max_queued_count: int
+) -> None:
+    log = Launcher(tmp_path, f"workers_and_clocks {mode}").finish_run(stop_step_count=3)
+    assert count_queued_messages(log) <= max_queued_count
 
 
 def test_results_hook_reads_the_stopped_steps(tmp_path: Path) -> None:

@@ -98,7 +98,7 @@ def test_pandas_tables(tmp_path: Path, seed: int, ids: list[Any]) -> None:
         expected = frame[[name for name in frame if name in table]]
         must_load = "index_label" not in index
         # A last field with " #" may have a comment.
-        must_load &= ids is not ID_LISTS["punctuated"]
+        must_load &= ids is not ID_LISTS["punctuated"] or order == "source target weight"
         facts = {"has_index": index.get("index", True), "has_comments": False}
         table.to_csv(path, **dialect, **index)
         check_load(path, expected, must_load=must_load, facts=facts)
@@ -133,8 +133,8 @@ def test_numpy_tables(tmp_path: Path, seed: int) -> None:
         for separator in (delimiter, " ", ", "):
             table = frame[["target", "source", "weight"]]
             np.savetxt(path, table, header=separator.join(["post", "pre", "weight"]), **options)
-            # Only a commented header may have another delimiter than the rows.
-            must_load = bool(comments) or separator == delimiter
+            # An uncommented header must have commas if and only if the rows do.
+            must_load = bool(comments) or ("," in separator) == (delimiter == ",")
             check_load(path, frame, must_load=must_load)
             np.savetxt(path, table, header=separator.join("ijw"), **options)
             check_load(path, frame)

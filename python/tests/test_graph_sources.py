@@ -24,7 +24,7 @@ EXPECTED_EDGES, EXPECTED_WEIGHTS = [[0, 2], [2, 1], [3, 0], [4, 2]], [1.0, 2.0, 
 ID_LISTS: dict[str, list[Any]] = {
     "keys": list(range(6)),
     "64-bit": [720575940600000001 + key for key in range(6)],
-    "text": ["7SK", "AVAL", "LM 1", "NA", "nan", "é"],
+    "text": ["007", "AVAL", "LM 1", "NA", "nan", "é"],
 }
 MATRIX = scipy.sparse.coo_array((WEIGHTS, (SOURCES, TARGETS)), shape=(6, 6))
 
