@@ -132,6 +132,7 @@ impl Cluster {
             incarnation: Incarnation(self.start_count),
             address: ADDRESSES[index].to_owned(),
             machine: index.to_string(),
+            rack: None,
             seed_addresses: ADDRESSES.map(str::to_owned).to_vec(),
             limits: workload::build_limits(),
             timeouts: workload::build_timeouts(),

@@ -43,6 +43,10 @@ pub struct NodeArguments {
     /// name]
     #[arg(long, value_name = "NAME")]
     machine: Option<String>,
+    /// The machine's rack, or another group that can fail together. A shard's copies are kept in
+    /// different ones [default: kept a fifth of the cluster apart in the order of --machine]
+    #[arg(long, value_name = "NAME")]
+    rack: Option<String>,
     /// Change a buffer limit, as in actor_backlog_bytes=1MiB. Can be repeated
     #[arg(long = "limit", value_name = "NAME=SIZE", value_parser = parse_limit)]
     limits: Vec<(String, usize)>,
@@ -87,6 +91,7 @@ impl NodeArguments {
             address: self.address.as_deref().map(add_default_port),
             listen: self.listen,
             machine: self.machine,
+            rack: self.rack,
             ..self.config.load()?.build_node_options(self.data_directory)?
         };
         for (name, bytes) in &self.limits {

@@ -26,6 +26,8 @@ pub struct NodeConfig {
     pub address: String,
     /// The failure domain. The two copies of a commit are never on one machine.
     pub machine: String,
+    /// Machines with one label are expected to fail together. It affects only the placement.
+    pub rack: Option<String>,
     /// Addresses to ask for the placement table until the node has joined.
     pub seed_addresses: Vec<String>,
     pub limits: Limits,

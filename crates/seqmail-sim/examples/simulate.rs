@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use rayon::prelude::*;
 use seqmail_sim::{
-    SeedReport, Totals, run_checkpoint_seed, run_history_seed, run_long_form_seed, run_seed,
-    run_step_model_seed, run_step_seed,
+    SeedReport, Totals, run_checkpoint_seed, run_history_seed, run_long_form_seed, run_rack_seed,
+    run_seed, run_step_model_seed, run_step_seed,
 };
 use tracing::Level;
 
@@ -38,6 +38,9 @@ struct Arguments {
     /// Runs a generated step model, and compares each step with a serial reference.
     #[arg(long, conflicts_with_all = ["checkpoints", "steps", "long_forms", "histories"])]
     step_models: bool,
+    /// Uses 6 to 22 machines, and ends with the failure of a rack or of a fifth of them.
+    #[arg(long, conflicts_with_all = ["checkpoints", "steps", "long_forms", "histories", "step_models"])]
+    racks: bool,
     /// The number of threads. The default is one for each core, or one with --trace.
     #[arg(long)]
     jobs: Option<usize>,
@@ -47,8 +50,17 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, checkpoints, steps, long_forms, histories, step_models, jobs, trace } =
-        Arguments::parse();
+    let Arguments {
+        seeds,
+        checkpoints,
+        steps,
+        long_forms,
+        histories,
+        step_models,
+        racks,
+        jobs,
+        trace,
+    } = Arguments::parse();
     if let Some(level) = trace {
         let format = tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false);
         format.with_max_level(level).init();
@@ -62,6 +74,7 @@ fn main() -> ExitCode {
     let run_watched = |seed| {
         running.lock().unwrap().insert(seed, Instant::now());
         let report = match (checkpoints, steps, long_forms) {
+            _ if racks => run_rack_seed(seed),
             _ if histories => run_history_seed(seed),
             _ if step_models => run_step_model_seed(seed),
             (true, ..) => run_checkpoint_seed(seed),

@@ -16,6 +16,8 @@ pub struct WorldConfig {
     pub seed: u64,
     /// The number of nodes on each machine.
     pub node_counts: Vec<usize>,
+    /// The rack of each machine, repeated for further machines. Empty without labels.
+    pub racks: Vec<usize>,
     pub client_count: usize,
     pub limits: Limits,
     pub timeouts: Timeouts,
@@ -82,6 +84,7 @@ impl WorldConfig {
         Self {
             seed,
             node_counts: vec![1; machine_count],
+            racks: Vec::new(),
             client_count: 2,
             // Every simulated file is held in memory, so the journal is far smaller than usual.
             limits: Limits {
@@ -123,6 +126,11 @@ impl WorldConfig {
         }
     }
 
+    pub fn get_rack(&self, machine_index: usize) -> Option<String> {
+        let index = machine_index.checked_rem(self.racks.len())?;
+        Some(format!("rack{}", self.racks[index]))
+    }
+
     /// Draws every parameter from `seed`.
     pub fn draw(seed: u64) -> Self {
         let rng = &mut Rng::with_seed(seed);
@@ -134,6 +142,7 @@ impl WorldConfig {
             node_counts: (0..machine_count)
                 .map(|_| 1 + usize::from(rng.draw_bool(shared_probability)))
                 .collect(),
+            racks: Vec::new(),
             client_count: rng.usize(1..=3),
             limits: draw_limits(rng),
             timeouts: draw_timeouts(rng),

@@ -191,6 +191,7 @@ impl NodeProcess {
             incarnation: Incarnation(environment.rng.u64(..)),
             address: self.address.clone(),
             machine: format!("machine{}", self.machine_index),
+            rack: environment.config.get_rack(self.machine_index),
             seed_addresses: environment.seed_addresses.clone(),
             limits: environment.config.limits.clone(),
             timeouts: self.timeouts.as_ref().unwrap_or(&environment.config.timeouts).clone(),

@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 use seqmail_sim::{
     Fault, Property, SeedReport, Violation, World, WorldConfig, run_history_seed,
-    run_long_form_seed, run_scenario, run_seed, run_step_model_seed, run_step_seed,
+    run_long_form_seed, run_rack_seed, run_scenario, run_seed, run_step_model_seed, run_step_seed,
 };
 
 #[test]
@@ -29,6 +29,11 @@ fn long_keys_and_payloads_keep_every_promise() {
 #[test]
 fn old_disks_after_long_histories_keep_every_promise() {
     assert_seeds_pass(200, run_history_seed);
+}
+
+#[test]
+fn the_loss_of_a_rack_keeps_every_promise() {
+    assert_seeds_pass(100, run_rack_seed);
 }
 
 #[test]

@@ -47,7 +47,8 @@ pub use seqmail_core::journal::{Damage, JournalError, JournalSummary};
 pub use seqmail_core::metrics;
 pub use seqmail_core::node::RecoveryError;
 pub use seqmail_core::placement::{
-    Assignment, MAX_FORK_COUNT, Member, RunLimits, RunPhase, RunState, ShardHealth, Table,
+    Assignment, FailureTolerance, MAX_FORK_COUNT, Member, RunLimits, RunPhase, RunState,
+    ShardHealth, Table,
 };
 pub use seqmail_core::reduction::{
     BLOCK_LENGTH as REDUCTION_BLOCK_LENGTH, CombineFunction, ReductionError, ReductionGroups,

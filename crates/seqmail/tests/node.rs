@@ -76,6 +76,7 @@ fn invalid_options_leave_no_data_directory() {
     };
     check(|options| options.address = Some("127.0.0.1".into()), "expected HOST:PORT");
     check(|options| options.machine = Some(" ".into()), "invalid machine");
+    check(|options| options.rack = Some(" ".into()), "invalid rack");
     check(|options| options.limits.part_bytes = 0, "limits.part_bytes 0");
     check(|options| options.limits.journal_segment_bytes = 5000, "multiple of 4096");
     check(|options| options.timeouts.failure = Default::default(), "timeouts.failure");

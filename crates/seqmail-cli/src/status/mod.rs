@@ -12,6 +12,7 @@ mod report;
 mod tests;
 mod text;
 mod timeline;
+mod tolerance;
 mod verdict;
 
 use std::io::{self, ErrorKind, Write};

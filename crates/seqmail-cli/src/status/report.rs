@@ -7,8 +7,8 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use seqmail::metrics::{DelayCause, Severity};
 use seqmail::{
-    ActorFault, App, Assignment, ClusterStatus, DiskSpace, NodeId, NodeReport, NodeStatus,
-    RunPhase, ShardHealth, ShardId, ShardStatus, Table,
+    ActorFault, App, Assignment, ClusterStatus, DiskSpace, FailureTolerance, NodeId, NodeReport,
+    NodeStatus, RunPhase, ShardHealth, ShardId, ShardStatus, Table,
 };
 use serde::Serialize;
 
@@ -40,6 +40,8 @@ pub(crate) struct Report {
     pub controller_leader: Option<String>,
     /// False while a controller member is unreachable or the membership is changing.
     pub is_controller_settled: bool,
+    /// The failures that the current placement survives. `None` without a table.
+    pub survives: Option<FailureTolerance>,
     pub nodes: Vec<NodeRow>,
     pub shard_counts: ShardCounts,
     /// The shards that do not commit.
@@ -177,6 +179,7 @@ impl Report {
             table_version: table.map(|table| table.version),
             controller_leader: leader.map(|(address, _)| address.to_string()),
             is_controller_settled: cluster.is_controller_settled(),
+            survives: table.map(Table::compute_failure_tolerance),
             nodes: nodes.iter().map(|node| build_row(cluster, node)).collect(),
             shard_counts: BTreeMap::new(),
             unavailable_shards: Vec::new(),

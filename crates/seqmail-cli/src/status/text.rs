@@ -7,6 +7,7 @@ use std::ops::Range;
 use super::actors::{BlockingVoter, SlowActor};
 use super::monitor::{Latency, Rates, Totals};
 use super::report::{NodeRow, NodeState, Report, SuspendedActor};
+use super::tolerance::describe_tolerance;
 use super::verdict::format_names;
 use crate::format::{
     escape_controls, format_bytes, format_rate, format_seconds, format_table, format_variant,
@@ -83,6 +84,7 @@ impl Report {
             let counts = (self.shard_counts.iter())
                 .map(|(state, count)| format!("{count} {}", format_variant(state)));
             entries.push(("shards", join_list(counts)));
+            entries.extend(self.survives.iter().map(|it| ("survives", describe_tolerance(it))));
             entries.push(("controller leader", format!("{leader}{note}")));
             entries.push(("table version", version.to_string()));
         }

@@ -72,6 +72,7 @@ fn build_hello(id: u64) -> NodeHello {
         incarnation: Incarnation(id),
         address: format!("host{id}:1"),
         machine: format!("host{id}"),
+        rack: None,
         table_version: 0,
     }
 }

@@ -111,6 +111,7 @@ mod tests {
             incarnation: Incarnation(0),
             address: format!("host{id}:1"),
             machine: format!("machine{id}"),
+            rack: None,
             table_version: 0,
         });
         let mut table = build_genesis_table(&Vec::from_iter(hellos)).unwrap();

@@ -270,6 +270,7 @@ mod tests {
             incarnation: Incarnation(0),
             address: format!("host{id:02}:1"),
             machine: format!("machine{}", id / 10),
+            rack: None,
             table_version: 0,
         });
         build_genesis_table(&Vec::from_iter(hellos)).unwrap()

@@ -199,6 +199,7 @@ mod tests {
             incarnation: Incarnation(0),
             address: format!("{machine}:1"),
             machine: machine.to_owned(),
+            rack: None,
             table_version: 0,
         }
     }

@@ -14,7 +14,7 @@ use crate::format::handshake::NodeHello;
 use crate::format::peer::{ControlReport, JoinRequest, ShardReport};
 use crate::id::{Epoch, NodeId, ShardId};
 use crate::placement::ring::Ring;
-use crate::placement::{Assignment, Divergence, Member, Table};
+use crate::placement::{Assignment, Divergence, Member, Separation, ShardHealth, Table};
 
 /// Beyond this many diverged nodes, the table records only those with commits.
 const MAX_DIVERGED_NODE_COUNT: usize = 256;
@@ -72,7 +72,7 @@ pub(super) fn plan_table(
     // A drain does not wait for a stable membership, which a node in a crash loop would prevent.
     let is_draining = |node_id: NodeId| ring.is_up(node_id) && !ring.is_eligible(node_id);
     if next.members == table.members
-        && (may_rebalance || ring.get_nodes().iter().copied().any(is_draining))
+        && (may_rebalance || ring.get_homes().iter().copied().any(is_draining))
     {
         let may_move = |entry: &Assignment| may_rebalance || entry.iter_replicas().any(is_draining);
         move_replicas(&mut assignments, &ring, may_move);
@@ -84,12 +84,13 @@ pub(super) fn plan_table(
             assignment.unconfirmed_position = None;
         }
     }
-    let controllers = ring.choose_controllers(&next.controllers);
+    let may_replace = may_rebalance && next.members == table.members && voters == table.controllers;
+    let controllers = ring.choose_controllers(&next.controllers, may_replace);
     // A disk that was replaced is remembered for as long as anything refers to it.
     let replicas = assignments.iter().flat_map(|entry| entry.iter_replicas().chain(entry.witness));
     let replicas = replicas.filter(|node_id| ring.get_index(*node_id).is_none());
     let retained: BTreeSet<_> = replicas
-        .chain(ring.get_nodes().iter().chain(&controllers).chain(voters).copied())
+        .chain(ring.get_homes().iter().chain(&controllers).chain(voters).copied())
         .collect();
     next.members.retain(|node_id, _| retained.contains(node_id));
     let mut next = Table { assignments, controllers, ..next };
@@ -280,22 +281,35 @@ fn update_witness(
     joined: &BTreeSet<NodeId>,
     version: u64,
 ) {
+    let domains = ring.get_domains();
+    let get_separation = |node_id: &NodeId| domains.get_separation(*node_id, assignment.complete);
     let is_third_machine = |node_id: &NodeId| {
-        ring.is_eligible(*node_id)
-            && assignment.complete.iter().all(|replica| !ring.is_same_machine(*replica, *node_id))
+        ring.is_eligible(*node_id) && get_separation(node_id) > Separation::SameMachine
     };
-    let mut candidates = assignment.standby.into_iter().chain(assignment.witness);
-    let preferred = (candidates.find(is_third_machine))
-        .or_else(|| ring.choose_node(shard, assignment.home, &assignment.complete.map(Some)));
+    let candidates = assignment.standby.into_iter().chain(assignment.witness);
+    let mut candidates = candidates.filter(is_third_machine);
+    let preferred = (candidates.clone().find(|id| get_separation(id) == Separation::Independent))
+        .or_else(|| {
+            let best = ring.choose_node(shard, assignment.home, &assignment.complete.map(Some))?;
+            candidates.find(|id| get_separation(id) >= get_separation(&best)).or(Some(best))
+        });
     let is_covered = assignment.complete_epoch != previous.complete_epoch
         || assignment.witness_change_version != previous.witness_change_version;
     // A witness that has restarted may have forgotten what it confirmed.
     let is_unfit = assignment.witness.map_or(preferred.is_some(), |node_id| {
         !is_third_machine(&node_id) || joined.contains(&node_id)
     });
+    // Only a standby that is filled takes over, so this follows the pace of the moves.
+    let is_improvable = assignment.get_health() == ShardHealth::Redundant
+        && preferred == assignment.standby
+        && assignment.witness.zip(preferred).is_some_and(|(witness, standby)| {
+            witness != standby
+                && (get_separation(&witness) < get_separation(&standby)
+                    || domains.get_separation(witness, [standby]) < Separation::Independent)
+        });
     if is_covered {
         assignment.witness = preferred;
-    } else if is_unfit && assignment.is_active() {
+    } else if (is_unfit || is_improvable) && assignment.is_active() {
         assignment.witness_change_version.get_or_insert(version);
     }
 }

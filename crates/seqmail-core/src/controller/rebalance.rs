@@ -1,5 +1,5 @@
 //! Moves shards toward their preferred replicas, one safe step at a time. Rejoin, drain, adding
-//! a node and relieving an overloaded one all work this way.
+//! a node, relieving an overloaded one and separating replicas by rack all work this way.
 //!
 //! A node enters as the standby, becomes the backup once it is filled, and becomes the primary once
 //! it is complete. Each step is an ordinary takeover, so a fault at any point is an ordinary fault.
@@ -18,9 +18,9 @@ const MAX_MOVES_PER_NODE: usize = 4;
 /// Gives a replaced disk's shards to its successor, and a new node an equal share.
 pub(super) fn balance_homes(assignments: &mut [Assignment], table: &Table, ring: &Ring) {
     let by_address: BTreeMap<_, _> =
-        ring.get_nodes().iter().map(|id| (&table.members[id].address, *id)).collect();
+        ring.get_homes().iter().map(|id| (&table.members[id].address, *id)).collect();
     let mut homes: BTreeMap<NodeId, Vec<usize>> =
-        ring.get_nodes().iter().map(|id| (*id, Vec::new())).collect();
+        ring.get_homes().iter().map(|id| (*id, Vec::new())).collect();
     for (index, assignment) in assignments.iter_mut().enumerate() {
         if ring.get_index(assignment.home).is_none()
             && let Some(member) = table.members.get(&assignment.home)
@@ -97,10 +97,13 @@ fn choose_step(
         (next.standby, next.is_standby_ready) = (standby, false);
         return (current.standby != standby).then_some(next);
     };
+    let get_separation = |other| Some(ring.get_domains().get_separation(primary?, other));
+    // An incoming primary replaces the replica that it is closer to, so the pair stays separated.
+    let replaces_primary =
+        incoming == primary && get_separation(current.primary) < get_separation(current.backup);
     if current.backup != incoming && current.standby != incoming {
         (next.standby, next.is_standby_ready) = (incoming, false);
-    } else if current.backup == incoming || ring.is_same_machine(incoming?, current.primary?) {
-        // In the second case the incoming node can only replace the replica on its own machine.
+    } else if current.backup == incoming || replaces_primary {
         mem::swap(&mut next.primary, &mut next.backup);
         start_epoch(&mut next, true);
     } else {

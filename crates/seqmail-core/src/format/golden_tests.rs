@@ -471,8 +471,14 @@ impl Listing {
 
 fn build_hello() -> Hello {
     let (address, machine) = ("h:1".into(), "m".into());
-    let node =
-        NodeHello { node_id: NODE, incarnation: INCARNATION, address, machine, table_version: 2 };
+    let node = NodeHello {
+        node_id: NODE,
+        incarnation: INCARNATION,
+        address,
+        machine,
+        rack: Some("r".into()),
+        table_version: 2,
+    };
     let version = CodeVersion { id: "c".into(), parts: [("f".into(), "d".into())].into() };
     let is_graph_placed = [(3, true)].into();
     let code = Some(NodeCode {
@@ -525,6 +531,7 @@ fn build_table() -> Table {
         drain_sequence: 17,
         address: "h:1".into(),
         machine: "m".into(),
+        rack: Some("r".into()),
         incarnation: INCARNATION,
         is_up: true,
         is_draining: false,

@@ -36,6 +36,7 @@ pub struct NodeHello {
     pub incarnation: Incarnation,
     pub address: String,
     pub machine: String,
+    pub rack: Option<String>,
     /// 0 while the node has no table.
     pub table_version: u64,
 }

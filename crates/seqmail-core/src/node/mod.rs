@@ -164,6 +164,7 @@ impl Node {
             incarnation: config.incarnation,
             address: config.address.clone(),
             machine: config.machine.clone(),
+            rack: config.rack.clone(),
             table_version: 0,
         };
         let hello = Hello {

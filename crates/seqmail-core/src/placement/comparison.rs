@@ -109,6 +109,7 @@ mod tests {
             incarnation: Incarnation(0),
             address: format!("node{id}:1"),
             machine: id.to_string(),
+            rack: None,
             table_version: 0,
         });
         let mut table = build_genesis_table(&hellos).unwrap();

@@ -59,7 +59,7 @@ pub fn build_genesis_table(nodes: &[NodeHello]) -> Result<Table, GenesisError> {
         voter_groups: Default::default(),
     };
     let ring = Ring::new(&table);
-    let controllers = ring.choose_controllers(&[]);
+    let controllers = ring.choose_controllers(&[], true);
     let assignments =
         (0..shard_count).map(|shard| build_assignment(&ring, ShardId(shard))).collect();
     let mut table = Table { controllers, assignments, ..table };
@@ -79,7 +79,7 @@ impl Table {
 }
 
 fn build_assignment(ring: &Ring, shard: ShardId) -> Assignment {
-    let home = ring.get_nodes()[shard.to_index() / SHARDS_PER_NODE];
+    let home = ring.get_homes()[shard.to_index() / SHARDS_PER_NODE];
     let [primary, backup, standby] = ring.choose_replicas(shard, home, None);
     Assignment {
         epoch: Epoch(1),
@@ -107,6 +107,7 @@ impl Member {
         Self {
             address: node.address.clone(),
             machine: node.machine.clone(),
+            rack: node.rack.clone(),
             incarnation: node.incarnation,
             is_up: true,
             is_draining: false,

@@ -2,6 +2,8 @@
 
 mod comparison;
 pub(crate) mod conflicts;
+mod controllers;
+mod failure_domains;
 mod genesis;
 pub(crate) mod gossip;
 mod graph_map;
@@ -12,9 +14,13 @@ mod run_limits;
 mod run_state;
 mod stored;
 mod table;
+#[cfg(test)]
+mod tests;
+mod tolerance;
 
 pub use comparison::{Comparison, DiskPositions};
 pub use conflicts::DISCARD_REQUEST_LIFETIME;
+pub use failure_domains::{FailureDomains, Separation};
 pub use genesis::{GenesisError, SHARDS_PER_NODE, build_genesis_table};
 pub use graph_map::GraphMap;
 pub(crate) use lookup::ShardLookup;
@@ -25,3 +31,4 @@ pub(crate) use run_state::PAUSE_LEASE;
 pub use run_state::{RunPhase, RunState};
 pub(crate) use stored::Stored;
 pub use table::{Assignment, Member, ShardHealth, ShardMap, Table, TableDelta};
+pub use tolerance::FailureTolerance;

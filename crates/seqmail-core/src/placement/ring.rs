@@ -1,33 +1,41 @@
 //! The preferred replicas of each shard.
 //!
-//! Nodes form a ring in which neighbors are on different machines. A shard prefers its home, then
-//! the nodes in a short window after it, starting at an offset that differs from shard to shard.
-//! A lost node's shards therefore go to different successors, while each node has few partners.
-//! Where several neighbors are gone, as with a lost rack, their shards spread over the whole ring.
+//! Nodes form a ring in which neighbors are in different failure domains. A shard prefers its home,
+//! then nodes in a short window after it, at an offset that differs from shard to shard. A lost
+//! node's shards therefore go to different successors, while each node has few partners. Where
+//! those are gone too, its shards spread over the whole ring.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 
 use super::Table;
+use super::failure_domains::{FailureDomains, Location, Separation};
 use crate::id::{NodeId, ShardId};
 
 /// How many nodes share the backups of one node's shards.
 const SCATTER_WIDTH: usize = 8;
-
-const MIN_CONTROLLER_COUNT: usize = 2;
-const MAX_CONTROLLER_COUNT: usize = 5;
+/// How many nodes can be the standby of one pair. They are mostly among those above.
+const STANDBY_WIDTH: usize = 4;
+/// Consecutive ring nodes of one rack, or without one, are this fraction of it apart by name. That
+/// leaves room for four roles, and spreads a lost fifth's shards over three fifths of the cluster.
+const STRIDE_COUNT: usize = 4;
 
 pub(crate) struct Ring {
     nodes: Vec<NodeId>,
+    /// Indexed like `nodes`.
+    locations: Vec<Location>,
+    homes: Vec<NodeId>,
     /// A plan looks up several members for each shard.
     members: FxHashMap<NodeId, RingMember>,
+    domains: FailureDomains,
+    /// For the default replicas, which no failure changes.
+    default_domains: FailureDomains,
 }
 
 struct RingMember {
     /// `None` for a disk that another one at its address has replaced.
     index: Option<usize>,
-    machine_number: usize,
     is_up: bool,
     is_eligible: bool,
 }
@@ -35,35 +43,44 @@ struct RingMember {
 impl Ring {
     /// Members that are down keep their index, so a failure moves only their own shards.
     pub fn new(table: &Table) -> Self {
+        let domains = FailureDomains::new(table);
         let mut members: Vec<_> = table.members.iter().collect();
         members.sort_by_key(|(_, member)| (&member.address, !member.is_up));
         members.dedup_by_key(|(_, member)| &member.address);
-        let mut machine_sizes = BTreeMap::<&str, usize>::new();
+        let mut machine_sizes = vec![0_usize; domains.get_machine_count()];
         let mut ranked: Vec<_> = (members.into_iter())
-            .map(|(node_id, member)| {
-                let size = machine_sizes.entry(&member.machine).or_default();
-                *size += 1;
-                (*size, &member.machine, *node_id)
+            .map(|(node_id, _)| {
+                let Location { machine_index, rack_index } = domains.get_location(*node_id);
+                machine_sizes[machine_index] += 1;
+                (machine_sizes[machine_index], rack_index, machine_index, *node_id)
             })
             .collect();
         ranked.sort();
-        let nodes: Vec<_> = ranked.into_iter().map(|(_, _, node_id)| node_id).collect();
+        let homes: Vec<_> = ranked.iter().map(|(.., node_id)| *node_id).collect();
+        let positions = compute_positions(&homes, &domains);
+        ranked.sort_by_key(|(rank, _, machine_index, _)| (*rank, positions[*machine_index]));
+        let nodes: Vec<_> = ranked.into_iter().map(|(.., node_id)| node_id).collect();
         let indexes: FxHashMap<_, _> = nodes.iter().copied().zip(0..).collect();
-        let mut machine_numbers = FxHashMap::default();
-        let members = table.members.iter().zip(0..).map(|((node_id, member), number)| {
+        let members = table.members.iter().map(|(node_id, member)| {
             let entry = RingMember {
                 index: indexes.get(node_id).copied(),
-                machine_number: *machine_numbers.entry(&member.machine).or_insert(number),
                 is_up: member.is_up,
                 is_eligible: table.is_eligible(*node_id),
             };
             (*node_id, entry)
         });
-        Self { members: members.collect(), nodes }
+        let locations = nodes.iter().map(|node_id| domains.get_location(*node_id)).collect();
+        let default_domains = domains.count_all_machines();
+        Self { members: members.collect(), nodes, locations, homes, domains, default_domains }
     }
 
-    pub fn get_nodes(&self) -> &[NodeId] {
-        &self.nodes
+    /// Returns the ring's nodes by rack and name, so that a graph's adjacent parts share a rack.
+    pub fn get_homes(&self) -> &[NodeId] {
+        &self.homes
+    }
+
+    pub fn get_domains(&self) -> &FailureDomains {
+        &self.domains
     }
 
     pub fn get_index(&self, node_id: NodeId) -> Option<usize> {
@@ -79,97 +96,131 @@ impl Ring {
     }
 
     pub fn is_same_machine(&self, left: NodeId, right: NodeId) -> bool {
-        let get_machine = |node_id| self.members.get(&node_id).map(|member| member.machine_number);
-        get_machine(left) == get_machine(right)
+        self.domains.get_separation(left, [right]) == Separation::SameMachine
     }
 
-    /// Iterates over all nodes in the shard's order of preference. A node can appear several times.
-    ///
-    /// The order is pseudorandom from the second ineligible machine on. Otherwise the first nodes
-    /// after a gap in the ring would get all of the gap's shards.
-    pub fn iter_preferences(&self, shard: ShardId, home: NodeId) -> impl Iterator<Item = NodeId> {
-        let mut first_ineligible = None;
-        let is_within_window = self.nodes.len() <= SCATTER_WIDTH + 1;
-        let nearby = self.iter_successors(shard, home).take_while(move |&node_id| {
-            is_within_window
-                || self.is_eligible(node_id)
-                || self.is_same_machine(*first_ineligible.get_or_insert(node_id), node_id)
-        });
-        let mut random = fastrand::Rng::with_seed(shard.0.into());
-        let node_count = self.nodes.len() as u32;
-        let scattered = (0..node_count).map(move |_| self.nodes[random.u32(..node_count) as usize]);
-        nearby.chain(scattered).chain(self.iter_successors(shard, home))
-    }
-
-    /// Iterates over the home, its window, and the rest of the ring.
-    fn iter_successors(&self, shard: ShardId, home: NodeId) -> impl Iterator<Item = NodeId> {
-        let start = self.get_index(home).unwrap_or_default();
-        let node_count = self.nodes.len();
-        let width = SCATTER_WIDTH.min(node_count.saturating_sub(1));
-        (0..node_count).map(move |rank| {
-            let is_in_window = (1..=width).contains(&rank);
-            let offset = if is_in_window { 1 + (shard.to_index() + rank) % width } else { rank };
-            self.nodes[(start + offset) % node_count]
-        })
-    }
-
-    /// Returns the most preferred eligible node that shares no machine with `excluded`.
+    /// Returns the most preferred of the eligible nodes that are best separated from `excluded`. It
+    /// shares no machine with them.
     pub fn choose_node(
         &self,
         shard: ShardId,
         home: NodeId,
         excluded: &[Option<NodeId>],
     ) -> Option<NodeId> {
-        self.iter_preferences(shard, home).find(|&candidate| {
-            self.is_eligible(candidate)
-                && !excluded.iter().flatten().any(|&other| self.is_same_machine(candidate, other))
-        })
+        self.find_preferred_node(shard, self.find_default_replicas(shard, home), excluded)
     }
 
     /// Returns the preferred primary, backup and standby. With a `load_home`, the home keeps its
-    /// copy as the backup.
+    /// copy as the backup, unless the two share a failure domain.
     pub fn choose_replicas(
         &self,
         shard: ShardId,
         home: NodeId,
         load_home: Option<NodeId>,
     ) -> [Option<NodeId>; 3] {
+        let defaults = self.find_default_replicas(shard, home);
+        let choose = |excluded: &[_]| self.find_preferred_node(shard, defaults, excluded);
         let load_home = load_home.filter(|node_id| self.is_eligible(*node_id));
-        let primary = load_home.or_else(|| self.choose_node(shard, home, &[]));
-        let backup = self.choose_node(shard, home, &[primary]);
-        [primary, backup, self.choose_node(shard, home, &[primary, backup])]
+        let primary = load_home.or_else(|| choose(&[]));
+        let backup = choose(&[primary]);
+        [primary, backup, choose(&[primary, backup])]
     }
 
-    /// Returns one controller member on each eligible machine, up to five. Eligible members of
-    /// `current` stay members, and the others stay only to keep the group at two. A draining one also
-    /// stays to keep it at three, which tolerates a loss.
-    ///
-    /// A member that is down leaves even without a replacement. It would add no vote, and the
-    /// remaining members could not restart without it.
-    pub fn choose_controllers(&self, current: &[NodeId]) -> Vec<NodeId> {
-        // The stride spreads the members over the ring, away from each other's partners.
-        let stride = (self.nodes.len() / MAX_CONTROLLER_COUNT).max(1);
-        let spread = (0..stride).flat_map(|start| self.nodes.iter().skip(start).step_by(stride));
-        let eligible = current.iter().chain(spread).filter(|node_id| self.is_eligible(**node_id));
-        let mut fallbacks: Vec<_> = current.iter().collect();
-        fallbacks.sort_by_key(|id| (!self.is_up(**id), self.get_index(**id).is_none()));
-        let candidates = (eligible.map(|node_id| (node_id, MAX_CONTROLLER_COUNT))).chain(
-            fallbacks
-                .into_iter()
-                .map(|node_id| (node_id, MIN_CONTROLLER_COUNT + usize::from(self.is_up(*node_id)))),
-        );
-        let mut chosen: Vec<NodeId> = Vec::new();
-        for (&candidate, max_count) in candidates {
-            // A second member on one machine would let the loss of that machine take the quorum.
-            if chosen.len() < max_count
-                && !chosen.iter().any(|&other| self.is_same_machine(candidate, other))
-            {
-                chosen.push(candidate);
-            }
-        }
-        chosen.sort();
-        chosen
+    fn find_preferred_node(
+        &self,
+        shard: ShardId,
+        defaults: [usize; 3],
+        excluded: &[Option<NodeId>],
+    ) -> Option<NodeId> {
+        [Separation::Independent, Separation::SameDomain].into_iter().find_map(|separation| {
+            self.iter_preferences(shard, defaults).find(|&candidate| {
+                let others = excluded.iter().flatten().copied();
+                self.is_eligible(candidate)
+                    && self.domains.get_separation(candidate, others) >= separation
+            })
+        })
     }
+
+    /// Iterates over all nodes in the shard's order of preference. A node can appear several times.
+    ///
+    /// The order is pseudorandom from the second ineligible machine on. Otherwise the first nodes
+    /// after a gap in the ring would get all of the gap's shards.
+    fn iter_preferences(
+        &self,
+        shard: ShardId,
+        defaults: [usize; 3],
+    ) -> impl Iterator<Item = NodeId> {
+        let (start, node_count) = (defaults[0], self.nodes.len());
+        let width = SCATTER_WIDTH.min(node_count - 1);
+        let window = (1..=width).map(move |rank| start + 1 + (shard.to_index() + rank) % width);
+        let get_node = move |index: usize| self.nodes[index % node_count];
+        let mut first_ineligible = None;
+        let nearby = window.map(get_node).take_while(move |&node_id| {
+            width == node_count - 1
+                || self.is_eligible(node_id)
+                || self.is_same_machine(*first_ineligible.get_or_insert(node_id), node_id)
+        });
+        let mut random = fastrand::Rng::with_seed(shard.0.into());
+        let scattered = (0..node_count).map(move |_| random.u32(..node_count as u32) as usize);
+        let remote = scattered.chain(0..node_count).map(get_node);
+        defaults.into_iter().map(get_node).chain(nearby).chain(remote)
+    }
+
+    /// Returns the ring indexes of the shard's replicas while every node is eligible. A role for
+    /// which no independent node exists has the home's index.
+    fn find_default_replicas(&self, shard: ShardId, home: NodeId) -> [usize; 3] {
+        let start = self.get_index(home).unwrap_or_default();
+        let (backups, backup_count) = self.find_successors::<SCATTER_WIDTH>(&[start]);
+        let mut fallback = None;
+        for attempt in 1..=backup_count {
+            let offset = (shard.to_index() + attempt) % backup_count;
+            let backup = backups[offset];
+            let (standbys, count) = self.find_successors::<STANDBY_WIDTH>(&[start, backup]);
+            if count > 0 {
+                return [start, backup, standbys[offset % count]];
+            }
+            fallback.get_or_insert(backup);
+        }
+        [start, fallback.unwrap_or(start), start]
+    }
+
+    /// Returns the first ring indexes after `replicas[0]` that are independent of all `replicas`,
+    /// and their number.
+    fn find_successors<const WIDTH: usize>(&self, replicas: &[usize]) -> ([usize; WIDTH], usize) {
+        let independent =
+            (replicas[0] + 1..self.nodes.len()).chain(0..replicas[0]).filter(|index| {
+                let others = replicas.iter().map(|replica| self.locations[*replica]);
+                self.default_domains.compare_locations(self.locations[*index], others)
+                    == Separation::Independent
+            });
+        let (mut indexes, mut count) = ([0; WIDTH], 0);
+        for index in independent.take(WIDTH) {
+            indexes[count] = index;
+            count += 1;
+        }
+        (indexes, count)
+    }
+}
+
+/// Returns a sort key for each machine index, under which each rack is spread evenly over the ring.
+/// The machines without a label count as one rack.
+fn compute_positions(nodes: &[NodeId], domains: &FailureDomains) -> Vec<(u64, usize)> {
+    let mut racks = BTreeMap::<_, BTreeSet<_>>::new();
+    for location in nodes.iter().map(|node_id| domains.get_location(*node_id)) {
+        racks.entry(location.rack_index).or_default().insert(location.machine_index);
+    }
+    let mut positions = vec![(0, 0); domains.get_machine_count()];
+    for (rack_number, machines) in racks.values().enumerate() {
+        let size = machines.len();
+        let stride_count = if size > STRIDE_COUNT + 1 { STRIDE_COUNT } else { 1 };
+        let mut strided: Vec<_> = machines.iter().enumerate().collect();
+        strided.sort_by_key(|(rank, _)| rank * stride_count % size);
+        for (rank, (_, &machine_index)) in strided.into_iter().enumerate() {
+            let numerator = (rank * racks.len() + rack_number) as u64;
+            positions[machine_index] = ((numerator << 32) / size as u64, rack_number);
+        }
+    }
+    positions
 }
 
 #[cfg(test)]
@@ -186,6 +237,7 @@ mod tests {
             incarnation: Incarnation(0),
             address: format!("host{id}:1"),
             machine: (*machine).to_owned(),
+            rack: None,
             table_version: 0,
         });
         build_genesis_table(&Vec::from_iter(hellos)).unwrap()
@@ -194,7 +246,7 @@ mod tests {
     /// Marks the node as up or down, and returns the ids of the controller members that result.
     fn update_controllers(table: &mut Table, id: u64, is_up: bool) -> Vec<u64> {
         table.members.get_mut(&NodeId(id)).unwrap().is_up = is_up;
-        table.controllers = Ring::new(table).choose_controllers(&table.controllers);
+        table.controllers = Ring::new(table).choose_controllers(&table.controllers, true);
         table.controllers.iter().map(|node_id| node_id.0).collect()
     }
 

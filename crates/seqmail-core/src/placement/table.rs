@@ -33,6 +33,7 @@ pub struct Table {
 pub struct Member {
     pub address: String,
     pub machine: String,
+    pub rack: Option<String>,
     pub incarnation: Incarnation,
     pub is_up: bool,
     pub is_draining: bool,
@@ -333,6 +334,7 @@ mod tests {
             incarnation: Incarnation(0),
             address: format!("node{id}:1"),
             machine: id.to_string(),
+            rack: None,
             table_version: 0,
         });
         let mut table = build_genesis_table(&hellos).unwrap();
@@ -352,6 +354,7 @@ mod tests {
             incarnation: Incarnation(0),
             address: format!("node{id}:1"),
             machine: machine.to_owned(),
+            rack: None,
             table_version: 0,
         });
         let table = build_genesis_table(&hellos).unwrap();

@@ -26,6 +26,7 @@ fn build_hello(id: u64) -> NodeHello {
         incarnation: Incarnation(id),
         address,
         machine,
+        rack: None,
         table_version: 0,
     }
 }
@@ -37,6 +38,7 @@ fn build_config(node: NodeHello) -> NodeConfig {
         incarnation: node.incarnation,
         address: node.address.clone(),
         machine: node.machine.clone(),
+        rack: None,
         seed_addresses: Vec::new(),
         limits: Limits { journal_segment_bytes: SEGMENT_BYTES, ..Limits::default() },
         timeouts: Timeouts::default(),

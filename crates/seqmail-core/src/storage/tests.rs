@@ -10,6 +10,7 @@ fn build_storage() -> Storage {
         incarnation: Incarnation(1),
         address: String::new(),
         machine: String::new(),
+        rack: None,
         seed_addresses: Vec::new(),
         limits: Limits { journal_segment_bytes: 1 << 30, ..Limits::default() },
         timeouts: Timeouts::default(),

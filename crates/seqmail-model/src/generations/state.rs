@@ -98,8 +98,8 @@ pub fn get_machine_index(node_id: NodeId) -> usize {
 
 /// A machine's index is its name and its address.
 pub fn build_hello(node_id: NodeId) -> NodeHello {
-    let Member { address, machine, incarnation, .. } = build_member(node_id);
-    NodeHello { node_id, incarnation, address, machine, table_version: 0 }
+    let Member { address, machine, rack, incarnation, .. } = build_member(node_id);
+    NodeHello { node_id, incarnation, address, machine, rack, table_version: 0 }
 }
 
 pub fn build_member(node_id: NodeId) -> Member {
@@ -107,6 +107,7 @@ pub fn build_member(node_id: NodeId) -> Member {
     Member {
         address: name.clone(),
         machine: name,
+        rack: None,
         incarnation: Incarnation(0),
         is_up: true,
         is_draining: false,

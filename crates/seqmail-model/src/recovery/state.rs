@@ -177,6 +177,7 @@ pub fn build_hello(index: usize, id: u8, incarnation: u8) -> NodeHello {
         incarnation: Incarnation(incarnation.into()),
         address: index.to_string(),
         machine: index.to_string(),
+        rack: None,
         table_version: 0,
     }
 }

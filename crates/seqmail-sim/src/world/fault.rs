@@ -161,6 +161,11 @@ impl World {
         self.lift(&Fault::Kill(node_index))
     }
 
+    /// Replaces `WorldConfig::racks`. Each node has its new label from its next start.
+    pub fn set_racks(&mut self, racks: Vec<usize>) {
+        self.environment.config.racks = racks;
+    }
+
     /// Restarts the nodes that do not have the world's timeouts.
     pub fn restore_timeouts(&mut self) -> Result<(), Violation> {
         let changed = self.nodes.iter().filter(|node| node.timeouts.is_some());

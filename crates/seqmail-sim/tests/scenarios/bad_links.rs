@@ -26,7 +26,7 @@ fn blocked_connection_between_replicas_is_not_taken_for_congestion() {
 
 #[test]
 fn blocked_connection_between_other_nodes_is_not_taken_for_congestion() {
-    let build_config = |seed| WorldConfig { node_counts: vec![8; 3], ..WorldConfig::new(seed, 3) };
+    let build_config = |seed| WorldConfig { node_counts: vec![12; 3], ..WorldConfig::new(seed, 3) };
     assert_scenario(build_config, |world| {
         world.create_cluster()?;
         let sender = world.add_subject_apart_from_client();

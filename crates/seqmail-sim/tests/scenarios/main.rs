@@ -20,6 +20,7 @@ mod overload;
 mod ownership;
 #[cfg(feature = "planted-bugs")]
 mod planted_bugs;
+mod racks;
 mod reclamation;
 mod regressions;
 mod replaced_disks;

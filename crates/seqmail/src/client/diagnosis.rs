@@ -110,6 +110,7 @@ mod tests {
             incarnation: Incarnation(1),
             address: format!("host{index}:1"),
             machine: index.to_string(),
+            rack: None,
             table_version: 0,
         });
         let mut table = build_genesis_table(&nodes).unwrap();

@@ -70,6 +70,7 @@ fn build_table() -> Table {
         incarnation: Incarnation(id),
         address: format!("host{id}:1"),
         machine: format!("host{id}"),
+        rack: None,
         table_version: 0,
     });
     let mut table = build_genesis_table(&hellos).unwrap();

@@ -134,6 +134,7 @@ impl Node {
             incarnation: Incarnation(incarnation),
             address: address.clone(),
             machine: machine.clone(),
+            rack: options.resolve_rack()?,
             seed_addresses: cluster.get_addresses().to_vec(),
             limits: options.limits.clone(),
             timeouts: options.timeouts.clone(),

@@ -27,6 +27,9 @@ pub struct NodeOptions {
     /// The failure domain: the two copies of a commit are never on one machine. The default is the
     /// host name, so containers that share a host must set it.
     pub machine: Option<String>,
+    /// Machines that can fail together, such as those of one rack or switch, have the same label.
+    /// Without one, the machine counts as sharing a rack with its neighbors in name order.
+    pub rack: Option<String>,
     pub limits: Limits,
     pub timeouts: Timeouts,
     /// The application's own settings. They count as part of its code, and checkpoints and exports
@@ -46,6 +49,7 @@ impl NodeOptions {
             listen: None,
             data_directory: data_directory.into(),
             machine: None,
+            rack: None,
             limits: Limits::default(),
             timeouts: Timeouts::default(),
             parameters: toml::Table::new(),
@@ -99,12 +103,11 @@ impl NodeOptions {
     /// Not `/etc/machine-id`, which is equal in virtual machines that are cloned from one image.
     pub(super) fn resolve_machine(&self) -> Result<String, NodeError> {
         let get_host_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
-        let machine = self.machine.clone().unwrap_or_else(get_host_name);
-        match machine.trim() {
-            "" => Err(build_option_error("machine", format!("{machine:?}"), "expected a name")),
-            // Two spellings of one name must not count as two failure domains.
-            name => Ok(name.to_lowercase()),
-        }
+        normalize_name("machine", &self.machine.clone().unwrap_or_else(get_host_name))
+    }
+
+    pub(super) fn resolve_rack(&self) -> Result<Option<String>, NodeError> {
+        self.rack.as_deref().map(|rack| normalize_name("rack", rack)).transpose()
     }
 
     pub(super) fn validate_limits(&self) -> Result<(), NodeError> {
@@ -120,6 +123,14 @@ impl NodeOptions {
     pub(super) fn bind_listener(&self, address: &str) -> Result<TcpListener, NodeError> {
         let socket = self.listen.map_or_else(|| choose_listen_socket(address), Ok)?;
         bind_listener(&socket.to_string()).map_err(NodeError::Bind)
+    }
+}
+
+/// Two spellings of one name must not count as two failure domains.
+fn normalize_name(option: &'static str, name: &str) -> Result<String, NodeError> {
+    match name.trim() {
+        "" => Err(build_option_error(option, format!("{name:?}"), "expected a name")),
+        name => Ok(name.to_lowercase()),
     }
 }
 

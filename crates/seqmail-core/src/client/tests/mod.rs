@@ -59,6 +59,7 @@ impl Script {
                 incarnation: Incarnation(1),
                 address: format!("host{index}:1"),
                 machine: format!("machine{index}"),
+                rack: None,
                 table_version: 0,
             },
             application: "test 1".to_owned(),

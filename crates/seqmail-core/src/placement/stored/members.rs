@@ -43,6 +43,7 @@ impl From<MemberVersion3> for Member {
         Self {
             address: member.address,
             machine: member.machine,
+            rack: None,
             incarnation: member.incarnation,
             is_up: member.is_up,
             is_draining: member.is_draining,

@@ -55,6 +55,7 @@ fn rejects_missing_key_oversized_frame_and_malformed_frame() {
         incarnation: Incarnation(1),
         address: format!("{host}:9202"),
         machine: "peer".to_owned(),
+        rack: None,
         table_version: 0,
     };
     let [client_hello, peer_hello] = [None, Some(peer)].map(encode_hello);

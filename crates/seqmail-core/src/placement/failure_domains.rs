@@ -1,0 +1,186 @@
+//! Which machines are likely to fail together.
+//!
+//! Two machines with rack labels do if the labels are equal. Host names normally follow the racks,
+//! so any other two do if they are less than a fifth of the cluster apart in natural name order.
+//! This only ranks placements: safety depends on machine names alone.
+
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashMap;
+
+use super::Table;
+use crate::id::NodeId;
+
+/// Without labels, one failure is assumed to take up to this fraction of the machines.
+const UNLABELED_DOMAIN_COUNT: usize = 5;
+/// Racks separate a shard's replicas only as far as no node needs more than this multiple of the
+/// mean number. A few machines in a rack of their own would otherwise hold a copy of everything.
+const MAX_LOAD_FACTOR: usize = 3;
+/// The primary, the backup and the standby.
+const REPLICA_COUNT: usize = 3;
+
+/// How independently a node fails from other nodes. Greater is better.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Separation {
+    SameMachine,
+    SameDomain,
+    Independent,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Location {
+    /// In the natural order of the machine names.
+    pub machine_index: usize,
+    /// In the natural order of the labels.
+    pub rack_index: Option<usize>,
+}
+
+/// The constraint on every placement of a shard's roles, and of the controller's members.
+#[derive(Clone)]
+pub struct FailureDomains {
+    locations: FxHashMap<NodeId, Location>,
+    /// For each machine index and then for the end, the number of earlier machines that count.
+    /// Ineligible ones do until they exceed one domain, so that a failure moves only their own shards.
+    ranks: Vec<usize>,
+    min_distance: usize,
+    /// How many replicas of each shard the racks can separate. With 1, labels are ignored.
+    rack_capacity: usize,
+}
+
+impl FailureDomains {
+    pub fn new(table: &Table) -> Self {
+        // The label of a machine is that of its node that joined last.
+        let mut members: Vec<_> = table.members.values().collect();
+        members.sort_by_key(|member| member.join_version);
+        let labels: FxHashMap<_, _> =
+            members.iter().map(|it| (it.machine.as_str(), it.rack.as_deref())).collect();
+        let machine_indexes = index_names(labels.keys().copied());
+        let rack_indexes = index_names(labels.values().copied().flatten());
+        let mut locations = FxHashMap::default();
+        let mut eligible_locations = Vec::new();
+        for (node_id, member) in &table.members {
+            let location = Location {
+                machine_index: machine_indexes[member.machine.as_str()],
+                rack_index: labels[member.machine.as_str()].map(|rack| rack_indexes[rack]),
+            };
+            locations.insert(*node_id, location);
+            eligible_locations.extend(table.is_eligible(*node_id).then_some(location));
+        }
+        let rack_capacity = compute_rack_capacity(&eligible_locations);
+        let mut is_counted = vec![false; labels.len()];
+        eligible_locations.iter().for_each(|location| is_counted[location.machine_index] = true);
+        let absent_count = is_counted.iter().filter(|is_counted| !**is_counted).count();
+        if absent_count <= labels.len().div_ceil(UNLABELED_DOMAIN_COUNT) {
+            is_counted.fill(true);
+        }
+        let mut ranks = vec![0];
+        for is_counted in is_counted {
+            ranks.push(ranks[ranks.len() - 1] + usize::from(is_counted));
+        }
+        let min_distance = ranks[labels.len()].div_ceil(UNLABELED_DOMAIN_COUNT).max(1);
+        Self { locations, ranks, min_distance, rack_capacity }
+    }
+
+    /// Returns the domains in which ineligible machines count, however many there are.
+    pub(super) fn count_all_machines(&self) -> Self {
+        let machine_count = self.get_machine_count();
+        let min_distance = machine_count.div_ceil(UNLABELED_DOMAIN_COUNT);
+        Self { ranks: (0..=machine_count).collect(), min_distance, ..self.clone() }
+    }
+
+    /// Returns how well `candidate` is separated from `others`, which hold one shard's other roles.
+    /// A role beyond what the racks can separate needs only a machine of its own.
+    ///
+    /// Nodes that are not members count as one further machine.
+    pub fn get_separation(
+        &self,
+        candidate: NodeId,
+        others: impl IntoIterator<Item = NodeId>,
+    ) -> Separation {
+        let others = others.into_iter().map(|node_id| self.get_location(node_id));
+        self.compare_locations(self.get_location(candidate), others)
+    }
+
+    pub(super) fn compare_locations(
+        &self,
+        candidate: Location,
+        others: impl IntoIterator<Item = Location>,
+    ) -> Separation {
+        let (mut other_count, mut shares_domain) = (0, false);
+        for other in others {
+            if other.machine_index == candidate.machine_index {
+                return Separation::SameMachine;
+            }
+            other_count += 1;
+            shares_domain |= self.is_same_domain(candidate, other);
+        }
+        let is_exempt =
+            (2..REPLICA_COUNT).contains(&self.rack_capacity) && other_count >= self.rack_capacity;
+        if shares_domain && !is_exempt { Separation::SameDomain } else { Separation::Independent }
+    }
+
+    /// The name order wraps around, so that the first and last machines get no more replicas.
+    pub(super) fn is_same_domain(&self, left: Location, right: Location) -> bool {
+        match left.rack_index.zip(right.rack_index).filter(|_| self.rack_capacity > 1) {
+            Some((left, right)) => left == right,
+            None => {
+                let distance =
+                    self.ranks[left.machine_index].abs_diff(self.ranks[right.machine_index]);
+                distance.min(self.ranks[self.get_machine_count()] - distance) < self.min_distance
+            }
+        }
+    }
+
+    pub(super) fn get_location(&self, node_id: NodeId) -> Location {
+        let unknown = Location { machine_index: self.get_machine_count(), rack_index: None };
+        self.locations.get(&node_id).copied().unwrap_or(unknown)
+    }
+
+    pub(super) fn get_machine_count(&self) -> usize {
+        self.ranks.len() - 1
+    }
+
+    /// Returns the least distance in name order between independent machines without labels.
+    pub(super) fn get_min_distance(&self) -> usize {
+        self.min_distance
+    }
+}
+
+/// Each rack holds at most one replica of a shard, and at most what its nodes can carry.
+fn compute_rack_capacity(nodes: &[Location]) -> usize {
+    let mut rack_sizes = BTreeMap::<_, usize>::new();
+    let mut unlabeled_count = 0;
+    for location in nodes {
+        match location.rack_index {
+            Some(rack_index) => *rack_sizes.entry(rack_index).or_default() += 1,
+            None => unlabeled_count += 1,
+        }
+    }
+    let is_feasible = |replica_count: &usize| {
+        let node_capacity = replica_count * MAX_LOAD_FACTOR;
+        let labeled = rack_sizes.values().map(|size| nodes.len().min(size * node_capacity));
+        labeled.sum::<usize>() + unlabeled_count * node_capacity >= replica_count * nodes.len()
+    };
+    (2..=REPLICA_COUNT).rev().find(is_feasible).unwrap_or(1)
+}
+
+/// Returns the index of each distinct name in natural order.
+fn index_names<'a>(names: impl Iterator<Item = &'a str>) -> FxHashMap<&'a str, usize> {
+    let mut names: Vec<_> = names.collect();
+    names.sort_unstable_by(|left, right| compare_names(left, right));
+    names.dedup();
+    names.into_iter().zip(0..).collect()
+}
+
+/// Compares runs of digits by their value, so that `node9` precedes `node10`.
+pub(super) fn compare_names(left: &str, right: &str) -> Ordering {
+    fn iter_keys(name: &str) -> impl Iterator<Item = (u8, usize, &[u8])> {
+        let runs = name.as_bytes().chunk_by(|a, b| a.is_ascii_digit() && b.is_ascii_digit());
+        runs.map(|run| {
+            let digits = &run[run.iter().take_while(|byte| **byte == b'0').count()..];
+            (if run[0].is_ascii_digit() { b'0' } else { run[0] }, digits.len(), digits)
+        })
+    }
+    iter_keys(left).cmp(iter_keys(right)).then_with(|| left.cmp(right))
+}

@@ -1,0 +1,108 @@
+//! Seeds in which a rack, or a fifth of the machines by name, fails at once and no operator helps.
+
+use crate::checker::Violation;
+use crate::config::WorldConfig;
+use crate::fault_schedule::run_random_faults;
+use crate::random::{Draw, Rng, millis};
+use crate::runner::{SeedReport, run_scenario};
+use crate::world::{Fault, World};
+
+/// How the machines of one failure domain fail.
+#[derive(Clone, Copy, Debug)]
+pub enum RackFault {
+    Kill,
+    Pause,
+    PowerLoss,
+    /// The machines reach only each other.
+    Partition,
+    /// The machines and their disks never return.
+    Destruction,
+}
+
+impl RackFault {
+    pub const ALL: [Self; 5] =
+        [Self::Kill, Self::Pause, Self::PowerLoss, Self::Partition, Self::Destruction];
+
+    pub fn inject(self, world: &mut World, machines: &[usize]) -> Result<(), Violation> {
+        let (inside, outside): (Vec<_>, Vec<_>) = (world.iter_surviving_nodes())
+            .partition(|node| machines.contains(&world.get_machine(*node)));
+        match self {
+            Self::Kill => world.inject_all(inside.into_iter().map(Fault::Kill)),
+            Self::Pause => world.inject_all(inside.into_iter().map(Fault::Pause)),
+            Self::PowerLoss => world.inject_all(machines.iter().copied().map(Fault::PowerLoss)),
+            Self::Destruction => machines.iter().try_for_each(|it| world.destroy_machine(*it)),
+            Self::Partition => {
+                let [inside, mut outside] = [inside, outside].map(|nodes| {
+                    Vec::from_iter(nodes.into_iter().map(|node| world.get_node_host(node)))
+                });
+                let clients = 0..world.get_config().client_count;
+                outside.extend(clients.map(|client| world.get_client_host(client)));
+                outside.push(world.get_administrator_host());
+                world.inject_all([
+                    Fault::Block { sources: inside.clone(), destinations: outside.clone() },
+                    Fault::Block { sources: outside, destinations: inside },
+                ])
+            }
+        }
+    }
+}
+
+/// Runs the faults of an ordinary seed on 6 to 22 machines, and then fails one domain under load.
+/// In some seeds the labels change in between, in a rolling restart.
+pub fn run_rack_seed(seed: u64) -> SeedReport {
+    let mut rng = Rng::with_seed(seed.rotate_left(16));
+    let mut config = WorldConfig::draw(seed);
+    let machine_count = rng.draw_scaled(6, 22);
+    config.node_counts.resize(machine_count, 1);
+    config.racks = draw_racks(&mut rng, machine_count);
+    let script = |world: &mut World| {
+        run_random_faults(world)?;
+        world.set_operator(false);
+        if rng.draw_bool(0.3) {
+            world.set_load(true);
+            world.set_racks(draw_racks(&mut rng, machine_count));
+            for node in Vec::from_iter(world.iter_surviving_nodes()) {
+                world.restart_with_timeouts(node, None)?;
+                world.run_for(rng.draw_duration(millis(10), millis(500)))?;
+            }
+            world.check_convergence()?;
+        }
+        world.set_load(true);
+        world.run_for(rng.draw_duration(millis(100), millis(2000)))?;
+        let machines = draw_domain(world, &mut rng);
+        RackFault::ALL[rng.usize(..RackFault::ALL.len())].inject(world, &machines)?;
+        world.run_for(rng.draw_duration(millis(100), millis(3000)))?;
+        world.wait_until_delivered()?;
+        world.check_convergence()
+    };
+    SeedReport { seed, ..run_scenario(config, script) }
+}
+
+/// Returns no labels, or racks of nearly equal size that are unrelated to the names.
+fn draw_racks(rng: &mut Rng, machine_count: usize) -> Vec<usize> {
+    if rng.bool() {
+        return Vec::new();
+    }
+    let rack_count = rng.usize(4..=6);
+    let mut racks: Vec<_> = (0..machine_count).map(|machine| machine % rack_count).collect();
+    rng.shuffle(&mut racks);
+    racks
+}
+
+/// Returns the machines of a rack or of a fifth, in half of the seeds with the controller leader.
+fn draw_domain(world: &World, rng: &mut Rng) -> Vec<usize> {
+    let nodes: Vec<_> = world.iter_surviving_nodes().collect();
+    let node = world.find_leader().filter(|_| rng.bool());
+    let target = world.get_machine(node.unwrap_or_else(|| nodes[rng.usize(..nodes.len())]));
+    let mut machines: Vec<_> = nodes.iter().map(|node| world.get_machine(*node)).collect();
+    machines.sort();
+    machines.dedup();
+    let config = world.get_config();
+    if config.racks.is_empty() {
+        let size = machines.len().div_ceil(5);
+        let windows: Vec<_> = machines.windows(size).filter(|it| it.contains(&target)).collect();
+        return windows[rng.usize(..windows.len())].to_vec();
+    }
+    machines.retain(|machine| config.get_rack(*machine) == config.get_rack(target));
+    machines
+}

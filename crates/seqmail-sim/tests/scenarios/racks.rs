@@ -1,0 +1,132 @@
+//! The loss of a rack, or of a fifth of the machines by name.
+
+use std::time::Duration;
+
+use seqmail_core::id::ShardId;
+use seqmail_core::placement::{FailureDomains, Separation, ShardHealth, Table};
+use seqmail_sim::{RackFault, SendOutcome, Violation, World, WorldConfig, run_scenario};
+
+const MAX_STALL: Duration = Duration::from_secs(2);
+
+fn run_script(config: WorldConfig, script: impl FnOnce(&mut World) -> Result<(), Violation>) {
+    let report = run_scenario(config, script);
+    assert!(report.result.is_ok(), "{report}");
+}
+
+/// Fails `machines` under load, and returns the time until a message has passed from an actor of
+/// each shard to one of another shard, and has been committed there.
+fn measure_stall(
+    world: &mut World,
+    fault: RackFault,
+    machines: &[usize],
+) -> Result<Duration, Violation> {
+    let shards = (0..world.get_table().shard_map.shard_count).map(ShardId);
+    let actors: Vec<_> = shards.map(|shard| world.add_actor(shard)).collect();
+    let send_round = |world: &mut World| -> Result<(), Violation> {
+        let recipients = actors.iter().cycle().skip(actors.len() / 2 + 1);
+        let client = world.get_client_actor(1);
+        let count_delivered = |world: &World| {
+            actors.iter().map(|it| world.get_pair_totals(*it, client).handled_count).sum::<usize>()
+        };
+        let expected_count = count_delivered(world) + actors.len();
+        let messages: Vec<_> = (actors.iter().zip(recipients))
+            .map(|(sender, recipient)| world.send(0, &[*sender, *recipient, client]))
+            .collect();
+        for _ in 0..1000 {
+            world.run_for(Duration::from_millis(10))?;
+            if count_delivered(world) >= expected_count {
+                assert!(messages.iter().all(|it| world.get_outcome(*it) != SendOutcome::Refused));
+                return Ok(());
+            }
+        }
+        panic!("messages are undelivered 10 s after {fault:?} of {machines:?}");
+    };
+    send_round(world)?;
+    let start = world.get_time();
+    fault.inject(world, machines)?;
+    send_round(world)?;
+    Ok(world.get_time() - start)
+}
+
+#[test]
+fn any_adjacent_fifth_stalls_actors_for_at_most_two_seconds() {
+    for (machine_count, step) in [(20_usize, 1), (21, 4), (60, 12)] {
+        let size = machine_count.div_ceil(5);
+        for start in (0..=machine_count - size).step_by(step) {
+            let fault = RackFault::ALL[start % RackFault::ALL.len()];
+            run_script(WorldConfig::new(start as u64, machine_count), |world| {
+                world.create_cluster()?;
+                let stall = measure_stall(world, fault, &Vec::from_iter(start..start + size))?;
+                println!("{machine_count} machines, {fault:?} from {start}: {stall:?}");
+                assert!(stall <= MAX_STALL, "{stall:?} after {fault:?} from machine {start}");
+                world.wait_until_delivered()
+            });
+        }
+    }
+}
+
+#[test]
+fn rack_of_the_controller_leader_stalls_actors_for_at_most_two_seconds() {
+    for (fault, seed) in RackFault::ALL.into_iter().zip(0..) {
+        // With three racks, two of them have two controller members.
+        for rack_count in [3, 5] {
+            let mut config = WorldConfig::new(seed, 20);
+            config.racks = (0..20).map(|machine| machine % rack_count).collect();
+            run_script(config, |world| {
+                world.create_cluster()?;
+                let rack = world.get_machine(world.find_leader().unwrap()) % rack_count;
+                let machines = Vec::from_iter((rack..20).step_by(rack_count));
+                let stall = measure_stall(world, fault, &machines)?;
+                println!("{rack_count} racks, {fault:?}: {stall:?}");
+                assert!(stall <= MAX_STALL, "{stall:?} after {fault:?} of {machines:?}");
+                world.check_convergence()
+            });
+        }
+    }
+}
+
+fn are_roles_separated(table: &Table) -> bool {
+    let domains = FailureDomains::new(table);
+    table.assignments.iter().all(|entry| {
+        let is_independent =
+            |node_id| domains.get_separation(node_id, entry.complete) == Separation::Independent;
+        entry.get_health() == ShardHealth::Redundant
+            && domains.get_separation(entry.complete[0], [entry.complete[1]])
+                == Separation::Independent
+            && [entry.standby, entry.witness].iter().all(|role| role.is_some_and(is_independent))
+    })
+}
+
+#[test]
+fn cluster_converges_to_new_labels_without_giving_up_a_copy() {
+    for seed in 0..4 {
+        let mut config = WorldConfig::new(seed, 16);
+        // The nodes that are neighbors in the ring now will share a rack.
+        config.racks = (0..16).map(|machine| machine % 4).collect();
+        run_script(config, |world| {
+            world.create_cluster()?;
+            world.set_load(true);
+            world.set_racks((0..16).map(|machine| machine / 4).collect());
+            (0..16).try_for_each(|node| world.restart_with_timeouts(node, None))?;
+            world.wait_until_redundant()?;
+            assert_eq!(world.get_table().compute_failure_tolerance().critical_racks.len(), 4);
+            let mut checked_version = 0;
+            world.run_until("the roles are separated", |world| {
+                let table = world.get_table();
+                if std::mem::replace(&mut checked_version, table.version) == table.version {
+                    return false;
+                }
+                for entry in &table.assignments {
+                    let mut holders = entry.complete.into_iter().chain(entry.witness);
+                    assert!(entry.witness.is_some() && holders.all(|id| table.is_up(id)));
+                }
+                are_roles_separated(table)
+                    && table.compute_failure_tolerance().critical_racks.is_empty()
+            })?;
+            world.check_convergence()?;
+            world.set_load(true);
+            RackFault::Destruction.inject(world, &[0, 1, 2, 3])?;
+            world.check_convergence()
+        });
+    }
+}
