@@ -31,6 +31,10 @@ pub struct CreateArguments {
 impl InitArguments {
     pub(crate) fn run(self) -> Result<()> {
         let hosts = parse_host_list(&self.nodes).context("invalid --nodes")?;
+        anyhow::ensure!(
+            hosts.iter().all(|host| host.rack.is_none()),
+            "a cluster file has no racks; remove rack=NAME from --nodes, and pass --rack to each node"
+        );
         let format_address =
             |host: &Host| join_host_and_port(&host.name, host.port.unwrap_or(DEFAULT_PORT));
         let cluster = ClusterFile::generate(hosts.iter().map(format_address).collect())?;

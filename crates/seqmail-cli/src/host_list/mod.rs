@@ -4,7 +4,8 @@ mod ranges;
 #[cfg(test)]
 mod tests;
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
+use std::mem;
 use std::net::{Ipv6Addr, SocketAddrV6};
 use std::num::NonZeroU16;
 
@@ -26,6 +27,8 @@ pub struct Host {
     /// A host name, or an IP address without brackets.
     pub name: String,
     pub port: Option<u16>,
+    /// From `rack=NAME` after the host's entry, in lowercase. All hosts of a list have one, or none.
+    pub rack: Option<String>,
 }
 
 /// Returns the hosts in their order. One that is repeated without a port counts once, because
@@ -34,6 +37,7 @@ pub fn parse_host_list(arguments: &[String]) -> Result<Vec<Host>> {
     let text = remove_comments(arguments)?;
     let text = text.split('=').map(str::trim).collect::<Vec<_>>().join("=");
     let (mut hosts, mut names, mut range_budget) = (Vec::new(), HashSet::new(), MAX_HOST_COUNT);
+    let (mut racks, mut entry_names) = (HashMap::new(), Vec::<String>::new());
     for entry in split_entries(&text) {
         ensure!(
             entry.len() <= MAX_ENTRY_BYTES,
@@ -41,15 +45,20 @@ pub fn parse_host_list(arguments: &[String]) -> Result<Vec<Host>> {
             entry.len()
         );
         if let Some((key, value)) = entry.split_once('=') {
+            if key.eq_ignore_ascii_case("rack") {
+                record_rack(&mut racks, &mem::take(&mut entry_names), value)?;
+                continue;
+            }
             let is_ignored = IGNORED_ATTRIBUTES.iter().any(|name| key.eq_ignore_ascii_case(name));
             ensure!(
                 is_ignored && value.parse::<u32>().is_ok() && !hosts.is_empty(),
-                "unexpected {entry:?}; only slots=COUNT and max_slots=COUNT may follow a host"
+                "unexpected {entry:?}; only rack=NAME, slots=COUNT and max_slots=COUNT may follow a host"
             );
             continue;
         }
         let new_hosts =
             parse_entry(entry, &mut range_budget).with_context(|| format!("{entry:?}"))?;
+        entry_names = new_hosts.iter().map(|host| host.name.to_ascii_lowercase()).collect();
         hosts.extend(
             new_hosts
                 .into_iter()
@@ -57,7 +66,28 @@ pub fn parse_host_list(arguments: &[String]) -> Result<Vec<Host>> {
         );
         ensure!(hosts.len() <= MAX_HOST_COUNT, "the list has more than {MAX_HOST_COUNT} hosts");
     }
+    for host in &mut hosts {
+        host.rack = racks.get(&host.name.to_ascii_lowercase()).cloned();
+        ensure!(
+            host.rack.is_some() || racks.is_empty(),
+            "{} has no rack, and other hosts have one; write rack=NAME after each host or range",
+            host.name
+        );
+    }
     Ok(hosts)
+}
+
+fn record_rack(racks: &mut HashMap<String, String>, names: &[String], label: &str) -> Result<()> {
+    ensure!(
+        !names.is_empty() && !label.is_empty() && !label.contains('='),
+        "unexpected \"rack={label}\"; one rack=NAME may follow each host or range"
+    );
+    let label = label.to_lowercase();
+    for name in names {
+        let recorded = racks.entry(name.clone()).or_insert_with(|| label.clone());
+        ensure!(*recorded == label, "{name} is in both rack {recorded} and rack {label}");
+    }
+    Ok(())
 }
 
 /// An unquoted `$(cat FILE)` makes each word an argument, and so hides where a comment ends.
@@ -114,7 +144,7 @@ fn parse_entry(entry: &str, range_budget: &mut usize) -> Result<Vec<Host>> {
             !name.is_empty() && name.bytes().all(is_allowed),
             "not a host name or an IP address"
         );
-        Ok(Host { name, port })
+        Ok(Host { name, port, rack: None })
     };
     expand_ranges(pattern, range_budget)?.into_iter().map(build_host).collect()
 }
@@ -123,8 +153,8 @@ fn parse_entry(entry: &str, range_budget: &mut usize) -> Result<Vec<Host>> {
 fn parse_ipv6_host(entry: &str) -> Option<Host> {
     if let Ok(socket) = entry.parse::<SocketAddrV6>() {
         let (name, _) = entry.strip_prefix('[')?.split_once(']')?;
-        return Some(Host { name: name.to_owned(), port: Some(socket.port()) });
+        return Some(Host { name: name.to_owned(), port: Some(socket.port()), rack: None });
     }
     let name = entry.strip_prefix('[').and_then(|rest| rest.strip_suffix(']')).unwrap_or(entry);
-    name.parse::<Ipv6Addr>().is_ok().then(|| Host { name: name.to_owned(), port: None })
+    name.parse::<Ipv6Addr>().is_ok().then(|| Host { name: name.to_owned(), port: None, rack: None })
 }

@@ -63,6 +63,25 @@ fn ambiguous_or_invalid_lists_name_the_cause() {
     }
 }
 
+#[test]
+fn rack_applies_to_the_preceding_host_or_range() {
+    let hosts =
+        parse_host_list(&["a[1-2] slots=2 rack=R1\nb Rack = r2, B rack=r2".into()]).unwrap();
+    let racks: Vec<_> = hosts.iter().map(|host| host.rack.as_deref().unwrap()).collect();
+    assert_eq!(racks, ["r1", "r1", "r2"]);
+    for (text, expected) in [
+        ("a,b rack=1", "a has no rack"),
+        ("a rack=1\nb", "b has no rack"),
+        ("rack=1 a", "may follow each host"),
+        ("a rack=", "may follow each host"),
+        ("a rack=\nb rack=1", "may follow each host"),
+        ("a rack=1 a rack=2", "a is in both rack 1 and rack 2"),
+    ] {
+        let error = parse_arguments(&[text]).unwrap_err();
+        assert!(error.contains(expected), "{text}: {error}");
+    }
+}
+
 /// Returns a line of a host file, and its hosts.
 fn draw_line(rng: &mut Rng, prefix: &str) -> (String, Vec<String>) {
     let (start, count, width) = (rng.usize(..120), rng.usize(1..12), rng.usize(..5));

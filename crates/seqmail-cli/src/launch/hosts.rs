@@ -35,6 +35,8 @@ pub struct Hosts {
     /// Sorted, in lowercase.
     pub names: Vec<String>,
     pub own_name: String,
+    /// From the host list, or else from Slurm's topology.
+    pub own_rack: Option<String>,
     /// This host's entry in `--hosts`, which is `own_name` unless its IP address has changed.
     listed_name: String,
     /// The number of simulated machines, if the whole cluster runs on this host.
@@ -46,14 +48,18 @@ impl HostArguments {
         if !self.hosts.is_empty() {
             let names = normalize_names(&self.hosts).context("invalid --hosts")?;
             let own_name = self.host.clone().map_or_else(|| find_own_name(&names), Ok)?;
-            Hosts::new(names, &own_name)
+            let hosts = Hosts::new(names, &own_name)?;
+            let mut entries = parse_host_list(&self.hosts)?.into_iter();
+            let entry = entries.find(|host| host.name.eq_ignore_ascii_case(&hosts.own_name));
+            let own_rack = entry.and_then(|host| host.rack).or_else(read_slurm_rack);
+            Ok(Hosts { own_rack, ..hosts })
         } else if self.local.is_none() && env::var_os("SLURM_JOB_ID").is_some() {
-            read_slurm_step()
+            Ok(Hosts { own_rack: read_slurm_rack(), ..read_slurm_step()? })
         } else {
             let own_name = get_host_name()?;
             let local_machine_count = Some(self.local.unwrap_or(3));
             let (names, listed_name) = (vec![own_name.clone()], own_name.clone());
-            Ok(Hosts { names, own_name, listed_name, local_machine_count })
+            Ok(Hosts { names, own_name, own_rack: None, listed_name, local_machine_count })
         }
     }
 }
@@ -151,7 +157,13 @@ impl Hosts {
         if names.len() == 2 {
             tracing::warn!("with 2 hosts, the run stops while either is down");
         }
-        Ok(Self { names, listed_name: own_name.clone(), own_name, local_machine_count: None })
+        Ok(Self {
+            names,
+            listed_name: own_name.clone(),
+            own_name,
+            own_rack: None,
+            local_machine_count: None,
+        })
     }
 }
 
@@ -181,9 +193,22 @@ fn read_slurm_step() -> Result<Hosts> {
     Hosts::new(names, &read("SLURMD_NODENAME")?)
 }
 
+fn read_slurm_rack() -> Option<String> {
+    let read = |name| env::var(name).ok();
+    find_leaf_switch(&read("SLURM_TOPOLOGY_ADDR")?, &read("SLURM_TOPOLOGY_ADDR_PATTERN")?)
+}
+
+/// `address` has the switches from the top down and then the node, and `pattern` has their types.
+/// A node's name may contain periods, and a level without a switch is empty.
+fn find_leaf_switch(address: &str, pattern: &str) -> Option<String> {
+    let components = address.split('.').zip(pattern.split('.'));
+    let switches = components.filter(|(name, kind)| *kind != "node" && !name.is_empty());
+    switches.last().map(|(name, _)| name.to_owned())
+}
+
 fn normalize_names(arguments: &[String]) -> Result<Vec<String>> {
     let mut names = Vec::new();
-    for Host { name, port } in parse_host_list(arguments)? {
+    for Host { name, port, .. } in parse_host_list(arguments)? {
         if let Some(port) = port {
             bail!("{name} has port {port}, but a host has no port; set launch.ports instead");
         }
@@ -264,6 +289,17 @@ mod tests {
         {
             let error = format!("{:#}", normalize_names(&[name.to_owned()]).unwrap_err());
             assert!(error.contains(expected), "{error}");
+        }
+    }
+
+    #[test]
+    fn rack_is_the_leaf_switch_of_the_slurm_topology() {
+        for (address, pattern, expected) in [
+            ("core.leaf3.node7", "switch.switch.node", Some("leaf3")),
+            ("core..leaf3.node7.lab", "switch.switch.switch.node", Some("leaf3")),
+            ("node7.lab", "node", None),
+        ] {
+            assert_eq!(find_leaf_switch(address, pattern).as_deref(), expected);
         }
     }
 

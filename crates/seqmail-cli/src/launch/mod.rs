@@ -148,7 +148,13 @@ impl LaunchArguments {
         let outcome = match prepared {
             Ok((code, (registration, _ports))) => match launch.wait_for_cluster_file(signals)? {
                 Ok(cluster) => {
-                    let nodes = Nodes::new(&launch, &code, &registration, &cluster)?;
+                    let nodes = Nodes::new(
+                        &launch,
+                        &code,
+                        &registration,
+                        &cluster,
+                        hosts.own_rack.clone(),
+                    )?;
                     let supervisor = Supervisor::new(&launch, code, &hosts)?;
                     start_outage_reporter(cluster)?;
                     supervisor.run(nodes, signals)

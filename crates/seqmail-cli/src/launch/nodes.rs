@@ -23,6 +23,7 @@ use crate::process::{CRASH_LOG_LINES, ChildProcess};
 /// Dropping it kills the nodes.
 pub struct Nodes {
     nodes: Vec<SupervisedNode>,
+    rack: Option<String>,
     code: RunCode,
     code_record_path: PathBuf,
     cluster_path: PathBuf,
@@ -43,6 +44,7 @@ impl Nodes {
         code: &RunCode,
         registration: &Registration,
         cluster: &ClusterFile,
+        rack: Option<String>,
     ) -> Result<Self> {
         let journal_claim = claim_journals(&launch.get_cluster_launch(), registration, cluster)?;
         let log_directory = launch.directory.get_path().join("logs");
@@ -62,6 +64,7 @@ impl Nodes {
         });
         Ok(Self {
             nodes: nodes.collect::<Result<_>>()?,
+            rack,
             code: code.clone(),
             code_record_path: get_code_record_path(&launch.directory),
             cluster_path: launch.get_cluster_launch().get_cluster_path(),
@@ -139,6 +142,7 @@ impl Nodes {
             &node.address,
             &node.machine,
         );
+        command.args(self.rack.iter().map(|rack| format!("--rack={rack}")));
         command.arg("--config").arg(&self.config_path);
         command.arg("--code-record").arg(&self.code_record_path);
         ignore_stop_signals(&mut command);

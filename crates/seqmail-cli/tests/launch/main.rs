@@ -49,6 +49,7 @@ fn main() -> ExitCode {
         refusals::changed_input_is_refused,
         refusals::bad_arguments_are_named,
         slurm::hosts_come_from_the_step,
+        slurm::racks_come_from_the_host_list_or_else_the_topology,
         recorded_reads::recorded_reads_keep_their_values_beside_timed_reports,
         tutorial::commands_of_the_tutorial_give_its_results,
     ]

@@ -2,6 +2,9 @@
 
 use std::os::unix::fs::symlink;
 
+use seqmail::{Client, ClusterFile};
+
+use crate::application::HOLD_FILE;
 use crate::harness::{HOSTS, Workspace};
 
 pub fn hosts_come_from_the_step() {
@@ -20,4 +23,26 @@ pub fn hosts_come_from_the_step() {
     };
     start_task(HOSTS[0], 6).expect_exit(1, "has 6 tasks on 3 nodes");
     workspace.expect_complete_run(HOSTS.map(|host| start_task(host, 3)).into());
+}
+
+pub fn racks_come_from_the_host_list_or_else_the_topology() {
+    for (attribute, expected) in [("", "leaf7"), (",rack=R1", "r1")] {
+        let workspace = Workspace::new();
+        workspace.create_file(HOLD_FILE);
+        let list = HOSTS.map(|host| format!("{host}{attribute}")).join(",");
+        let launchers = HOSTS.map(|host| {
+            workspace.start_command(&format!(
+                "SLURM_TOPOLOGY_ADDR=core.leaf7.{host} SLURM_TOPOLOGY_ADDR_PATTERN=switch.switch.node \
+                 launch --run-dir run --config config.toml --data-dir disks --hosts {list} --host {host}"
+            ))
+        });
+        workspace.wait_for_driver();
+        let cluster = ClusterFile::load(&workspace.get_path("run/cluster.toml")).unwrap();
+        let status = Client::connect_anonymous(&cluster).unwrap().get_status().unwrap();
+        let members = status.table.unwrap().members.into_values();
+        let racks: Vec<_> = members.map(|member| member.rack.unwrap()).collect();
+        assert_eq!(racks, [expected; 3]);
+        workspace.remove_file(HOLD_FILE);
+        workspace.expect_complete_run(launchers.into());
+    }
 }
