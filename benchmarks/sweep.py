@@ -10,9 +10,10 @@ import json
 import os
 import subprocess
 import sys
-import tempfile
 from pathlib import Path
 from typing import Any
+
+from preload import build_library
 
 DIRECTORY = Path(__file__).resolve().parent
 DISTINCT = "--profile distinct --actors 6000"
@@ -75,14 +76,11 @@ def run_case(name: str, program: Path, duration_seconds: int) -> dict[str, Any] 
     """Return the run's report, or None unless it was verified."""
     command = [str(program), "bench", "--json", "--warmup=2", f"--duration={duration_seconds}"]
     environment = dict(os.environ)
-    with tempfile.TemporaryDirectory() as directory:
-        if name.endswith("-fsync-10ms"):
-            library = environment["LD_PRELOAD"] = f"{directory}/slow_fsync.so"
-            source = str(DIRECTORY / "slow_fsync.c")
-            subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
-        process = subprocess.run(
-            command + CASES[name].split(), env=environment, stdout=subprocess.PIPE, check=False
-        )
+    if name.endswith("-fsync-10ms"):
+        environment |= build_library("slow_fsync")
+    process = subprocess.run(
+        command + CASES[name].split(), env=environment, stdout=subprocess.PIPE, check=False
+    )
     return json.loads(process.stdout) if process.returncode == 0 else None
 
 

@@ -121,7 +121,9 @@ impl Monitor {
         let mut metrics = self.lock_metrics();
         for node in status.iter().flat_map(|status| &status.nodes) {
             if let Some(usage) = node.usage {
-                metrics.usage.add_sample(&node.address, request_time, usage, window);
+                let work_counts = node.status.as_ref().map(|status| status.metrics.work_counts);
+                let sample = (usage, work_counts.unwrap_or_default());
+                metrics.usage.add_sample(&node.address, request_time, sample, window);
             }
             if let Some((status, usage)) = node.status.as_ref().zip(node.usage) {
                 metrics.timeline.add_sample(request_time, Footprint::new(status, usage), window);

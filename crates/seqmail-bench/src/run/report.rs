@@ -1,5 +1,6 @@
 //! The result of a run, as JSON and as text.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::Serialize;
@@ -33,6 +34,7 @@ pub struct Report {
     network_bytes_per_vote: Option<f64>,
     disk_bytes_per_vote: Option<f64>,
     ack_share: Option<f64>,
+    work_per_node_and_round: BTreeMap<&'static str, Option<f64>>,
     peak_rss_bytes: u64,
     timeline: Vec<Interval>,
     cpu_seconds: f64,
@@ -70,6 +72,8 @@ impl Report {
         let window = workload.get_measured_window();
         let duration_seconds = (window.end - window.start) as f64 / 1e6;
         let (usage, measured_votes) = (metrics.usage.totals, totals.measured as f64);
+        let votes_per_round = f64::from(workload.actor_count) * f64::from(workload.fan_out);
+        let round_count = measured_votes / votes_per_round;
         let samples = &metrics.samples;
         let failures = metrics.failures.build_reports(&workload, group, samples);
         let (steady_latency, steady_seconds) = merge_steady_latency(samples, &failures);
@@ -115,6 +119,11 @@ impl Report {
                 metrics.link_traffic.values().map(|traffic| traffic.ack_bytes as f64).sum(),
                 metrics.link_traffic.values().map(|traffic| traffic.total_bytes as f64).sum(),
             ),
+            work_per_node_and_round: (metrics.usage.work_totals.iter())
+                .map(|(&name, &total)| {
+                    (name, compute_ratio(total, round_count * node_count as f64))
+                })
+                .collect(),
             peak_rss_bytes: usage.peak_rss_bytes,
             timeline: metrics.timeline.0.clone(),
             cpu_seconds: usage.cpu_seconds,

@@ -1,17 +1,20 @@
 //! The resources that the nodes used during the measured window, across kills and restarts.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
 use seqmail::Usage;
+use seqmail::metrics::{Work, WorkCounts};
 
 /// Sums the increments between successive samples of each node. A killed process therefore counts
 /// up to its last sample, and a restarted one from its start.
 #[derive(Debug, Default)]
 pub struct UsageMeter {
     /// By address: the time and the value of the last sample.
-    previous: HashMap<String, (u64, Usage)>,
+    previous: HashMap<String, (u64, Usage, WorkCounts)>,
     pub totals: UsageTotals,
+    /// By the name of the operation, over all nodes.
+    pub work_totals: BTreeMap<&'static str, f64>,
     /// By address.
     pub node_cpu_seconds: HashMap<String, f64>,
 }
@@ -26,10 +29,16 @@ pub struct UsageTotals {
 }
 
 impl UsageMeter {
-    pub fn add_sample(&mut self, address: &str, time: u64, usage: Usage, window: &Range<u64>) {
+    pub fn add_sample(
+        &mut self,
+        address: &str,
+        time: u64,
+        (usage, work_counts): (Usage, WorkCounts),
+        window: &Range<u64>,
+    ) {
         self.totals.peak_rss_bytes = self.totals.peak_rss_bytes.max(usage.peak_rss_bytes);
-        let Some((previous_time, mut previous)) =
-            self.previous.insert(address.to_owned(), (time, usage))
+        let Some((previous_time, mut previous, mut previous_counts)) =
+            self.previous.insert(address.to_owned(), (time, usage, work_counts))
         else {
             return;
         };
@@ -37,7 +46,7 @@ impl UsageMeter {
             || usage.network_bytes_sent < previous.network_bytes_sent
             || usage.disk_bytes_written < previous.disk_bytes_written;
         if has_restarted {
-            previous = Usage::default();
+            (previous, previous_counts) = Default::default();
         }
         // An interval that crosses an end of the window counts in proportion.
         let overlap = time.min(window.end).saturating_sub(previous_time.max(window.start));
@@ -50,6 +59,10 @@ impl UsageMeter {
             weight * (usage.network_bytes_sent - previous.network_bytes_sent) as f64;
         totals.disk_bytes +=
             weight * (usage.disk_bytes_written - previous.disk_bytes_written) as f64;
+        for &work in Work::ALL {
+            let increase = work_counts[work].saturating_sub(previous_counts[work]);
+            *self.work_totals.entry(work.get_name()).or_default() += weight * increase as f64;
+        }
     }
 }
 
@@ -74,11 +87,14 @@ mod tests {
                 disk_bytes_written: 3 * count,
                 disk_space: None,
             };
-            meter.add_sample(address, time, usage, &(10..40));
+            let mut work_counts = WorkCounts::default();
+            work_counts[Work::Record] = 4 * count;
+            meter.add_sample(address, time, (usage, work_counts), &(10..40));
         }
         let cpu_seconds = 10.0 + (10.0 + 7.0 + 10.0);
         let (network_bytes, disk_bytes) = (2.0 * cpu_seconds, 3.0 * cpu_seconds);
         let expected = UsageTotals { cpu_seconds, network_bytes, disk_bytes, peak_rss_bytes: 120 };
         assert_eq!(meter.totals, expected);
+        assert_eq!(meter.work_totals["records"], 4.0 * cpu_seconds);
     }
 }

@@ -16,6 +16,9 @@ fn random_reports_every_key() {
         "/max_stall_ms",
         "/network_bytes_per_vote",
         "/disk_bytes_per_vote",
+        "/work_per_node_and_round/records",
+        "/work_per_node_and_round/received_frames",
+        "/work_per_node_and_round/sent_deliveries",
         "/peak_rss_bytes",
         "/probe_replies",
     ];

@@ -607,6 +607,7 @@ fn build_status() -> NodeStatus {
     let metrics = NodeMetrics {
         uptime: DURATION,
         counters,
+        work_counts: Default::default(),
         slow_turns: vec![SlowTurn { actor: ACTOR, duration: DURATION, is_running: true }],
         missing_votes: vec![missing_vote],
         delays: vec![Delay {

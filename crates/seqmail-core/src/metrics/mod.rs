@@ -4,6 +4,7 @@
 
 mod delay;
 mod histogram;
+mod work;
 
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::delay::{Delay, DelayCause, Severity, WorstDelays};
 pub use self::histogram::Histogram;
+pub use self::work::{Work, WorkCounts};
 use crate::id::ActorId;
 use crate::turn::SendError;
 
@@ -22,6 +24,7 @@ pub struct NodeMetrics {
     /// The interval that `counters` cover.
     pub uptime: Duration,
     pub counters: Counters,
+    pub work_counts: WorkCounts,
     /// Longest first.
     pub slow_turns: Vec<SlowTurn>,
     /// In the order of [`MissingVote::get_rank`].

@@ -6,6 +6,7 @@ use super::shards::LocalShard;
 use super::{Node, Output};
 use crate::format::peer::{LaneMessage, PeerMessage};
 use crate::format::waits::WaitMessage;
+use crate::metrics::Work;
 use crate::shard::{SendCredit, ShardHost};
 use crate::time::{Instant, WallTime};
 
@@ -73,7 +74,7 @@ impl Node {
         }
         self.schedule.finish_transmit_wait();
         let frame_count = links.pace_frames(|links| self.outbox.transmit(links, config.node_id));
-        self.schedule.counts.data_frames += frame_count as u64;
+        self.meter.work_counts[Work::SentDataFrame] += frame_count as u64;
         if self.outbox.can_transmit(links) {
             self.deadline = *now;
         }
@@ -106,7 +107,7 @@ impl Node {
         let Some((priority, since)) = self.storage.poll_priority(now) else { return };
         let write_at = self.schedule.get_write_deadline(priority, since, self.is_busy());
         if self.is_due(write_at) {
-            self.schedule.counts.writes += 1;
+            self.meter.work_counts[Work::JournalWrite] += 1;
             self.outputs.extend(self.storage.poll_write(now).map(Output::Write));
         }
     }

@@ -7,6 +7,7 @@ use super::Node;
 use super::divergence::{find_lost_records, read_disk_positions};
 use crate::controller::reporter::ReportInput;
 use crate::id::ShardId;
+use crate::metrics::Work;
 use crate::outbox::ChunkChange;
 use crate::placement::DiskPositions;
 use crate::shard::ShardHost;
@@ -191,7 +192,7 @@ impl Node {
         if now - open_since >= delay || local.is_record_full(&self.config.limits) {
             local.open_since = None;
             self.update_replica(shard, |replica| replica.seal_record(now));
-            self.schedule.counts.records += 1;
+            self.meter.work_counts[Work::Record] += 1;
         } else {
             self.deadline = self.deadline.min(open_since + delay);
         }

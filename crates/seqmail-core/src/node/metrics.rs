@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use super::Node;
 use super::turn_summary::TurnSummary;
+use crate::format::peer::{LaneMessage, PeerMessage};
 use crate::id::{ActorId, NodeId, ShardId};
-use crate::metrics::RefusalCounts;
 use crate::metrics::{Counters, MAX_LISTED_ACTORS, MissingVote, NodeMetrics, SlowTurn};
+use crate::metrics::{RefusalCounts, Work, WorkCounts};
 use crate::time::Instant;
 use crate::turn::TurnContext;
 
@@ -26,6 +27,7 @@ const MAX_STRIDE: u64 = 509;
 #[derive(Default)]
 pub(super) struct Meter {
     pub counters: Counters,
+    pub work_counts: WorkCounts,
     started_at: Instant,
     /// The `handled_count` of the next message to sample.
     next_sample_count: u64,
@@ -82,7 +84,10 @@ impl Node {
         });
         let counters = meter.counters.clone();
         let (uptime, delays) = (now - meter.started_at, self.list_delays());
-        NodeMetrics { uptime, counters, slow_turns, missing_votes, delays }
+        let mut work_counts = meter.work_counts;
+        work_counts += self.schedule.counts;
+        work_counts += self.outbox.get_work_counts();
+        NodeMetrics { uptime, counters, work_counts, slow_turns, missing_votes, delays }
     }
 }
 
@@ -127,6 +132,21 @@ impl Meter {
     pub fn count_sends(&mut self, context: &mut TurnContext) {
         self.counters.sent_count += context.recipients.len() as u64;
         context.refusal_counts.take().iter().for_each(|counts| self.count_refusals(counts));
+    }
+
+    pub fn count_frame(&mut self, floors: &[u8]) {
+        self.work_counts[Work::ReceivedFrame] += 1;
+        self.work_counts[Work::ReceivedFloorByte] += floors.len() as u64;
+    }
+
+    pub fn count_message(&mut self, message: &PeerMessage) {
+        let work = match message {
+            PeerMessage::Lane(LaneMessage::Ack { .. }) => Work::ReceivedLaneAck,
+            PeerMessage::Replication { .. } => Work::ReceivedReplicationMessage,
+            PeerMessage::Evidence(_) => Work::ReceivedEvidenceMessage,
+            _ => return,
+        };
+        self.work_counts[work] += 1;
     }
 
     fn count_refusals(&mut self, counts: &RefusalCounts) {

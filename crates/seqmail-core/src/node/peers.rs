@@ -20,6 +20,7 @@ impl Node {
         frame: &Bytes,
     ) -> Result<(), DecodeError> {
         let (header, floors, messages) = decode_frame(frame)?;
+        self.meter.count_frame(floors);
         if self.tables.table.is_none() {
             self.fenced_peers.extend((!floors.is_empty()).then_some(peer));
             self.links.handle_header(self.now, peer, &header);
@@ -107,6 +108,7 @@ impl Node {
         message: PeerMessage,
         body: Bytes,
     ) -> Result<(), DecodeError> {
+        self.meter.count_message(&message);
         match message {
             PeerMessage::Lane(LaneMessage::Data { table_version }) => {
                 self.receive_data(peer, table_version, &body)?

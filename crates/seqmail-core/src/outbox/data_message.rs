@@ -16,6 +16,7 @@ use crate::format::peer::LaneId;
 use crate::format::tag::TagCodec;
 use crate::frame::{BufferRange, FramePart, ScatteredBytes};
 use crate::id::ShardId;
+use crate::metrics::{Work, WorkCounts};
 use crate::prefetch::prefetch_line;
 
 /// How many deliveries ahead of the encoder a lane's queue is loaded.
@@ -37,6 +38,7 @@ pub(super) struct DataMessageWriter {
     chunk_indexes: FxHashMap<ChunkKey, u32>,
     /// The messages so far.
     ranges: Vec<BufferRange>,
+    pub counts: WorkCounts,
 }
 
 /// Writes expanded deliveries. The last message may overshoot either limit, so that one larger than
@@ -96,7 +98,13 @@ impl DataMessageWriter {
     ) {
         let start = start_section(&mut self.sections, shard, lane_id);
         let delivery_count = write_runs(&mut self.sections);
+        self.finish_section(start, delivery_count, cost);
+    }
+
+    fn finish_section(&mut self, start: SectionStart, delivery_count: usize, cost: usize) {
         finish_section(&mut self.sections, start, delivery_count, cost);
+        self.counts[Work::SentSection] += 1;
+        self.counts[Work::SentDelivery] += delivery_count as u64;
     }
 
     pub fn start_section(
@@ -192,7 +200,7 @@ impl SectionWriter<'_> {
 
     /// Returns the number of deliveries and their cost.
     pub fn finish(self) -> (usize, usize) {
-        finish_section(&mut self.message.sections, self.start, self.delivery_count, self.cost);
+        self.message.finish_section(self.start, self.delivery_count, self.cost);
         (self.delivery_count, self.cost)
     }
 }

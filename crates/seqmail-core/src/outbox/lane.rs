@@ -12,6 +12,7 @@ use super::route::PeerIndex;
 use crate::format::data::RunHeader;
 use crate::format::peer::{LaneId, LaneMessage};
 use crate::id::{Epoch, NodeId, ShardId};
+use crate::metrics::Work;
 use crate::prefetch::prefetch;
 use crate::time::Instant;
 
@@ -189,16 +190,21 @@ impl Lane {
     ) {
         let (id, section) = (self.id.expect("the lane is open"), mem::take(&mut self.open_section));
         let runs = self.runs.range(self.runs.len() - section.run_count as usize..);
+        let mut routed_count = 0;
         writer.write_compiled_section((shard, id), section.cost, |data| {
             let write_run = |&Run { chunk, delivery_count, segment, first_message }| {
                 let shift = chunks.get_shift(chunk);
                 let (form, deliveries) = chunks.get_route_mut(chunk).encode_segment(segment, id);
+                if deliveries.is_empty() {
+                    routed_count += u64::from(delivery_count);
+                }
                 RunHeader { form, first_message, shift }.write(data);
                 data.extend_from_slice(deliveries);
                 delivery_count as usize
             };
             runs.map(write_run).sum()
         });
+        writer.counts[Work::RoutedDelivery] += routed_count;
         self.sections.push_back(section);
     }
 

@@ -34,6 +34,7 @@ use crate::id::{ActorId, Epoch, NodeId, ShardId};
 use crate::image::ChunkId;
 use crate::io::MAX_FRAME_BYTES;
 use crate::link::Links;
+use crate::metrics::WorkCounts;
 use crate::placement::Table;
 use crate::time::Instant;
 
@@ -200,6 +201,10 @@ impl Outbox {
         });
         self.ready_peers = ready_peers;
         remote_count
+    }
+
+    pub fn get_work_counts(&self) -> WorkCounts {
+        self.writer.counts
     }
 
     /// Whether `transmit` would send anything.

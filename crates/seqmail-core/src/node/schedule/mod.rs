@@ -19,6 +19,7 @@ use self::steps::StepWait;
 use self::writes::WriteWait;
 use crate::config::Limits;
 use crate::id::{NodeId, ShardId};
+use crate::metrics::{Work, WorkCounts};
 use crate::node::turn_summary::TurnSummary;
 use crate::shard::CohortId;
 use crate::storage::Priority;
@@ -39,7 +40,6 @@ const MAX_DELAY_FACTOR: f64 = 3.0;
 const MIN_BUSY_PEER_COUNT: usize = 16;
 /// A record belongs to the next round of timers if that is due within this fraction of their delay.
 const TIMER_LEAD_DIVISOR: u32 = 4;
-const LOG_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct CommitSchedule {
@@ -54,21 +54,7 @@ pub(super) struct CommitSchedule {
     round_ended_at: Instant,
     /// Since when the outbox has had something to transmit.
     transmit_pending_since: Option<Instant>,
-    pub counts: ScheduleCounts,
-    logged_at: Instant,
-}
-
-/// What the node has done since it last logged these.
-#[derive(Debug, Default)]
-pub(super) struct ScheduleCounts {
-    pub flushes: u64,
-    pub arrival_passes: u64,
-    pub timer_rounds: u64,
-    pub step_rounds: u64,
-    pub step_timeouts: u64,
-    pub records: u64,
-    pub writes: u64,
-    pub data_frames: u64,
+    pub counts: WorkCounts,
 }
 
 impl CommitSchedule {
@@ -86,16 +72,11 @@ impl CommitSchedule {
     pub fn handle_tick(&mut self, now: Instant, delivery_count: u64, limits: &Limits) {
         self.delay.handle_tick(now, delivery_count, limits);
         self.arrivals.handle_tick(now);
-        if now - self.logged_at >= LOG_INTERVAL {
-            let (counts, delay) = (mem::take(&mut self.counts), self.delay.get_delay());
-            tracing::debug!(interval = ?(now - self.logged_at), ?delay, ?counts);
-            self.logged_at = now;
-        }
     }
 
     /// Call at the start of each flush.
     pub fn handle_flush(&mut self, now: Instant, has_ready_turn: bool) {
-        self.counts.flushes += 1;
+        self.counts[Work::Flush] += 1;
         if !has_ready_turn {
             self.round_ended_at = self.round_ended_at.min(now);
         }
@@ -129,7 +110,7 @@ impl CommitSchedule {
     }
 
     pub fn handle_arrivals_released(&mut self, now: Instant) {
-        self.counts.arrival_passes += 1;
+        self.counts[Work::ArrivalPass] += 1;
         self.arrivals.handle_release(now);
     }
 
@@ -145,7 +126,7 @@ impl CommitSchedule {
     /// The next timers wait for a multiple of a power of two on the wall clock. Nodes with similar
     /// loads therefore fire together, and their records share journal writes and wake-ups.
     pub fn handle_timers_fired(&mut self, now: Now, timer_count: usize) {
-        self.counts.timer_rounds += 1;
+        self.counts[Work::TimerRound] += 1;
         self.delay.count_timers(timer_count);
         let period = self.delay.get_timer_period();
         if let Some(phase) = now.wall.checked_rem(period) {
@@ -176,9 +157,9 @@ impl CommitSchedule {
         has_missing_actor: impl Fn(CohortId) -> bool,
     ) -> Vec<CohortId> {
         let cohorts = self.steps.take_due_cohorts(now, timeout, has_missing_actor);
-        self.counts.step_timeouts += mem::take(&mut self.steps.timeout_count);
+        self.counts[Work::StepTimeout] += mem::take(&mut self.steps.timeout_count);
         if !cohorts.is_empty() {
-            self.counts.step_rounds += 1;
+            self.counts[Work::StepRound] += 1;
             self.arrivals.handle_cohort_released(now);
             self.start_round(now);
         }
