@@ -26,6 +26,7 @@ fn a_healthy_cluster_has_no_finding() {
 health:             healthy
 time:               1970-01-02T00:00:00Z
 shards:             24 redundant
+survives:           any 1 machine
 controller leader:  host2:1
 table version:      1
 

@@ -1,0 +1,16 @@
+# Racks
+
+Host names follow racks, and the ring put each backup among the next eight names. At 200 machines, 78% of the shards then had both copies in one rack of 20.
+
+| Option | Verdict |
+|-|-|
+| Labels only | Rejected: the default would stay worse than random placement. |
+| Random replicas | Rejected: 10% of the pairs share a rack of 20, and every node has many partners. |
+| One predicate for labels and for the distance by name, over a ring that interleaves the domains | Chosen. A node keeps a short window of partners, and any planner can ask `FailureDomains::get_separation`. |
+
+Labels only rank placements. Safety still depends on machine names alone.
+
+In the simulator, on 20 to 60 machines and at an earlier revision, the loss of a rack stalled actors for 0.38 to 0.43 s after kills, and 0.82 to 0.86 s after silence,
+also if it had the controller's leader. Eviction needed no change. With uneven racks the property test measured an imbalance of 4.08, and its bound is 4.5.
+
+`ReplicaSet`, which three copies need, is not built.
