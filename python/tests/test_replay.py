@@ -103,7 +103,7 @@ def test_old_read_that_a_progress_report_fits_too_is_refused(tmp_path: Path) -> 
     assert "several different values" in output and "release b49ea67" in output
 
 
-@pytest.mark.parametrize("version", [1, 2, 3])
+@pytest.mark.parametrize("version", [1, 2, 3, 4])
 def test_interrupted_run_of_an_earlier_release_resumes(tmp_path: Path, version: int) -> None:
     workspace = extract_fixture(tmp_path, version)
     if version == 3:

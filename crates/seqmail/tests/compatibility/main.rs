@@ -20,7 +20,8 @@ use seqmail::{
 use tempfile::TempDir;
 
 const VERSION_1: &str = "version-1.tar.gz";
-const ARCHIVE_NAMES: &[&str] = &[VERSION_1, "version-2.tar.gz", "version-3.tar.gz"];
+const ARCHIVE_NAMES: &[&str] =
+    &[VERSION_1, "version-2.tar.gz", "version-3.tar.gz", "version-4.tar.gz"];
 
 #[test]
 fn data_directories_of_every_version_continue() {
