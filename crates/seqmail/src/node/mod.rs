@@ -117,6 +117,7 @@ impl Node {
             std::path::absolute(&options.data_directory).map_err(NodeError::Start)?;
         options.validate_limits()?;
         let machine = options.resolve_machine()?;
+        let rack = options.resolve_rack()?;
         let address = options.resolve_address(cluster)?;
         let listener =
             options.bind_listener(&cluster.get_redirects().get_current_address(&address))?;
@@ -134,7 +135,7 @@ impl Node {
             incarnation: Incarnation(incarnation),
             address: address.clone(),
             machine: machine.clone(),
-            rack: options.resolve_rack()?,
+            rack,
             seed_addresses: cluster.get_addresses().to_vec(),
             limits: options.limits.clone(),
             timeouts: options.timeouts.clone(),
