@@ -75,3 +75,15 @@ Ordinary failovers add no fork. The other bounded list, of 256 diverged nodes, c
 
 The `generations` model has each old rule as a defect, and finds the three losses in 6 to 8 actions. Without the defects it passes 264,697, 18,725 and
 62,819 states. Every fourth `--histories` seed runs one of the three cases on the real core.
+
+## Open: a delayed discard request
+
+A request's lifetime starts when a node reads it, so one that waits in the socket buffer of a paused node takes effect after its command has timed out. An independent test
+reproduced that in 3 of 3 runs: pause one node of the kept generation, start the command, pause the other, and resume both after the timeout. The planned fix is a token for each
+controller member in the request, with its incarnation and uptime, from which that member measures the lifetime. The client must refresh the tokens while the command runs.
+
+## A client that outlives a discard
+
+A client took every number up to its received count for a repetition, so after a discard it skipped the kept history's outputs with those numbers, and its acknowledgement deleted them.
+It now keeps its unconsumed messages, compares each repetition, and consumes only what the current connection has repeated. Comparing generations was rejected, because a disk
+replacement also starts one.

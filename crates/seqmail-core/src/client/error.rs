@@ -78,4 +78,7 @@ pub enum SessionError {
          which has had {confirmed} confirmed"
     )]
     InboxDiverged { name: String, reported: u64, confirmed: u64 },
+    /// The client has received a message of a history that the cluster does not continue.
+    #[error("message {number} of client {name:?} differs from the one that it has received")]
+    MessageDiverged { name: String, number: u64 },
 }

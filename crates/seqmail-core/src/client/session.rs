@@ -37,6 +37,11 @@ pub(super) struct Session {
     /// When the node last resolved something, or the session stopped being idle.
     progress_time: Instant,
     received_count: u64,
+    /// The last received messages, until they are consumed. Another history can give their numbers
+    /// to other messages, so each repetition is compared.
+    unconsumed: VecDeque<(ActorId, Bytes)>,
+    /// Up to this number, the current connection has delivered what was received.
+    verified_count: u64,
     /// The count that the application has asked to consume, and the count that is durable.
     consume_target: u64,
     consumed_count: u64,
@@ -94,6 +99,8 @@ impl Session {
             has_failed: false,
             progress_time: now,
             received_count: 0,
+            unconsumed: VecDeque::new(),
+            verified_count: 0,
             consume_target: 0,
             consumed_count: 0,
         }
@@ -188,9 +195,10 @@ impl Session {
                 while let Some(request) = self.sends.poll_batch() {
                     links.send(*connection, &request);
                 }
-                if !*is_consuming && self.consume_target > self.consumed_count {
+                let count = self.consume_target.min(self.verified_count);
+                if !*is_consuming && count > self.consumed_count {
                     *is_consuming = true;
-                    links.send(*connection, &Request::Consume { count: self.consume_target });
+                    links.send(*connection, &Request::Consume { count });
                 }
             }
             Phase::Unopened { .. } | Phase::Opening => {}
@@ -227,6 +235,7 @@ impl Session {
                 }
                 binding.phase = Phase::Open { is_consuming: false };
                 self.progress_time = now;
+                self.verified_count = consumed_count;
                 if let Err(error) = self.handle_opened(accepted_count, consumed_count, events) {
                     self.fail(error, links, events);
                 }
@@ -264,7 +273,9 @@ impl Session {
                 self.sends.refuse_first(now, error, is_affected, events);
             }
             (Response::Messages { first_number, messages }, Phase::Open { .. }) => {
-                self.handle_messages(first_number, &messages, events)?;
+                if let Err(error) = self.handle_messages(first_number, &messages, events)? {
+                    self.fail(error, links, events);
+                }
             }
             (Response::Consumed { count }, Phase::Open { is_consuming }) => {
                 *is_consuming = false;
@@ -318,7 +329,7 @@ impl Session {
         first_number: u64,
         messages: &Bytes,
         events: &mut VecDeque<Event>,
-    ) -> Result<(), DecodeError> {
+    ) -> Result<Result<(), SessionError>, DecodeError> {
         if first_number.saturating_sub(1) > self.received_count {
             return Err(DecodeError("gap in the numbers of incoming messages"));
         }
@@ -330,16 +341,30 @@ impl Session {
             if number > self.received_count {
                 self.received_count = number;
                 let payload = messages.slice_ref(payload);
+                self.unconsumed.push_back((sender, payload.clone()));
                 events.push_back(Event::Message(IncomingMessage { number, sender, payload }));
+            } else if self
+                .get_unconsumed(number)
+                .is_some_and(|it| it.0 != sender || it.1 != payload)
+            {
+                return Ok(Err(SessionError::MessageDiverged { name: self.name.clone(), number }));
             }
+            self.verified_count = self.verified_count.max(number);
             number = number.checked_add(1).ok_or(DecodeError("message number out of range"))?;
         }
-        Ok(())
+        Ok(Ok(()))
+    }
+
+    fn get_unconsumed(&self, number: u64) -> Option<&(ActorId, Bytes)> {
+        let later_count = usize::try_from(self.received_count - number).ok()?;
+        self.unconsumed.iter().nth_back(later_count)
     }
 
     fn record_consumed(&mut self, count: u64, events: &mut VecDeque<Event>) {
         if count > self.consumed_count {
             self.consumed_count = count;
+            let kept_count = self.received_count.saturating_sub(count) as usize;
+            self.unconsumed.drain(..self.unconsumed.len().saturating_sub(kept_count));
             events.push_back(Event::Consumed { count });
         }
     }

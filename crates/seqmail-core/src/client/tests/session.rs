@@ -386,11 +386,26 @@ fn reconnect_repeats_no_message_and_loses_no_acknowledgement() {
     assert!(matches!(script.take_request().1, Request::Consume { count: 6 }));
     script.reset(connection);
     let connection = script.open_session(0, 4);
-    assert!(matches!(script.take_request().1, Request::Consume { count: 6 }));
     script.deliver_messages(connection, 5, &[50, 60, 70]);
+    assert!(matches!(script.take_request().1, Request::Consume { count: 6 }));
     assert_eq!(script.take_messages(), [(5, 50), (6, 60), (7, 70)]);
     script.respond(connection, Response::Consumed { count: 6 });
     assert!(matches!(script.events.last(), Some(Event::Consumed { count: 6 })));
+}
+
+#[test]
+fn message_of_another_history_is_neither_skipped_nor_consumed() {
+    let mut script = Script::with_cluster(Some(NAME));
+    let connection = script.open_session(0, 4);
+    script.deliver_messages(connection, 5, &[50, 60]);
+    script.reset(connection);
+    script.client.consume(6);
+    let connection = script.open_session(0, 4);
+    assert!(script.take_requests().is_empty());
+    script.deliver_messages(connection, 5, &[50, 61, 71]);
+    assert_eq!(script.take_messages(), [(5, 50), (6, 60)]);
+    let errors = script.take_session_errors();
+    assert!(matches!(errors[..], [SessionError::MessageDiverged { number: 6, .. }]));
 }
 
 /// A primary that follows the protocol, with responses that wait in a queue and can be lost.
