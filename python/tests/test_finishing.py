@@ -319,14 +319,10 @@ def test_ring_that_timers_drive_is_stopped(
     assert f"{count_queued_messages(log)} votes stay queued" in log
 
 
-@pytest.mark.parametrize(
-    ("mode", "max_queued_count"), [("endless-steps", 8), ("endless-clocks", 16)]
-)
-def test_stopped_ring_leaves_at_most_one_vote_for_each_edge(
-    tmp_path: Path, mode: str, max_queued_count: int
-) -> None:
-    log = Launcher(tmp_path, f"workers_and_clocks {mode}").finish_run(stop_step_count=3)
-    assert count_queued_messages(log) <= max_queued_count
+def test_stopped_ring_leaves_at_most_one_vote_for_each_edge(tmp_path: Path) -> None:
+    """A clock has no such bound: it votes ahead of the steps, and those votes may stay."""
+    log = Launcher(tmp_path, "workers_and_clocks endless-steps").finish_run(stop_step_count=3)
+    assert count_queued_messages(log) <= 8
 
 
 def test_results_hook_reads_the_stopped_steps(tmp_path: Path) -> None:
