@@ -14,6 +14,6 @@ In the simulator, on 20 to 60 machines and at an earlier revision, the loss of a
 also if it had the controller's leader. Eviction needed no change. With uneven racks the property test measured an imbalance of 4.08, and its bound is 4.5.
 
 On real processes, on a loaded host, one run each: losing four adjacent machines of 20 without labels stalled actors for 0.54 to 0.68 s, and verified. A cluster of `b49ea67` with 15 machines
-reached the new placement in 4 s. A silent rack has not been timed on real processes.
+reached the new placement in 4 s. Pausing four of 20 stalled actors for 1.34 and 1.43 s. Silence by packet loss has not been timed on real processes.
 
 `ReplicaSet`, which three copies need, is not built.
