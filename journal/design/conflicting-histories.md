@@ -1,7 +1,7 @@
 # Two histories conflict, and an operator chooses
 
-Supersedes `bug-idle-generation-displaces-writes.md`, `bug-connect-ends-idleness.md`, the exception for known commits in
-`bug-returning-disks-refused.md`, and the lasting declarations of `bug-declaration-skips-survey.md`.
+Supersedes `../bugs/recovery/idle-generation-displaces-writes.md`, `../bugs/recovery/connect-ends-idleness.md`, the exception for known commits in
+`../bugs/recovery/returning-disks-refused.md`, and the lasting declarations of `../bugs/recovery/declaration-skips-survey.md`.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # A cluster file belongs to one creation
 
-Supersedes the fixes in `bug-first-answer-chooses-creation.md`, `bug-creator-follows-earlier-creation.md`,
-`bug-disk-replacements-revive-old-creation.md` and `bug-small-leftovers-outvote-current-creation.md`.
+Supersedes the fixes in `../bugs/recovery/first-answer-chooses-creation.md`, `../bugs/recovery/creator-follows-earlier-creation.md`,
+`../bugs/recovery/disk-replacements-revive-old-creation.md` and `../bugs/recovery/small-leftovers-outvote-current-creation.md`.
 
 ## Problem
 

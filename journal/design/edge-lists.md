@@ -1,6 +1,6 @@
 # Edge lists: refuse what has two readings
 
-Supersedes `journal/edge-lists.md` and the `journal/bug-*.md` entries on headers, comments, row names, text ids and weights of edge lists.
+Supersedes `journal/design/edge-lists-by-sampling.md` and the `journal/bugs/topologies/` entries on headers, comments, row names, text ids and weights of edge lists.
 
 ## Problem
 

@@ -1,8 +1,10 @@
+> Partly superseded by [held-steps](held-steps.md).
+
 # The finish, and the held steps of a continued run
 
-This entry supersedes `finish-ambiguities.md`, `bug-pause-ends-wind-down.md`, and the `bug-*` entries about the finish's
-classification of votes: `bug-*-finish*.md`, `bug-*-drops-*.md`, `bug-last-input-dropped.md`, `bug-configured-clock-counts-as-finite.md`,
-`bug-reclaimed-pair-excuses-input.md`, `bug-relay-timer-holds-clock.md` and `bug-upgrade-leaves-last-frame.md`.
+This entry supersedes `finish-ambiguities.md`, `../bugs/steps/pause-ends-wind-down.md`, and the `../bugs/steps/` entries about the finish's
+classification of votes: `../bugs/steps/*-finish*.md`, `../bugs/steps/*-drops-*.md`, `../bugs/steps/last-input-dropped.md`, `../bugs/steps/configured-clock-counts-as-finite.md`,
+`../bugs/steps/reclaimed-pair-excuses-input.md`, `../bugs/steps/relay-timer-holds-clock.md` and `../bugs/steps/upgrade-leaves-last-frame.md`.
 
 ## The problem
 

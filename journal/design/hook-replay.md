@@ -73,5 +73,5 @@ skipped, and no refusal.
 
 ## Superseded
 
-The matching and wait rules of `closed-loop-input.md`, its section on `verify_input`, and the `bug-*.md` entries about swapped records,
+The matching and wait rules of `closed-loop-input.md`, its section on `verify_input`, and the `../bugs/input-replay/` entries about swapped records,
 timed or progress reads, and skipped or polled waits.

@@ -1,6 +1,6 @@
 # Planted bugs as named points
 
-Supersedes the use of `scripts/planted-bugs` in `bugs-found-by-scenarios.md` and `fault-harness.md`.
+Supersedes the use of `scripts/planted-bugs` in `../bugs/testing/found-by-scenarios.md` and `fault-harness.md`.
 
 ## Problem
 

@@ -1,8 +1,8 @@
 # Explicit rules for Python's process state
 
-It supersedes `bug-global-database-unchecked.md`, `bug-memory-database-changes-unreported.md`, `bug-process-settings-not-saved.md`,
-`bug-sparse-order-not-saved.md`, `bug-lazy-function-load-lacks-settings.md`, `bug-load-applies-later-settings.md`,
-`bug-nested-property-after-setting.md`, `bug-stored-result-property-changes.md` and `bug-large-result-draws-from-actor.md`.
+It supersedes `../bugs/python-state/global-database-unchecked.md`, `../bugs/python-state/memory-database-changes-unreported.md`, `../bugs/python-state/process-settings-not-saved.md`,
+`../bugs/python-state/sparse-order-not-saved.md`, `../bugs/python-state/lazy-function-load-lacks-settings.md`, `../bugs/python-state/load-applies-later-settings.md`,
+`../bugs/python-state/nested-property-after-setting.md`, `../bugs/python-state/stored-result-property-changes.md` and `../bugs/python-state/large-result-draws-from-actor.md`.
 
 ## Problem
 

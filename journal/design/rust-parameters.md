@@ -1,6 +1,6 @@
 # Rust parameters: compare the input with the serialized result
 
-Supersedes `journal/bug-rust-misspelled-parameter-accepted.md`, which has the failed probes.
+Supersedes `journal/bugs/launcher/rust-misspelled-parameter-accepted.md`, which has the failed probes.
 
 serde buffers the table of a flattened field or an enum, and drops unknown keys without a call that a deserializer can see. `parse_parameters`
 therefore serializes the result, and refuses an input key or element that it lacks. The cost is one derive, and a refusal of `alias`,

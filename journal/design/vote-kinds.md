@@ -1,8 +1,8 @@
 # Which messages are votes, and which step an old actor has
 
-Supersedes the fixes in `bug-gained-step-handler-shifts-votes.md`, `bug-gained-voter-group-shifts-votes.md`, `bug-two-gained-handlers-shift-votes.md`,
-`bug-two-upgrades-count-messages-as-votes.md`, `bug-message-between-upgrades-repeats-steps.md`, `bug-former-voter-group-escapes-refusal.md`,
-`bug-queued-messages-become-votes.md`, `bug-old-step-actor-takes-stale-votes.md` and `bug-paused-old-actor-restarts-steps.md`.
+Supersedes the fixes in `../bugs/steps/gained-step-handler-shifts-votes.md`, `../bugs/steps/gained-voter-group-shifts-votes.md`, `../bugs/steps/two-gained-handlers-shift-votes.md`,
+`../bugs/steps/two-upgrades-count-messages-as-votes.md`, `../bugs/steps/message-between-upgrades-repeats-steps.md`, `../bugs/steps/former-voter-group-escapes-refusal.md`,
+`../bugs/steps/queued-messages-become-votes.md`, `../bugs/steps/old-step-actor-takes-stale-votes.md` and `../bugs/steps/paused-old-actor-restarts-steps.md`.
 
 ## Problem
 

@@ -59,7 +59,7 @@ def exit_forked_child(error: BaseException | None) -> NoReturn:
 
 
 def tune_for_handlers() -> None:
-    """`journal/python-threads.md` has what each setting gains."""
+    """`journal/design/python-threads.md` has what each setting gains."""
     sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
     # The imported modules are never garbage, so collections need not visit them.
     gc.freeze()

@@ -2,7 +2,7 @@
 //!
 //! In a virtual machine the first touch of a huge page can take 7 ms. A backlog that grows the heap
 //! then slows the node, which grows the backlog. So a thread touches a reserve ahead of time, and
-//! returns only the memory beyond it. `journal/memory-reserve.md` has the measurements.
+//! returns only the memory beyond it. `journal/design/memory-reserve.md` has the measurements.
 
 use std::ffi::c_long;
 use std::hint::black_box;

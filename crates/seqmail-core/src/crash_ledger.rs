@@ -1,7 +1,8 @@
 //! Decides from the crashes of nodes which actors to suspend, and for how long.
 //!
 //! A signal convicts the turn that raised it. Without one, only the repetition on one input is
-//! evidence, and never proof, so the actor is retried. `journal/handler-crashes.md` has the design.
+//! evidence, and never proof, so the actor is retried. `journal/design/handler-crashes.md` has the
+//! design.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;

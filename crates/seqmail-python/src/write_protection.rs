@@ -1,7 +1,7 @@
 //! Detects a write to a large global array in constant time, by making its pages read-only.
 //!
 //! The first write raises `SIGSEGV`. The handler counts it and makes the range writable again, so
-//! the write succeeds. `journal/python-failover-state.md` has the alternatives.
+//! the write succeeds. `journal/design/python-failover-state.md` has the alternatives.
 
 #![allow(unsafe_code)]
 

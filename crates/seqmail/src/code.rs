@@ -1,4 +1,5 @@
-//! What counts as an application's code, and its digest. `journal/code-versions.md` has the design.
+//! What counts as an application's code, and its digest. `journal/design/code-versions.md` has the
+//! design.
 
 use std::collections::BTreeMap;
 use std::fs::File;

@@ -2,7 +2,7 @@
 //!
 //! Each host runs a launcher, which supervises that host's nodes. The launchers coordinate through
 //! files in the run directory. One of them at a time also runs the driver, a process that creates
-//! the cluster and calls the application's hooks. `journal/launcher.md` explains the design.
+//! the cluster and calls the application's hooks. `journal/design/launcher.md` explains the design.
 
 mod code;
 mod disk;

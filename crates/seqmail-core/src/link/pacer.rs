@@ -3,7 +3,7 @@
 //!
 //! A frame costs far more per write than per byte, at both ends and in the network. A saturated
 //! machine that keeps writing small frames has no time left to drain its backlog, so sweeps get
-//! rarer as the node's commits slow down. `journal/lab-scale.md` has the measurements.
+//! rarer as the node's commits slow down. `journal/design/lab-scale.md` has the measurements.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::mem;

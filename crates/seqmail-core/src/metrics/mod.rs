@@ -1,4 +1,4 @@
-//! What a node measures. `journal/monitoring.md` has the reasons for each definition.
+//! What a node measures. `journal/design/monitoring.md` has the reasons for each definition.
 //!
 //! Every duration is the difference of two readings of one node's clock.
 

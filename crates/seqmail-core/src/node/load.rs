@@ -1,7 +1,7 @@
 //! Measures how busy the node is, and picks a shard to move when it is overloaded.
 //!
 //! The node is busy from each flush that leaves a turn ready until the next flush. A handler that
-//! sleeps therefore adds no load. `journal/rebalancing.md` has the reasons for the rules.
+//! sleeps therefore adds no load. `journal/design/rebalancing.md` has the reasons for the rules.
 
 use std::collections::BTreeMap;
 use std::mem;

@@ -2,7 +2,7 @@
 //!
 //! A reduction is a group of built-in step actors, the *reducers*, so it has the guarantees of votes
 //! and no protocol of its own. Their graph follows from the keys alone, and so does the rounding.
-//! `journal/reductions.md` compares the designs.
+//! `journal/design/reductions.md` compares the designs.
 
 mod reducer;
 

@@ -1,7 +1,7 @@
 //! Limits a step actor to one step in each period of the wall clock.
 //!
 //! Periods start at multiples of their length, so all actors and nodes start a step together without
-//! agreeing on anything. A period without a step is lost: see `journal/step-rate.md`.
+//! agreeing on anything. A period without a step is lost: see `journal/design/step-rate.md`.
 
 use std::collections::BTreeMap;
 

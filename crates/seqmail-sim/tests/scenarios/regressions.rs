@@ -1,4 +1,4 @@
-//! One scenario for each bug in `journal/` that needs a cluster.
+//! One scenario for each bug in `journal/bugs/` that needs a cluster.
 
 use std::time::Duration;
 

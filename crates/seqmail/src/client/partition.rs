@@ -12,7 +12,7 @@ const MAX_IMBALANCE: usize = 20;
 const MIN_VERTICES_PER_PART: usize = 4;
 /// A graph without locality takes METIS 10 to 20 times as long and gains little. Above this size, a
 /// sample of the edges is partitioned first, and that result stands if it shows no locality.
-/// `journal/graph-partitioning.md` has the measurements.
+/// `journal/design/graph-partitioning.md` has the measurements.
 const MIN_SAMPLED_EDGE_COUNT: usize = 1 << 20;
 /// The mean degree of the sample.
 const SAMPLE_DEGREE: u64 = 5;

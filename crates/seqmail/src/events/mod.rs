@@ -1,7 +1,7 @@
 //! The event history: what has failed, when, where, and what it cost.
 //!
 //! Each node records what it observes in its data directory, and a reader merges the nodes' records.
-//! The protocol never reads them. `journal/health.md` explains the design.
+//! The protocol never reads them. `journal/design/health.md` explains the design.
 
 mod episodes;
 mod history;

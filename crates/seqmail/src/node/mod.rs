@@ -1,7 +1,7 @@
 //! The node driver: the threads, sockets and files around the core's state machine.
 //!
-//! One thread normally does everything except the disk writes. `journal/handler-threads.md` explains
-//! when there are more.
+//! One thread normally does everything except the disk writes. `journal/design/handler-threads.md`
+//! explains when there are more.
 
 mod creation;
 mod io_pass;

@@ -1,7 +1,7 @@
 //! Framed, mutually authenticated connections on one readiness loop.
 //!
 //! Connections take turns: each gets one read or one write of bounded size, then goes to the back
-//! of its queue. `journal/transport.md` has the measurements behind the design.
+//! of its queue. `journal/design/transport.md` has the measurements behind the design.
 
 mod admission;
 #[cfg(any(test, feature = "fuzzing"))]

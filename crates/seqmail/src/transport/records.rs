@@ -1,7 +1,7 @@
 //! The TLS 1.3 record layer after the handshake (RFC 8446, section 5).
 //!
 //! rustls allocates and copies each record, so this layer encrypts and decrypts in the caller's
-//! buffer instead. rustls still derives every key and nonce. See `journal/transport.md`.
+//! buffer instead. rustls still derives every key and nonce. See `journal/design/transport.md`.
 
 use std::mem;
 

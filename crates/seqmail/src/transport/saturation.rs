@@ -1,7 +1,7 @@
 //! Decides whether other threads should read and write the sockets.
 //!
 //! A hand-off costs wake-ups and cache misses, so it pays only when the polling thread is the limit
-//! and the machine has cores to spare. `journal/socket-threads.md` has the measurements.
+//! and the machine has cores to spare. `journal/design/socket-threads.md` has the measurements.
 
 use std::mem;
 use std::time::{Duration, Instant};

@@ -112,7 +112,7 @@ impl TlsConfig {
 }
 
 /// Both implement the same suite. AWS-LC uses vector AES instructions only with AVX-512, and ring
-/// also with AVX2, as on AMD Zen 3. See `journal/transport.md`.
+/// also with AVX2, as on AMD Zen 3. See `journal/design/transport.md`.
 fn choose_aes_implementation() -> SupportedCipherSuite {
     #[cfg(target_arch = "x86_64")]
     if is_x86_feature_detected!("vaes") && !is_x86_feature_detected!("avx512f") {

@@ -1,5 +1,5 @@
 //! The commit schedule: when a node delivers arrivals, runs timers and steps, seals records, writes
-//! its journal and transmits. `journal/commit-schedule.md` has the measurements.
+//! its journal and transmits. `journal/design/commit-schedule.md` has the measurements.
 //!
 //! A *round* is a pass over the due timers or over a cohort of step actors. Each stage waits until it
 //! has the whole round, so a round costs one record for each shard, one journal write and one frame

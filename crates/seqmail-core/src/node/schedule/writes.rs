@@ -1,5 +1,5 @@
 //! Decides when a journal write starts: once it has the round's records, the node's own and its
-//! primaries'. `journal/wake-ups.md` has the measurements.
+//! primaries'. `journal/design/wake-ups.md` has the measurements.
 //!
 //! Timers fire at common wall-clock instants and steps follow the same votes, so the nodes seal their
 //! records at about the same time. A round waits only for the shards whose records were on time in

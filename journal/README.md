@@ -1,0 +1,171 @@
+# Journal
+
+`design/` has one entry for each design decision: the problem, the options with their numbers, the
+wrong guesses and the choice. [`bugs/`](#bugs) has a short note for each bug. An entry's figures, names
+and open problems are those of its time. The [README](../README.md) and [ARCHITECTURE.md](../ARCHITECTURE.md)
+describe today's system.
+
+| Status | Meaning |
+|-|-|
+| current | Its decision holds. |
+| partly superseded | A later entry has changed a part of it. |
+| superseded | A later entry has replaced it. |
+| rejected | An alternative that was built, measured and not kept. The entry names its commit. |
+
+## Replication and recovery
+
+| Entry | Subject | Status |
+|-|-|-|
+| [replication-protocol](design/replication-protocol.md) | One update type for every copy, and fencing by the table | current |
+| [commit-evidence](design/commit-evidence.md) | Witnesses and floors, which show that a restarted replica is current | partly superseded by [bugs/recovery/old-disk-undoes-long-outage](bugs/recovery/old-disk-undoes-long-outage.md) and [conflicting-histories](design/conflicting-histories.md) |
+| [stale-disks](design/stale-disks.md) | Detection of an old disk by marks and a timeout | superseded by [commit-evidence](design/commit-evidence.md) |
+| [conflicting-histories](design/conflicting-histories.md) | Two histories with commits both stop, until an operator discards one | current |
+| [indistinguishable-recoveries](design/indistinguishable-recoveries.md) | Waits and rollbacks that no rule can remove | current |
+| [creations](design/creations.md) | A cluster file belongs to one creation | current |
+| [controller-consensus](design/controller-consensus.md) | The controller's Raft wrapper, and quorums that tolerate an old disk | partly superseded by [conflicting-histories](design/conflicting-histories.md) |
+| [three-replicas](design/three-replicas.md) | Three replicas instead of two and a standby | rejected |
+| [standby-feed](design/standby-feed.md) | Sending the standby every record instead of deltas | rejected |
+| [receiver-copy](design/receiver-copy.md) | The receiver's journal as the second copy of a payload | rejected |
+
+## Storage and checkpoints
+
+| Entry | Subject | Status |
+|-|-|-|
+| [journal-format](design/journal-format.md) | The journal's layout and write path, and torn writes | partly superseded by [direct-journal-writes](design/direct-journal-writes.md) |
+| [direct-journal-writes](design/direct-journal-writes.md) | Journal writes without a copy, and the backup's apply | current |
+| [fork-and-direct-writes](design/fork-and-direct-writes.md) | A fork waits for running direct writes | current |
+| [format-versions](design/format-versions.md) | Format versions, fixtures and golden bytes | current |
+| [large-state](design/large-state.md) | Tracked buffers, so that a commit records only the changed bytes | current |
+| [checkpoints](design/checkpoints.md) | The consistent cut, the stop and the restore | partly superseded by [bugs/checkpoints/restore-skips-audit](bugs/checkpoints/restore-skips-audit.md) and [bugs/checkpoints/restore-copies-shared-votes](bugs/checkpoints/restore-copies-shared-votes.md) |
+| [export-format](design/export-format.md) | Parquet for exports, with dtypes and shapes | current |
+
+## Network, failure detection and placement
+
+| Entry | Subject | Status |
+|-|-|-|
+| [transport](design/transport.md) | The TLS provider, the record layer and socket options | current |
+| [io-uring](design/io-uring.md) | io_uring instead of epoll and a disk thread | rejected |
+| [relays](design/relays.md) | Two-hop relays instead of direct links | rejected |
+| [addresses](design/addresses.md) | Slow name lookups, changed addresses and idle connections | current |
+| [failure-timeout](design/failure-timeout.md) | Why the failure timeout is 800 ms | current |
+| [slow-links](design/slow-links.md) | Signs of life, a control connection and resumable transfers | current |
+| [packet-loss](design/packet-loss.md) | Why a machine with packet loss is not evicted | current |
+| [racks](design/racks.md) | Replica placement across failure domains | current |
+| [graph-partitioning](design/graph-partitioning.md) | Partitioning a declared graph with METIS | current |
+| [rebalancing](design/rebalancing.md) | Shard moves by measured load | current |
+| [control-plane-scaling](design/control-plane-scaling.md) | The control plane at 2,000 nodes | current |
+
+## Data path and flow control
+
+| Entry | Subject | Status |
+|-|-|-|
+| [data-path-interfaces](design/data-path-interfaces.md) | The types and assertions that guard the data path's invariants | current |
+| [cost-per-vote](design/cost-per-vote.md) | Four rounds of CPU optimization, with each change's gain | partly superseded by [compiled-routes](design/compiled-routes.md) and [direct-journal-writes](design/direct-journal-writes.md) |
+| [compiled-routes](design/compiled-routes.md) | Routes that are compiled once for a repeated list of recipients | current |
+| [wake-ups](design/wake-ups.md) | Fewer wake-ups, frames and journal writes in a tick | partly superseded by [direct-journal-writes](design/direct-journal-writes.md) and [memory-reserve](design/memory-reserve.md) |
+| [commit-schedule](design/commit-schedule.md) | One commit schedule for timers and cohorts of step actors | current |
+| [flow-control](design/flow-control.md) | Parking, pauses and holds for slow actors | current |
+| [backlog-cost](design/backlog-cost.md) | Why a backlog multiplied journal writes, and the timer throttle | current |
+| [bursts-and-multicasts](design/bursts-and-multicasts.md) | Output bursts, large multicasts and quadratic costs | partly superseded by [bugs/checkpoints/restore-copies-shared-votes](bugs/checkpoints/restore-copies-shared-votes.md) |
+| [pair-reclamation](design/pair-reclamation.md) | The memory of a pair, and the reclamation of idle pairs | current |
+| [memory-after-backlog](design/memory-after-backlog.md) | Why resident memory stayed high after a backlog | current |
+| [memory-reserve](design/memory-reserve.md) | A reserve of resident memory against page faults | current |
+| [steady-memory](design/steady-memory.md) | Memory growth in a steady run, whose target is not shown | current |
+
+## Handlers, timers and clients
+
+| Entry | Subject | Status |
+|-|-|-|
+| [handler-threads](design/handler-threads.md) | Turns run in the event loop, which moves when one runs long | partly superseded by [shard-loans](design/shard-loans.md) and [bugs/runtime/blocked-turns-delay-healthy-ones](bugs/runtime/blocked-turns-delay-healthy-ones.md) |
+| [shard-loans](design/shard-loans.md) | A saturated node lends shards to workers | current |
+| [socket-threads](design/socket-threads.md) | A saturated node lends connections to a thread pool | current |
+| [batch-handlers](design/batch-handlers.md) | Many turns in one handler call | current |
+| [handler-crashes](design/handler-crashes.md) | Finding and suspending an actor that crashes its node | current |
+| [child-processes](design/child-processes.md) | The descriptors, signals and lifetime of a handler's child processes | current |
+| [timers](design/timers.md) | Many timers on one actor, and clock offsets | partly superseded by [bugs/runtime/backward-clock-step-stops-timers](bugs/runtime/backward-clock-step-stops-timers.md) |
+| [client-protocol](design/client-protocol.md) | Numbering, refusals, failover and replies in the client | current |
+| [accepted-count-and-requests](design/accepted-count-and-requests.md) | Why `get_accepted_count` counts requests | current |
+
+## Steps and reductions
+
+| Entry | Subject | Status |
+|-|-|-|
+| [step-actors](design/step-actors.md) | One turn for each step, with one vote from every voter | partly superseded by [step-numbers](design/step-numbers.md) |
+| [step-numbers](design/step-numbers.md) | A step number in each vote | partly superseded by [finish](design/finish.md) and [vote-kinds](design/vote-kinds.md) |
+| [vote-kinds](design/vote-kinds.md) | Voter groups are fixed for a cluster, and only a restore changes them | current |
+| [vote-delay](design/vote-delay.md) | A declared delay of votes, so that steps overlap | partly superseded by [finish](design/finish.md) |
+| [step-rate](design/step-rate.md) | At most one step in each period of the wall clock | partly superseded by [bugs/steps/step-rate-failover](bugs/steps/step-rate-failover.md) |
+| [streamed-input](design/streamed-input.md) | Pacing of an actor that relays input as votes | current |
+| [reductions](design/reductions.md) | Built-in reducers for blocks of keys | current |
+| [reduction-errors](design/reduction-errors.md) | Overflows, and contributors that are not members | current |
+
+## Launcher and input
+
+| Entry | Subject | Status |
+|-|-|-|
+| [launcher](design/launcher.md) | Coordination through a shared run directory, and the driver's lease | partly superseded by [driver-fencing](design/driver-fencing.md) and [hook-replay](design/hook-replay.md) |
+| [driver-fencing](design/driver-fencing.md) | Fencing the files and clients of a replaced driver | current |
+| [storage-outages](design/storage-outages.md) | Running through an outage of shared storage | current |
+| [code-versions](design/code-versions.md) | One version of the code in a run | current |
+| [closed-loop-input](design/closed-loop-input.md) | Recorded reads and requests of the input hook | partly superseded by [hook-replay](design/hook-replay.md) |
+| [hook-replay](design/hook-replay.md) | Matching the input hook's calls by position and key | current |
+| [finish-ambiguities](design/finish-ambiguities.md) | Programs that a finish by tracing votes could not distinguish | superseded by [finish](design/finish.md) |
+| [finish](design/finish.md) | Which votes may stay at the finish, and step limits | partly superseded by [held-steps](design/held-steps.md) |
+| [continued-runs](design/continued-runs.md) | Continuing a finished run in a new run directory | current |
+| [held-steps](design/held-steps.md) | The hold on steps and timers during `on_continue` | current |
+| [rust-parameters](design/rust-parameters.md) | Detection of unknown parameter keys in Rust | current |
+| [edge-lists-by-sampling](design/edge-lists-by-sampling.md) | Detection of an edge list's layout from a sample of rows | superseded by [edge-lists](design/edge-lists.md) |
+| [edge-lists](design/edge-lists.md) | An edge list with two readings is refused | current |
+
+## Python
+
+| Entry | Subject | Status |
+|-|-|-|
+| [python-state](design/python-state.md) | Saving an actor with `pickle`, and its arrays separately | partly superseded by [python-large-arrays](design/python-large-arrays.md) |
+| [python-large-arrays](design/python-large-arrays.md) | Write tracking for large arrays that seldom change | current |
+| [python-failover-state](design/python-failover-state.md) | Random streams for each actor, and the check of globals | current |
+| [python-process-state](design/python-process-state.md) | Explicit rules for opaque globals, process settings and caches | current |
+| [python-threads](design/python-threads.md) | An I/O thread that never waits for the interpreter's lock | partly superseded by [bugs/runtime/computing-turns-overlap](bugs/runtime/computing-turns-overlap.md) |
+| [monty-example](design/monty-example.md) | The faults that running Monty's learning modules found | current |
+
+## Monitoring
+
+| Entry | Subject | Status |
+|-|-|-|
+| [monitoring](design/monitoring.md) | The definitions and costs of the metrics, and the dashboard's access control | current |
+| [health](design/health.md) | The health verdict and the event history | current |
+
+## Benchmarks, tests and reviews
+
+| Entry | Subject | Status |
+|-|-|-|
+| [benchmark-verifier](design/benchmark-verifier.md) | The benchmark's ledger, verifier and stall measurement | current |
+| [reference-mesh](design/reference-mesh.md) | A hand-written reference program instead of a computed roofline | current |
+| [lab-scale](design/lab-scale.md) | Runs on 40, 200 and 1,000 machines | current |
+| [local-200-nodes](design/local-200-nodes.md) | 200 nodes on one host under a dilated clock | current |
+| [fault-harness](design/fault-harness.md) | The fault harness for real processes, and its history checker | partly superseded by [planted-bugs](design/planted-bugs.md) |
+| [planted-bugs](design/planted-bugs.md) | Planted bugs as named points in one build | current |
+| [recovery-model](design/recovery-model.md) | An exhaustive model of the recovery rules | current |
+| [fuzzing](design/fuzzing.md) | Fuzzing by edits to a cluster's live traffic | current |
+| [assumptions](design/assumptions.md) | A review of tests, protocol changes and assumptions about libraries | partly superseded by [fork-and-direct-writes](design/fork-and-direct-writes.md), [child-processes](design/child-processes.md), [bugs/launcher/repeated-link-on-nfs](bugs/launcher/repeated-link-on-nfs.md) and [bugs/checkpoints/partial-checkpoint-file](bugs/checkpoints/partial-checkpoint-file.md) |
+| [review-of-replaced-tests](design/review-of-replaced-tests.md) | A second reading of replaced tests, and races in tests | partly superseded by [finish](design/finish.md) and [vote-kinds](design/vote-kinds.md) |
+| [limits-of-the-guarantees](design/limits-of-the-guarantees.md) | The remaining limits of the guarantees, each with its reason | current |
+
+## Bugs
+
+Notes carry no status. The last column has the design entries that supersede some of them.
+
+| Area | Subject | Later designs |
+|-|-|-|
+| [checkpoints](bugs/checkpoints) | Checkpoints, restores and exports | |
+| [clients](bugs/clients) | Sends, requests, outputs and commands of clients | |
+| [failover](bugs/failover) | Failure detection, elections, slow links, drains and placement | |
+| [input-replay](bugs/input-replay) | Repeated reads, records and waits of the input hook | [hook-replay](design/hook-replay.md) |
+| [launcher](bugs/launcher) | Launches, run directories, parameters and continued runs | [rust-parameters](design/rust-parameters.md) |
+| [monitoring](bugs/monitoring) | Health verdicts and the event history | |
+| [python-state](bugs/python-state) | Saved state, globals, caches and random streams in Python | [python-process-state](design/python-process-state.md) |
+| [recovery](bugs/recovery) | Old, copied and replaced disks, declared losses, generations and creations | [conflicting-histories](design/conflicting-histories.md) and [creations](design/creations.md) |
+| [runtime](bugs/runtime) | Flow control, handler threads and crashes, timers and resource use | |
+| [steps](bugs/steps) | Votes, step numbers, reductions and the finish of a run | [finish](design/finish.md) and [vote-kinds](design/vote-kinds.md) |
+| [testing](bugs/testing) | What the simulator and the fault tests first found, and faulty tests | [planted-bugs](design/planted-bugs.md) |
+| [topologies](bugs/topologies) | Edge lists, matrices and graph files | [edge-lists](design/edge-lists.md) |

@@ -1,0 +1,23 @@
+# Work on the event loop got a healthy node evicted
+
+- **Found by** the models that built bursts and checkpoints (`../../design/bursts-and-multicasts.md`, `../../design/checkpoints.md`).
+- **Symptom.** One multicast to a million new actors evicted a node in three of six runs, and again in one of three runs of `actor_collections recipients 1000000`.
+- **Cause.** A node sends no heartbeat during a pass, and several passes had no bound. The failure timeout is 800 ms.
+
+| Work, with a million actors on three nodes | Longest pass | Fix |
+|-|-|-|
+| Creating the actors | 430 ms | A pass ends after about 8,192 new actors or 131,072 deliveries, and a section after 16,384 deliveries |
+| Parking their messages | 960 ms | 2,048 mailboxes of a shard in one pass, oldest first |
+| Marking the pairs that have a delivery in the outbox | 555 ms | Try the next pair before a search |
+| Closing the sender's idle pairs | 512 ms | 32,768 for a shard in one tick |
+| Copying a shard's actors for a checkpoint | 133 ms | 8,192 in one pass. An actor that changes earlier is copied first |
+| Recording the sender's turn | 397 ms | None |
+
+- **Result.** Six runs on three processes, with an audit every few seconds, had no failover. That program was not run on the old code.
+- **Wrong guess.** That creation was the longest pass. Parking showed only when each stage was timed.
+- **Cost.** A shard parks at most 41,000 mailboxes a second from its ticks. A checkpoint takes a new cut if a shard of over 8,192 actors moves before they are copied.
+- **Open.** A turn's sends are recorded in one call, and it may have two million recipients. A takeover, a standby's copy and the journal's own
+  checkpoint also visit a whole shard in one pass. A heartbeat from another thread would cover all of these, but needs its own connections.
+- **Tests.** `burst_of_new_actors_is_created_in_bounded_passes` and `idle_pairs_of_one_actor_are_closed_in_bounded_passes` in the simulator's scenarios, where
+  `pairs_of_one_turn_are_added_in_bounded_passes` is an expected failure. `snapshot_in_several_passes_has_no_later_change` and
+  `audits_balance_while_the_votes_of_many_new_actors_are_parked` check that the divided copy and parking are correct, and not their bounds.

@@ -1,0 +1,11 @@
+# Actors that blocked together delayed healthy ones
+
+- **Found by** a model that measured the handler threads.
+- **Symptom.** 400 first blocking turns delayed the next by 4 to 8 ms each. In Python, on a loaded machine, healthy turns waited over a minute.
+- **Cause.** The loop started one turn for each stall that the watchdog noticed. Also, a thread that was runnable at its stall counted as computing
+  for 2 s, even if it then slept. Under a global lock so did the next one, and two such threads stop the loop.
+- **Fix.** Each unexpected blocking stall starts three more turns on their own threads, up to 32 at once. Under a global lock the limit is 3, and only
+  while no turn ends, since a wait for the lock looks like blocking. Computing turns [no longer stop the loop](brief-sleep-unbounds-threads.md) once all of them have slept for 16 ms.
+- **Cost.** Up to 32 quick turns are handed to another thread after a stall.
+- **Open.** The delay is still linear in the number of blocked actors: `actors_that_block_together_do_not_delay_a_healthy_one` is an expected failure.
+- **Tests.** `actors_that_block_together_share_the_passes_of_the_watchdog` and `threads_that_wait_for_a_global_lock_do_not_multiply` in `node/scheduler.rs`.

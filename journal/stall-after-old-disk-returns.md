@@ -1,14 +1,0 @@
-# One unexplained stall after an old disk returned
-
-The scenario of `bug-old-disk-elects-itself-on-hello.md` stalled once, on an overloaded host. For at least 20 s no shard served, and `status`
-said that the cluster waited for `c`, the machine that had been paused and resumed. A restart of all recovered it without loss. The nodes'
-logs were not kept.
-
-`status` names a machine only if it does not answer, and the script never checked that `c` was still alive. So `c` had probably exited or hung.
-With `a` on an old disk, `b` then had no quorum, and was right to wait. Why `c` was silent is unknown.
-
-| Attempt to repeat it | Result |
-|-|-|
-| Real nodes of the same build, six clusters on four shared cores, 714 returns of the old disk | No stall and no exit |
-| The simulator, 2,000 seeds of six returns each, with delays of up to 64 ms and fsyncs of up to 128 ms | No stall and no panic |
-| Reading the poll loop, the listener, the workers and the watchdog for a lost wake-up, or an `EINTR` after the pause | None found |
