@@ -156,7 +156,7 @@ fn a_node_is_draining_until_every_controller_member_has_dropped_its_vote() {
     fixture.table.members.get_mut(&drained).unwrap().is_draining = true;
     fixture.table.controllers = remaining.to_vec();
     for entry in &mut fixture.table.assignments {
-        entry.complete = remaining;
+        entry.complete = remaining.into();
         [entry.primary, entry.backup, entry.standby] =
             [Some(remaining[0]), Some(remaining[1]), None];
     }

@@ -57,7 +57,7 @@ fn decide_on_all_reports(table: &mut Table) {
     let is_gone = |node_id: NodeId| !table.is_up(node_id) && table.is_lost(node_id);
     let (mut is_blocked, mut is_undecided) = (false, false);
     for entry in &table.assignments {
-        if entry.complete.iter().all(|node_id| table.is_up(*node_id)) {
+        if entry.complete.is_all_up(|node_id| table.is_up(node_id)) {
             continue;
         }
         if entry.primary.is_none() {

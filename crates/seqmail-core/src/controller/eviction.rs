@@ -250,8 +250,9 @@ fn count_machines<'a>(table: &Table, node_ids: impl IntoIterator<Item = &'a Node
 /// Whether evicting `node_id` would leave a shard without a complete replica that is up.
 fn is_last_replica(table: &Table, node_id: NodeId) -> bool {
     table.assignments.iter().any(|assignment| {
+        let is_other_up = |id| id != node_id && table.is_up(id);
         assignment.primary == Some(node_id)
-            && assignment.complete.iter().all(|id| *id == node_id || !table.is_up(*id))
+            && assignment.complete.list_takeover_candidates(is_other_up).next().is_none()
     })
 }
 

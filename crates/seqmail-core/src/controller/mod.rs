@@ -13,6 +13,7 @@ mod rebalance;
 pub(crate) mod reporter;
 pub(crate) mod version_survey;
 mod voter_recovery;
+mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;

@@ -9,12 +9,13 @@ use super::confirmation::{confirm_replicas, halt_below_floor};
 use super::eviction::{EvictionDecision, is_admitted};
 use super::lost_nodes::is_replaced_by;
 use super::rebalance::{balance_homes, move_replicas};
+use super::witnesses::update_witness;
 use crate::format::client::Administration;
 use crate::format::handshake::NodeHello;
 use crate::format::peer::{ControlReport, JoinRequest, ShardReport};
 use crate::id::{Epoch, NodeId, ShardId};
 use crate::placement::ring::Ring;
-use crate::placement::{Assignment, Divergence, Member, Separation, ShardHealth, Table};
+use crate::placement::{Assignment, Divergence, Member, Table};
 
 /// Beyond this many diverged nodes, the table records only those with commits.
 const MAX_DIVERGED_NODE_COUNT: usize = 256;
@@ -79,7 +80,7 @@ pub(super) fn plan_table(
     }
     for ((shard, previous), assignment) in table.iter_assignments().zip(&mut assignments) {
         update_witness(shard, previous, assignment, &ring, &joined, table.version + 1);
-        let is_pair_up = assignment.complete.iter().all(|node_id| ring.is_up(*node_id));
+        let is_pair_up = assignment.complete.is_all_up(|node_id| ring.is_up(node_id));
         if is_pair_up || assignment.epoch != previous.epoch {
             assignment.unconfirmed_position = None;
         }
@@ -99,11 +100,9 @@ pub(super) fn plan_table(
 }
 
 fn apply_shard_report(assignment: &mut Assignment, report: ShardReport) {
-    match (report, assignment.primary.zip(assignment.backup)) {
-        (ShardReport::Complete { position }, Some((primary, backup)))
-            if !assignment.is_active() =>
-        {
-            assignment.complete = [primary, backup];
+    match (report, assignment.get_current_replicas()) {
+        (ShardReport::Complete { position }, Some(replicas)) if !assignment.is_active() => {
+            assignment.complete = replicas;
             assignment.complete_epoch = assignment.epoch;
             (assignment.floor, assignment.confirmed_position) = (position, None);
             (assignment.is_halted, assignment.witness_change_version) = (false, None);
@@ -237,7 +236,8 @@ fn repair_assignment(
     // A replica that kept running is preferred, since its disk cannot be an old copy.
     let get_rank =
         |node_id: &NodeId| (!joined.contains(node_id), Some(*node_id) == previous.primary);
-    assignment.primary = previous.complete.into_iter().filter(is_up).max_by_key(get_rank);
+    let candidates = previous.complete.list_takeover_candidates(|node_id| ring.is_up(node_id));
+    assignment.primary = candidates.max_by_key(get_rank);
     if let Some(primary) = assignment.primary {
         let warm = previous.backup.into_iter().chain(previous.complete).chain(previous.standby);
         assignment.backup =
@@ -269,49 +269,6 @@ fn repair_assignment(
     }
     assignment.is_standby_ready &=
         assignment.standby == previous.standby && !has_restarted(assignment.standby);
-}
-
-/// The witness can change only while the table's floor covers all that it has confirmed: when a
-/// pair has just been recorded, or the primary has just released it.
-fn update_witness(
-    shard: ShardId,
-    previous: &Assignment,
-    assignment: &mut Assignment,
-    ring: &Ring,
-    joined: &BTreeSet<NodeId>,
-    version: u64,
-) {
-    let domains = ring.get_domains();
-    let get_separation = |node_id: &NodeId| domains.get_separation(*node_id, assignment.complete);
-    let is_third_machine = |node_id: &NodeId| {
-        ring.is_eligible(*node_id) && get_separation(node_id) > Separation::SameMachine
-    };
-    let candidates = assignment.standby.into_iter().chain(assignment.witness);
-    let mut candidates = candidates.filter(is_third_machine);
-    let preferred = (candidates.clone().find(|id| get_separation(id) == Separation::Independent))
-        .or_else(|| {
-            let best = ring.choose_node(shard, assignment.home, &assignment.complete.map(Some))?;
-            candidates.find(|id| get_separation(id) >= get_separation(&best)).or(Some(best))
-        });
-    let is_covered = assignment.complete_epoch != previous.complete_epoch
-        || assignment.witness_change_version != previous.witness_change_version;
-    // A witness that has restarted may have forgotten what it confirmed.
-    let is_unfit = assignment.witness.map_or(preferred.is_some(), |node_id| {
-        !is_third_machine(&node_id) || joined.contains(&node_id)
-    });
-    // Only a standby that is filled takes over, so this follows the pace of the moves.
-    let is_improvable = assignment.get_health() == ShardHealth::Redundant
-        && preferred == assignment.standby
-        && assignment.witness.zip(preferred).is_some_and(|(witness, standby)| {
-            witness != standby
-                && (get_separation(&witness) < get_separation(&standby)
-                    || domains.get_separation(witness, [standby]) < Separation::Independent)
-        });
-    if is_covered {
-        assignment.witness = preferred;
-    } else if (is_unfit || is_improvable) && assignment.is_active() {
-        assignment.witness_change_version.get_or_insert(version);
-    }
 }
 
 /// Lets a recovering shard finish without a backup or standby that its primary cannot reach. Once

@@ -210,7 +210,7 @@ impl Reporter {
             count => config.timeouts.failure / 2 * (1 << (count - 2).min(MAX_REJOIN_DOUBLINGS)),
         };
         let is_needed = table.assignments.iter().any(|assignment| match assignment.primary {
-            Some(_) if !assignment.is_halted => assignment.backup.is_none(),
+            Some(_) if !assignment.is_halted => assignment.get_current_replicas().is_none(),
             _ => assignment.complete.contains(&config.node_id),
         });
         is_needed || (!has_suspects && now - self.evicted_at >= delay)

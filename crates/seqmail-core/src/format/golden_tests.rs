@@ -548,7 +548,7 @@ fn build_table() -> Table {
         backup: Some(NodeId(6)),
         standby: Some(NodeId(7)),
         is_standby_ready: true,
-        complete: [NodeId(8), NodeId(9)],
+        complete: [NodeId(8), NodeId(9)].into(),
         complete_epoch: Epoch(10),
         floor: BASE,
         confirmed_position: Some(BASE),

@@ -55,9 +55,9 @@ impl Node {
                     self.links.send(witness, PeerMessage::Evidence(message), vec![]);
                 }
                 Effect::Committed(position) => self.evidence.floors.record_commit(shard, position),
-                Effect::CommitLatency(latency) => {
-                    self.meter.counters.commit_latency.record(latency, 1);
-                    self.links.pacer.record_commit(latency);
+                Effect::CommitLatency(times) => {
+                    self.meter.counters.commit_latency.record(times.total, 1);
+                    self.links.pacer.record_commit(times.total);
                 }
             }
         }

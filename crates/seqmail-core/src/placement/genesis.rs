@@ -88,7 +88,7 @@ fn build_assignment(ring: &Ring, shard: ShardId) -> Assignment {
         backup,
         standby,
         is_standby_ready: false,
-        complete: [primary, backup].map(|node| node.expect("the cluster has two machines")),
+        complete: [primary, backup].map(|node| node.expect("the cluster has two machines")).into(),
         complete_epoch: Epoch(0),
         floor: Position::default(),
         confirmed_position: Some(Position::default()),

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Fork, GraphMap, RecoveryState, RunState, ShardLookup, VersionedRunLimits};
+use super::{Fork, GraphMap, RecoveryState, ReplicaSet, RunState, ShardLookup, VersionedRunLimits};
 use crate::format::DecodeError;
 use crate::format::handshake::NodeHello;
 use crate::id::{ActorId, CreationId, Epoch, GroupId, Incarnation, NodeId, Position, ShardId};
@@ -59,7 +59,7 @@ pub struct Assignment {
     /// Whether the standby holds a recent copy.
     pub is_standby_ready: bool,
     /// The two disks that hold everything that the shard has committed.
-    pub complete: [NodeId; 2],
+    pub complete: ReplicaSet,
     /// The epoch in which `complete` was recorded. No later epoch has released anything.
     pub complete_epoch: Epoch,
     /// A position known to be committed. A replica that is behind it is stale.
@@ -277,6 +277,11 @@ impl Assignment {
         self.complete_epoch == self.epoch
     }
 
+    /// Returns the replicas of the current epoch, or `None` while it lacks one.
+    pub fn get_current_replicas(&self) -> Option<ReplicaSet> {
+        Some(ReplicaSet::new(self.primary?, self.backup?))
+    }
+
     pub fn is_confirmed(&self, position: Position) -> bool {
         self.confirmed_position.is_some_and(|confirmed| position >= confirmed)
     }
@@ -362,7 +367,7 @@ mod tests {
             let assignment = Assignment {
                 primary: Some(NodeId(1)),
                 backup: Some(NodeId(3)),
-                complete: [1, 3].map(NodeId),
+                complete: [1, 3].map(NodeId).into(),
                 complete_epoch: table.assignments[0].epoch,
                 standby: Some(NodeId(standby)),
                 is_standby_ready: true,

@@ -208,7 +208,7 @@ fn lost_fifth_moves_only_its_own_roles_and_leaves_the_rest_separated() {
 #[test]
 fn tolerance_describes_the_current_copies() {
     let mut table = build_labeled_table(&list_racks(&[4, 4, 4, 4]));
-    table.assignments[0].complete = [41, 61].map(NodeId);
+    table.assignments[0].complete = [41, 61].map(NodeId).into();
     let tolerance = table.compute_failure_tolerance();
     assert_eq!(tolerance.critical_racks, ["rack1"]);
     assert!(tolerance.adjacent_machine_count <= 2);

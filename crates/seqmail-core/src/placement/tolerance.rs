@@ -35,7 +35,7 @@ impl Table {
         let machines = locate(&Vec::from_iter(self.members.keys().copied()));
         // Each group of machines, with the number of them that must remain.
         let mut groups: Vec<(Vec<Location>, usize)> =
-            self.assignments.iter().map(|entry| (locate(&entry.complete), 1)).collect();
+            self.assignments.iter().map(|entry| (locate(&*entry.complete), 1)).collect();
         groups.push((locate(&self.controllers), self.controllers.len() / 2 + 1));
         groups.push((machines.clone(), 2));
 

@@ -1,9 +1,8 @@
 //! What a replica asks of its node.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 
+use super::CommitTimes;
 use crate::format::peer::{FragmentHeader, ReplicationMessage};
 use crate::id::{Epoch, NodeId, Position};
 use crate::image::Update;
@@ -31,8 +30,8 @@ pub(crate) enum Effect {
     },
     /// The commit position has risen.
     Committed(Position),
-    /// The time from one record's seal to its commit.
-    CommitLatency(Duration),
+    /// One for each committed record.
+    CommitLatency(CommitTimes),
 }
 
 /// A message for another replica of the shard.

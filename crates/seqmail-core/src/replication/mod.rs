@@ -14,6 +14,7 @@ mod feed;
 mod floors;
 mod primary;
 mod takeover;
+mod uncommitted;
 mod update_queue;
 mod witness;
 
@@ -26,6 +27,7 @@ use bytes::Bytes;
 pub(crate) use self::commit_index::CommitIndex;
 pub(crate) use self::effect::{Effect, Transmit};
 pub(crate) use self::evidence::Evidence;
+pub(crate) use self::uncommitted::CommitTimes;
 
 use self::primary::Primary;
 use self::takeover::Takeover;
@@ -144,7 +146,9 @@ impl Replica {
 
     pub fn get_uncommitted_bytes(&self) -> usize {
         match &self.role {
-            Role::Primary(primary) => primary.uncommitted_bytes + self.copy.log.get_open_bytes(),
+            Role::Primary(primary) => {
+                primary.uncommitted.get_byte_count() + self.copy.log.get_open_bytes()
+            }
             _ => 0,
         }
     }

@@ -1,16 +1,16 @@
 //! The commit rule: a record is committed once it is durable on the primary and on the backup, in
 //! an epoch whose pair the controller has recorded as complete, and the witness has its position.
 
-use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 
 use super::feed::{Feed, poll_urgent_fragment};
+use super::uncommitted::UncommittedRecords;
 use super::witness::Witnessing;
 use super::{CommitIndex, Effect, LocalCopy, Transmit};
 use crate::config::NodeConfig;
 use crate::format::peer::{ReplicationMessage, ShardReport};
-use crate::id::{Epoch, NodeId, Position, RecordIndex};
+use crate::id::{Epoch, NodeId, Position};
 use crate::rate_limit::RateLimit;
 use crate::time::Instant;
 
@@ -41,14 +41,7 @@ pub(super) struct Primary {
     next_delta_at: Instant,
     /// When the standby last had an update with unsent fragments.
     standby_sending_at: Instant,
-    uncommitted: VecDeque<UncommittedRecord>,
-    pub uncommitted_bytes: usize,
-}
-
-struct UncommittedRecord {
-    index: RecordIndex,
-    byte_count: usize,
-    sealed_at: Instant,
+    pub uncommitted: UncommittedRecords,
 }
 
 impl Primary {
@@ -79,13 +72,13 @@ impl Primary {
     pub fn is_committing(&self, now: Instant, copy: &LocalCopy) -> bool {
         let config = &copy.config;
         (copy.get_assignment().is_active() || planted_bug!(ReleaseBeforeCompareAndSwap))
-            && self.uncommitted_bytes < config.limits.uncommitted_bytes
+            && self.uncommitted.get_byte_count() < config.limits.uncommitted_bytes
             && (self.get_uncommitted_since())
                 .is_none_or(|since| now - since < config.timeouts.failure)
     }
 
     pub fn get_uncommitted_since(&self) -> Option<Instant> {
-        self.uncommitted.front().map(|record| record.sealed_at)
+        self.uncommitted.get_oldest_seal_time()
     }
 
     pub fn get_standby_lag(&self, now: Instant) -> Duration {
@@ -133,6 +126,9 @@ impl Primary {
     }
 
     pub fn advance(&mut self, now: Instant, copy: &mut LocalCopy) {
+        let backup_durable = self.backup.as_ref().map(|feed| feed.durable).unwrap_or_default();
+        let ends = [copy.durable, backup_durable].map(Position::get_record_index);
+        self.uncommitted.record_synced(now, ends);
         if let Some(position) = self.get_replicated_position(copy)
             && (copy.get_assignment().is_active() || planted_bug!(ReleaseBeforeCompareAndSwap))
         {
@@ -150,12 +146,11 @@ impl Primary {
             copy.effects.push_back(Effect::Committed(position));
             self.committed = position;
             copy.commit_index.advance_to(position.get_record_index());
-            while let Some(record) = self.uncommitted.front()
-                && copy.commit_index.covers(record.index)
+            let (backup, witness) = (copy.get_assignment().backup, self.witnessing.last_witness);
+            while let Some(times) =
+                self.uncommitted.pop_committed(now, copy.commit_index, backup, witness)
             {
-                self.uncommitted_bytes -= record.byte_count;
-                copy.effects.push_back(Effect::CommitLatency(now - record.sealed_at));
-                self.uncommitted.pop_front();
+                copy.effects.push_back(Effect::CommitLatency(times));
             }
         }
         self.measure_standby_lag(now, copy);
@@ -203,20 +198,22 @@ impl Primary {
 
     /// Returns the last position of this epoch that is durable on both machines.
     fn get_replicated_position(&self, copy: &LocalCopy) -> Option<Position> {
-        let backup = self.backup.as_ref()?.durable;
-        let position =
-            if planted_bug!(CommitBeforeOwnFsync) { backup } else { copy.durable.min(backup) };
-        let position = if planted_bug!(CommitOnPrimaryAlone) { copy.durable } else { position };
+        let backup = self.backup.as_ref()?;
+        let replicas = copy.get_assignment().get_current_replicas()?;
+        let position = replicas.get_replicated_position(|node_id| {
+            let is_backup = node_id == backup.peer && !planted_bug!(CommitOnPrimaryAlone);
+            if is_backup || planted_bug!(CommitBeforeOwnFsync) {
+                backup.durable
+            } else {
+                copy.durable
+            }
+        });
         (position >= self.epoch_start).then_some(position)
     }
 
     fn append_record(&mut self, now: Instant, epoch: Epoch, copy: &mut LocalCopy) {
         let update = copy.log.seal_record(epoch);
-        let byte_count = update.get_length();
-        self.uncommitted_bytes += byte_count;
-        let record =
-            UncommittedRecord { index: update.end.get_record_index(), byte_count, sealed_at: now };
-        self.uncommitted.push_back(record);
+        self.uncommitted.push(now, update.end.get_record_index(), update.get_length());
         if let Some(backup) = self.backup.as_mut().filter(|feed| feed.queued.is_some()) {
             backup.push_update(update.clone());
         }

@@ -84,7 +84,9 @@ impl Takeover {
     /// Returns true once this node's copy contains everything that the shard has committed.
     pub fn advance(&mut self, now: Instant, known_floor: Position, copy: &mut LocalCopy) -> bool {
         // Without a backup nothing can commit, and a replica that returns may yet be ahead.
-        if !matches!(self.state, State::Probing) || copy.get_assignment().backup.is_none() {
+        if !matches!(self.state, State::Probing)
+            || copy.get_assignment().get_current_replicas().is_none()
+        {
             return false;
         }
         self.peers.iter_mut().for_each(|feed| feed.probe_if_unknown(now, copy));

@@ -11,6 +11,8 @@ pub(super) struct Witnessing {
     witnessed: Position,
     /// The last request that the current connection to that witness has carried.
     request: Option<(NodeId, Position)>,
+    /// The witness whose answer has last raised `witnessed`.
+    pub last_witness: Option<NodeId>,
 }
 
 impl Witnessing {
@@ -47,6 +49,7 @@ impl Witnessing {
     ) {
         if get_current_witness(assignment) == Some(peer) {
             self.witnessed = self.witnessed.max(position);
+            self.last_witness = Some(peer);
         }
     }
 

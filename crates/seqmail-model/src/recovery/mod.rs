@@ -173,7 +173,7 @@ impl Model for RecoveryModel {
                 backup: Some(backup),
                 standby: witness,
                 witness,
-                complete: [primary, backup],
+                complete: [primary, backup].into(),
                 complete_epoch: Epoch(1),
                 floor: position.into(),
                 confirmed_position: None,

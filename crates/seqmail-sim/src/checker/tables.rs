@@ -167,7 +167,7 @@ pub(crate) fn describe_assignment(entry: &Assignment) -> String {
         entry.get_health(),
         epoch.0,
         primary_epoch.0,
-        describe_nodes(&entry.complete),
+        describe_nodes(&*entry.complete),
         complete_epoch.0,
         floor.epoch.0,
         floor.index,

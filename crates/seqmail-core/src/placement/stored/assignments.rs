@@ -52,7 +52,7 @@ impl From<AssignmentVersion3> for Assignment {
             backup: entry.backup,
             standby: entry.standby,
             is_standby_ready: entry.is_standby_ready,
-            complete: entry.complete,
+            complete: entry.complete.into(),
             complete_epoch: entry.complete_epoch,
             floor: entry.floor,
             confirmed_position: entry.confirmed_position,

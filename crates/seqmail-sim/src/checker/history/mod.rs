@@ -215,7 +215,7 @@ impl History {
             let get_bits = |[first, second]: [NodeId; 2]| {
                 get_machine_bit(get_machine(first)) | get_machine_bit(get_machine(second))
             };
-            let machines = table.assignments.iter().map(|entry| get_bits(entry.complete));
+            let machines = table.assignments.iter().map(|entry| get_bits(*entry.complete));
             (table.shard_map.clone(), machines.collect())
         });
     }
