@@ -45,6 +45,8 @@ impl<'a> ConversionBuilder<'a> {
     pub fn finish(self) -> Conversion<'a> {
         let mut voter_groups = VoterGroups::new(self.application);
         voter_groups.add_missing_types(self.recorded_groups);
+        // `convert_record` erases this evidence, which a program that registers the type again needs.
+        voter_groups.add_missing_types(&self.stored_kinds.list_observed_voter_groups());
         let (previous, base_counts) = match self.is_before_version_4() {
             true => {
                 (self.stored_kinds.derive_voter_groups(self.application), Some(self.base_counts))

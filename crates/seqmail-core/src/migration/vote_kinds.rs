@@ -39,7 +39,17 @@ impl StoredKinds {
 
     /// Returns the voter groups of the code that has stored the data.
     pub fn derive_voter_groups(&self, application: &Application) -> VoterGroups {
-        let mut voter_groups = VoterGroups::new(application);
+        self.apply_kinds(VoterGroups::new(application))
+    }
+
+    /// Returns the voter groups that the records show by themselves, for types that no code registers.
+    pub fn list_observed_voter_groups(&self) -> VoterGroups {
+        let mut voter_groups = VoterGroups::default();
+        self.0.keys().for_each(|(_, recipient_group)| voter_groups.add_type(*recipient_group));
+        self.apply_kinds(voter_groups)
+    }
+
+    fn apply_kinds(&self, mut voter_groups: VoterGroups) -> VoterGroups {
         for (&(sender_group, recipient_group), &is_vote) in &self.0 {
             voter_groups.set_kind(sender_group, recipient_group, is_vote);
         }

@@ -69,6 +69,10 @@ impl VoterGroups {
         self.0.get(&group).map(|voter_groups| !voter_groups.is_empty())
     }
 
+    pub(crate) fn add_type(&mut self, group: GroupId) {
+        self.0.entry(group).or_default();
+    }
+
     /// Has no effect if the type `recipient_group` is unknown.
     pub(crate) fn set_kind(
         &mut self,

@@ -14,7 +14,7 @@ use application::*;
 use rand_core::Rng;
 use seqmail::testing::{TestCluster, wait_until};
 use seqmail::{
-    Actor, Address, Checkpoint, Client, ClusterFile, CodeUpgrade, Limits, Node, NodeOptions,
+    Actor, Address, App, Checkpoint, Client, ClusterFile, CodeUpgrade, Limits, Node, NodeOptions,
     Pacing, Random,
 };
 use tempfile::TempDir;
@@ -31,6 +31,18 @@ fn data_directories_of_every_version_continue() {
 #[test]
 fn checkpoints_of_every_version_continue() {
     ARCHIVE_NAMES.iter().copied().for_each(check_checkpoint);
+}
+
+#[test]
+fn restore_of_version_3_records_the_voter_groups_of_an_unregistered_type() {
+    let directory = TempDir::new().unwrap();
+    extract_archive("version-3.tar.gz", directory.path());
+    let checkpoint = Checkpoint::open(directory.path().join("checkpoints")).unwrap();
+    let app = App::new("fixture", 1).register::<Recorder>();
+    let cluster = TestCluster::restore(app, &checkpoint, 2);
+    let recorded = cluster.connect(SOURCE).get_status().unwrap().table.unwrap().voter_groups;
+    let mismatch = recorded.check_agreement(&[(Cell::GROUP, &[][..])].into()).unwrap_err();
+    assert_eq!(mismatch.expected, [Recorder::GROUP]);
 }
 
 fn check_data_directories(archive_name: &str) {
