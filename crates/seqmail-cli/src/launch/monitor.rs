@@ -183,7 +183,14 @@ fn describe_lost_commits(status: &ClusterStatus, launch_number: u32) -> Option<S
         Some(divergence) => divergence.to_string(),
         None => {
             let [earlier, later] = status.list_conflicts().pop_first()?;
-            format!("generations {earlier} and {later} each have commits that the other lacks")
+            // A node of the earlier generation finds the conflict before any table records it.
+            let members = status.list_members();
+            let nodes = status.nodes.iter().flat_map(|node| &node.status);
+            let mut nodes = nodes.filter(|node| {
+                node.get_generation() == earlier && node.conflicting_generations.contains(&later)
+            });
+            let member = nodes.find_map(|node| members.get(&node.node_id))?;
+            format!("machine {} has commits that generation {later} lacks", member.machine)
         }
     };
     Some(format!(

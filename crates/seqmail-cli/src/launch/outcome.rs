@@ -54,7 +54,8 @@ pub fn format_outcome(launch: &LaunchDirectory, outcome: &Outcome) -> String {
         Status::Interrupted => format!("Launch {number} was interrupted: {message}\n"),
         Status::Failed => format!("error: launch {number} failed: {message}\n"),
     };
-    if outcome.is_cluster_needed {
+    // A message that names `--abandon` is about a cluster that cannot continue.
+    if outcome.is_cluster_needed && !message.contains("--abandon") {
         text += DATA_ON_DISKS;
     }
     text
