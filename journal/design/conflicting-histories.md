@@ -76,14 +76,26 @@ Ordinary failovers add no fork. The other bounded list, of 256 diverged nodes, c
 The `generations` model has each old rule as a defect, and finds the three losses in 6 to 8 actions. Without the defects it passes 264,697, 18,725 and
 62,819 states. Every fourth `--histories` seed runs one of the three cases on the real core.
 
-## Open: a delayed discard request
+## A delayed discard request
 
-A request's lifetime starts when a node reads it, so one that waits in the socket buffer of a paused node takes effect after its command has timed out. An independent test
-reproduced that in 3 of 3 runs: pause one node of the kept generation, start the command, pause the other, and resume both after the timeout. The planned fix is a token for each
-controller member in the request, with its incarnation and uptime, from which that member measures the lifetime. The client must refresh the tokens while the command runs.
+A request's lifetime started when a node read it, so one that waited in the socket buffer of a paused node took effect after its command had timed out (3 of 3 runs).
+The first plan was a token for each controller member in a forwarded request. The command already needs an answer from every node, so forwarding was deleted instead:
+a node answers each request with its clock, and the next request on that connection repeats it. The lifetime counts from that reading, and is 2 s to cover two round trips.
+A proposal that a leader has appended can still commit after a timeout, as with any Raft command.
+
+## Nodes that miss the conflict
+
+Nodes of a discarded generation that were down during the conflict could start apart, accept sends, and lose them at the next meeting.
+
+| Option | Result |
+|-|-|
+| A node that first hears of the conflict after the discard raises a new one | Every harmless late disk stops the running cluster again, since no position shows which commits the operator saw |
+| The command requires that every known address has stored the conflict, or is named with `--lost` | Chosen. It guesses nothing, and a false `--lost` is a wrong declaration like any other. |
 
 ## A client that outlives a discard
 
 A client took every number up to its received count for a repetition, so after a discard it skipped the kept history's outputs with those numbers, and its acknowledgement deleted them.
 It now keeps its unconsumed messages, compares each repetition, and consumes only what the current connection has repeated. Comparing generations was rejected, because a disk
 replacement also starts one.
+Equal messages passed that comparison. Each batch of messages now carries a committed position, and the primary refuses a reconnect whose position a fork excludes,
+which is the test that a returning disk gets. The comparison stays for a rollback of every disk, which leaves no fork.

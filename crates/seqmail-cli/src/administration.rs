@@ -45,6 +45,9 @@ pub struct DiscardGenerationArguments {
     cluster: ClusterPath,
     /// The generation's number, as `status` shows it
     generation: u64,
+    /// The addresses that do not answer, and whose disks are gone or will be emptied before they start
+    #[arg(long, value_name = "ADDRESS", value_delimiter = ',', num_args = 1..)]
+    lost: Vec<String>,
     /// How long to wait until the other generation has recorded it
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_timeout)]
     timeout: Duration,
@@ -135,7 +138,8 @@ impl DeclareLostArguments {
 impl DiscardGenerationArguments {
     pub(crate) fn run(self) -> Result<()> {
         let client = self.cluster.connect(self.timeout)?;
-        client.discard_generation(self.generation)?;
+        let lost_addresses = Vec::from_iter(self.lost.iter().map(|it| add_default_port(it.trim())));
+        client.discard_generation(self.generation, &lost_addresses)?;
         write_output(format_args!(
             "Generation {} is discarded. Restart its nodes: each sets its journal aside, and joins as \
              a new node.\n",

@@ -31,7 +31,9 @@ pub struct NodeStatus {
     pub declared_addresses: Vec<String>,
     /// The generations whose conflict with the node's own keeps it from accepting sends.
     pub conflicting_generations: BTreeSet<u64>,
-    /// The members of the node's table, while it waits for a voter during a conflict. A client may
+    /// Whether the node knows of a conflict, and would after a power loss too.
+    pub has_durable_conflict: bool,
+    /// The members of the node's table during a conflict, if it is a controller member. A client may
     /// have only the other generation's table.
     pub conflict_members: BTreeMap<NodeId, Member>,
     /// The shards that can continue from this node's copies, in the history of its table.

@@ -170,7 +170,7 @@ pub fn run_branch_with_stopped_shard(world: &mut World, shard: ShardId) -> Resul
     world.check_conflict()?;
     let missing_count = world.count_missing_shards(world.get_generation(others[0]));
     ensure!(missing_count > 0, Recovery, "the branch claims a copy of shard {shard}");
-    world.apply_administration(Administration::DiscardGeneration { generation: 0 })?;
+    world.apply_administration(Administration::DiscardGeneration { generation: 0, clock: None })?;
     world.run_for(millis(10_000))?;
     let primary = world.get_assignment(shard).primary;
     ensure!(primary.is_none(), Recovery, "shard {shard} continues from a discarded copy");

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use seqmail::testing::{TIMEOUT, TestCluster, allocate_address, wait_until};
 use seqmail::{
     Actor, ActorId, Address, App, CheckpointError, Client, ClientError, ClusterFile, Context,
-    Limits, Mismatch, Node, NodeId, NodeOptions, NodeStatus, ReplyTo,
+    Limits, Mismatch, Node, NodeId, NodeOptions, NodeStatus, ReplyTo, SessionError,
 };
 use seqmail_core::format::codec::Reader;
 use seqmail_core::format::encode_value;
@@ -36,11 +36,30 @@ impl Actor for Counter {
     }
 }
 
+const EMITTER: Address<Emitter> = Address::new(1);
+
+/// Sends one output to the client that a message names.
+#[derive(Serialize, Deserialize)]
+struct Emitter;
+
+impl Actor for Emitter {
+    const GROUP: u16 = 2;
+    type Message = String;
+
+    fn create(_: u64) -> Self {
+        Self
+    }
+
+    fn handle(&mut self, context: &mut Context, _: ActorId, client_name: &String) {
+        context.emit(client_name, &0u32).unwrap();
+    }
+}
+
 /// The files of a data directory, by relative path.
 type DiskCopy = BTreeMap<PathBuf, Vec<u8>>;
 
 fn build_app() -> App {
-    App::new("recovery-test", 1).register::<Counter>()
+    App::new("recovery-test", 1).register::<Counter>().register::<Emitter>()
 }
 
 fn start_cluster(node_count: usize) -> TestCluster {
@@ -325,7 +344,7 @@ fn machine_that_was_wrongly_declared_lost_keeps_its_commits_and_fails_the_audit(
     let result = client.write_checkpoint(tempfile::tempdir().unwrap());
     assert!(matches!(result, Err(CheckpointError::LostCommits(_))));
 
-    client.discard_generation(0).unwrap();
+    client.discard_generation(0, &[]).unwrap();
     // At its next start the node sets its journal aside, and rejoins with an empty one.
     wait_until("the node has stored the report", || {
         let status = client.get_status().unwrap();
@@ -423,7 +442,7 @@ fn client_that_only_connects_does_not_make_a_generation_displace_accepted_sends(
     });
     cluster.start_all();
     let [_, later_generation] = wait_for_conflict(&cluster);
-    connect_anonymously(&cluster).discard_generation(later_generation).unwrap();
+    connect_anonymously(&cluster).discard_generation(later_generation, &[]).unwrap();
     assert_eq!(wait_for_merge(&cluster), later);
     assert_eq!(increment_counter(&cluster), 3);
 }
@@ -442,7 +461,8 @@ fn earlier_generation_is_kept_after_the_declaration_of_its_lost_voter() {
         status.list_conflicts().pop_first().zip(status.list_awaited_nodes().pop_first())
     });
     client.declare_lost(&[lost_id]).unwrap();
-    client.discard_generation(later_generation).unwrap();
+    let lost_addresses = [cluster.file.get_addresses()[earlier[1]].clone()];
+    client.discard_generation(later_generation, &lost_addresses).unwrap();
     assert!(client.get_status().unwrap().table.unwrap().is_lost(lost_id));
 }
 
@@ -463,12 +483,58 @@ fn generations_that_both_have_accepted_sends_stop_until_either_is_discarded() {
         });
         let result = client.write_checkpoint(tempfile::tempdir().unwrap());
         assert!(matches!(result, Err(CheckpointError::LostCommits(_))));
-        assert_eq!(client.discard_generation(0), Err(ClientError::NoConflict(0)));
+        assert_eq!(client.discard_generation(0, &[]), Err(ClientError::NoConflict(0)));
 
-        client.discard_generation(generations[discarded_index]).unwrap();
+        client.discard_generation(generations[discarded_index], &[]).unwrap();
         assert_eq!(wait_for_merge(&cluster), halves[discarded_index]);
         assert_eq!(increment_counter(&cluster), expected_count);
         assert!(client.get_status().unwrap().list_conflicts().is_empty());
         client.write_checkpoint(tempfile::tempdir().unwrap()).unwrap();
     }
+}
+
+/// The absent node could otherwise start apart, and accept sends that are then discarded.
+#[test]
+fn generation_is_not_discarded_while_a_node_may_have_missed_the_conflict() {
+    let (mut cluster, [earlier, later]) = fork_cluster();
+    [earlier[0], earlier[1], later[0]].into_iter().for_each(|index| cluster.start_node(index));
+    let client = connect_anonymously(&cluster);
+    let [_, generation] = wait_until("a node reports the conflict", || {
+        let status = client.get_status().ok()?;
+        let answer_count = status.nodes.iter().filter(|node| node.status.is_some()).count();
+        status.list_conflicts().pop_first().filter(|_| answer_count == 3)
+    });
+    let addresses = [cluster.file.get_addresses()[later[1]].clone()].into();
+    let error = ClientError::UnstoppedGeneration { generation, addresses };
+    assert_eq!(client.discard_generation(generation, &[]), Err(error));
+    cluster.start_node(later[1]);
+    wait_for_conflict(&cluster);
+    client.discard_generation(generation, &[]).unwrap();
+}
+
+/// Both histories give the client's message 1 the same sender and payload.
+#[test]
+fn client_that_has_received_from_a_discarded_generation_fails() {
+    const RECEIVER: &str = "receiver";
+    let (mut cluster, [earlier, later]) = fork_cluster();
+    let emit_output = |cluster: &TestCluster| {
+        cluster.connect(NAME).send(EMITTER, &RECEIVER.to_owned()).unwrap();
+    };
+    run_half(&mut cluster, later, emit_output);
+    let receiver = run_half(&mut cluster, earlier, |cluster| {
+        let receiver = cluster.connect(RECEIVER);
+        emit_output(cluster);
+        receiver.receive().unwrap();
+        receiver
+    });
+    cluster.start_all();
+    let client = connect_anonymously(&cluster);
+    let [generation, _] = wait_for_conflict(&cluster);
+    client.discard_generation(generation, &[]).unwrap();
+    let result = receiver.receive_timeout(TIMEOUT);
+    assert!(
+        matches!(result, Err(ClientError::Session(SessionError::MessageDiverged { .. }))),
+        "{result:?}"
+    );
+    assert_eq!(cluster.connect(RECEIVER).receive().unwrap().number, 1);
 }

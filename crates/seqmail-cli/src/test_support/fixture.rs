@@ -93,6 +93,7 @@ fn build_status(table: &Table, node_id: NodeId) -> NodeStatus {
         has_lost_commit: false,
         declared_addresses: Vec::new(),
         conflicting_generations: Default::default(),
+        has_durable_conflict: false,
         conflict_members: Default::default(),
         complete_shards: Vec::new(),
         has_lost_writes: false,

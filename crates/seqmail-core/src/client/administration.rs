@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::links::Links;
 use super::routing::Routing;
 use super::{Event, OperationId, Reply};
-use crate::format::client::{Administration, Request};
+use crate::format::client::{Administration, NodeClock, Request};
 use crate::id::ConnectionId;
 use crate::placement::Table;
 use crate::time::Instant;
@@ -19,6 +19,8 @@ const MAX_REPEAT_DELAY: Duration = Duration::from_millis(1600);
 pub(super) struct Administrations {
     /// `None` is a watch.
     operations: BTreeMap<OperationId, Option<Change>>,
+    /// Each node's last answer to a request to discard a generation.
+    clocks: BTreeMap<ConnectionId, NodeClock>,
 }
 
 pub(super) struct Change {
@@ -39,6 +41,10 @@ impl Administrations {
         self.operations.remove(&operation_id);
     }
 
+    pub fn record_clock(&mut self, connection: ConnectionId, clock: NodeClock) {
+        self.clocks.insert(connection, clock);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.operations.is_empty()
     }
@@ -51,7 +57,12 @@ impl Administrations {
                 events.push_back(Event::Completed { operation_id, result: Ok(Reply::Done) });
                 return false;
             }
-            change.send_if_due(links);
+            match change.administration {
+                Administration::DiscardGeneration { generation, .. } => {
+                    change.broadcast_discard_if_due(generation, &mut self.clocks, links);
+                }
+                _ => change.send_if_due(links),
+            }
             true
         });
     }
@@ -64,9 +75,6 @@ impl Change {
     }
 
     pub fn send_if_due(&mut self, links: &mut Links) {
-        if matches!(self.administration, Administration::DiscardGeneration { .. }) {
-            return self.broadcast_if_due(links);
-        }
         // Any node forwards the request to all controller members. Each repeat goes through
         // another node, because one may have a bad link to the leader.
         if links.now >= self.repeat_time
@@ -80,14 +88,21 @@ impl Change {
     }
 
     /// Reaches the controller members of every generation several times in `DISCARD_REQUEST_LIFETIME`.
-    fn broadcast_if_due(&mut self, links: &mut Links) {
+    fn broadcast_discard_if_due(
+        &mut self,
+        generation: u64,
+        clocks: &mut BTreeMap<ConnectionId, NodeClock>,
+        links: &mut Links,
+    ) {
         if links.now < self.repeat_time {
             return;
         }
         self.repeat_time = links.now + MIN_REPEAT_DELAY;
         let mut previous = None;
         while let Some(next) = links.find_connected(previous).filter(|it| Some(*it) > previous) {
-            links.send(next, &Request::Administer(self.administration.clone()));
+            let clock = clocks.remove(&next);
+            let request = Administration::DiscardGeneration { generation, clock };
+            links.send(next, &Request::Administer(request));
             previous = Some(next);
         }
     }
@@ -104,7 +119,7 @@ fn is_applied(administration: &Administration, table: &Table) -> bool {
         Administration::DeclareAddressesLost { .. }
         | Administration::RecordConflict(_)
         | Administration::RecordVoterGroups(_) => false,
-        Administration::DiscardGeneration { generation } => {
+        Administration::DiscardGeneration { generation, .. } => {
             table.recovery.discarded_generations.contains(generation)
         }
         Administration::SetDraining { node_id, sequence, .. } => {

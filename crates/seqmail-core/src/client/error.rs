@@ -78,7 +78,9 @@ pub enum SessionError {
          which has had {confirmed} confirmed"
     )]
     InboxDiverged { name: String, reported: u64, confirmed: u64 },
-    /// The client has received a message of a history that the cluster does not continue.
-    #[error("message {number} of client {name:?} differs from the one that it has received")]
+    /// Follows the discard of a generation. A new client of the name receives the kept history's messages.
+    #[error(
+        "client {name:?} has received message {number} from a history that the cluster does not continue"
+    )]
     MessageDiverged { name: String, number: u64 },
 }

@@ -450,6 +450,7 @@ impl ClientCore {
                 self.imports.handle_not_primary(request_id, links.now);
             }
             Response::Receiving => {}
+            Response::Clock(clock) => self.administrations.record_clock(connection, clock),
             Response::Imported { request_id } => self.imports.handle_imported(request_id),
             Response::Snapshot { snapshot_id, shard, reply } => {
                 for snapshot in self.snapshots.values_mut() {

@@ -17,7 +17,7 @@ use crate::format::DecodeError;
 use crate::format::client::{Request, Response, SessionId};
 use crate::format::codec::Reader;
 use crate::format::message::Message;
-use crate::id::{ActorId, ConnectionId};
+use crate::id::{ActorId, ConnectionId, Position};
 use crate::time::Instant;
 use crate::turn::SendError;
 
@@ -37,8 +37,10 @@ pub(super) struct Session {
     /// When the node last resolved something, or the session stopped being idle.
     progress_time: Instant,
     received_count: u64,
-    /// The last received messages, until they are consumed. Another history can give their numbers
-    /// to other messages, so each repetition is compared.
+    /// The node checks that its history has this position, which covers the received messages.
+    received_position: Position,
+    /// The last received messages, until they are consumed. A rollback of every disk leaves no fork
+    /// and can give their numbers to other messages, so each repetition is compared too.
     unconsumed: VecDeque<(ActorId, Bytes)>,
     /// Up to this number, the current connection has delivered what was received.
     verified_count: u64,
@@ -99,6 +101,7 @@ impl Session {
             has_failed: false,
             progress_time: now,
             received_count: 0,
+            received_position: Position::default(),
             unconsumed: VecDeque::new(),
             verified_count: 0,
             consume_target: 0,
@@ -187,6 +190,8 @@ impl Session {
                     attempt: self.attempt,
                     is_reconnect: self.has_opened,
                     predecessor: self.predecessor,
+                    received_position: (!self.unconsumed.is_empty())
+                        .then_some(self.received_position),
                 };
                 links.send(*connection, &request);
             }
@@ -226,7 +231,8 @@ impl Session {
                 Response::SessionOpened { attempt, .. }
                 | Response::SessionMoved { attempt }
                 | Response::SessionHeld { attempt, .. }
-                | Response::SessionFenced { attempt },
+                | Response::SessionFenced { attempt }
+                | Response::SessionDiverged { attempt },
                 _,
             ) if attempt != self.attempt => {}
             (Response::SessionOpened { accepted_count, consumed_count, .. }, Phase::Opening) => {
@@ -254,6 +260,10 @@ impl Session {
             (Response::SessionFenced { .. }, _) => {
                 self.fail(SessionError::Fenced { name: self.name.clone() }, links, events);
             }
+            (Response::SessionDiverged { .. }, Phase::Opening) => {
+                let (name, number) = (self.name.clone(), self.received_count);
+                self.fail(SessionError::MessageDiverged { name, number }, links, events);
+            }
             (Response::Accepted { count }, Phase::Open { .. }) => {
                 let (confirmed, transmitted) = self.sends.get_count_bounds();
                 if count > transmitted {
@@ -272,7 +282,8 @@ impl Session {
                 let is_affected = |recipient| is_covered_by(error, recipient, routing);
                 self.sends.refuse_first(now, error, is_affected, events);
             }
-            (Response::Messages { first_number, messages }, Phase::Open { .. }) => {
+            (Response::Messages { first_number, messages, position }, Phase::Open { .. }) => {
+                self.received_position = self.received_position.max(position);
                 if let Err(error) = self.handle_messages(first_number, &messages, events)? {
                     self.fail(error, links, events);
                 }

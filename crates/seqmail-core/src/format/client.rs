@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::{ImportBatch, RunDescription};
-use crate::id::{ActorId, GroupId, NodeId, ShardId};
+use crate::id::{ActorId, GroupId, Incarnation, NodeId, Position, ShardId};
 use crate::placement::{GraphMap, LostRecords, RunLimits, RunPhase, RunState, Table, TableDelta};
 use crate::status::NodeStatus;
 use crate::turn::{SendError, VoterGroups};
@@ -69,6 +69,9 @@ pub enum Request {
         /// From the last `SessionHeld`. The name is taken from another instance only if this is
         /// still its session, so the delayed request of a crashed client cannot fence a later one.
         predecessor: Option<SessionId>,
+        /// From the last `Messages`, while one of them is unconsumed. Answered by `SessionDiverged`
+        /// if the shard's history lacks it.
+        received_position: Option<Position>,
     },
     /// `messages` are concatenated `Message`s, addressed by recipient. A name's accepted sends are
     /// numbered 1, 2, 3... and a batch is ignored unless `first_number` is the next number, so a
@@ -170,10 +173,17 @@ pub enum Administration {
     /// A compare-and-swap: ignored unless the table's limits have `expected_version`.
     SetRunLimits { expected_version: u64, limits: RunLimits },
     /// Gives up the commits that only `generation` has. Ignored in a generation that does not conflict with it.
-    /// It expires unless it is repeated.
-    DiscardGeneration { generation: u64 },
+    /// It is answered by `Response::Clock` and never forwarded, and expires a fixed time after `clock`.
+    DiscardGeneration { generation: u64, clock: Option<NodeClock> },
     /// From a node. Adds the types that the table lacks, and changes no other.
     RecordVoterGroups(VoterGroups),
+}
+
+/// A reading of one process's monotonic clock. A request that repeats it was sent after that time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeClock {
+    pub incarnation: Incarnation,
+    pub microseconds: u64,
 }
 
 /// From a node that has rejected a table, because each of the two histories lacks commits of the other.
@@ -265,6 +275,8 @@ pub enum Response {
     Messages {
         first_number: u64,
         messages: Bytes,
+        /// A committed position of the shard that covers the messages.
+        position: Position,
     },
     Consumed {
         count: u64,
@@ -284,4 +296,9 @@ pub enum Response {
     },
     /// Parts of a long frame are arriving. It answers no request.
     Receiving,
+    Clock(NodeClock),
+    /// The session has received messages from a history that the cluster does not continue.
+    SessionDiverged {
+        attempt: u64,
+    },
 }

@@ -43,6 +43,7 @@ const BASE: Position = Position { epoch: Epoch(0x16), index: 0x17 };
 const FRAGMENT_ID: FragmentId = FragmentId { transfer: 8, index: 9 };
 const END: Position = Position { epoch: Epoch(0x18), index: 0x19 };
 const LOST_RECORDS: LostRecords = LostRecords { shard: SHARD, end: END, is_committed: true };
+const CLOCK: NodeClock = NodeClock { incarnation: INCARNATION, microseconds: 4 };
 const BODY: Bytes = Bytes::from_static(b"\xaa\xbb");
 const DURATION: Duration = Duration::new(0x1a, 0x1b);
 
@@ -336,6 +337,7 @@ impl Listing {
                 attempt: 3,
                 is_reconnect: true,
                 predecessor: Some(SessionId { instance: 4, attempt: 5 }),
+                received_position: Some(END),
             },
             Request::Send { first_number: 1, messages: BODY },
             Request::Consume { count: 1 },
@@ -361,7 +363,7 @@ impl Listing {
                 expected_version: 3,
                 limits: build_table().limits.value,
             },
-            Administration::DiscardGeneration { generation: 7 },
+            Administration::DiscardGeneration { generation: 7, clock: Some(CLOCK) },
             Administration::RecordVoterGroups(build_voter_groups()),
         ]);
         self.add_enum(&[
@@ -393,12 +395,14 @@ impl Listing {
             Response::SessionFenced { attempt },
             Response::Accepted { count: 1 },
             Response::Refused { number: 1, error: SendError::OutboxFull },
-            Response::Messages { first_number: 1, messages: BODY },
+            Response::Messages { first_number: 1, messages: BODY, position: END },
             Response::Consumed { count: 1 },
             Response::SessionHeld { attempt, holder: SessionId { instance: 3, attempt: 4 } },
             Response::Snapshot { snapshot_id: 2, shard: SHARD, reply: SnapshotReply::Failed },
             Response::Imported { request_id },
             Response::Receiving,
+            Response::Clock(CLOCK),
+            Response::SessionDiverged { attempt },
         ]);
         let description = RunDescription {
             application_name: "a".into(),
@@ -636,6 +640,7 @@ fn build_status() -> NodeStatus {
         has_lost_commit: false,
         declared_addresses: Vec::new(),
         conflicting_generations: Default::default(),
+        has_durable_conflict: false,
         conflict_members: Default::default(),
         complete_shards: Vec::new(),
         has_lost_writes: true,

@@ -42,6 +42,9 @@ impl Node {
             {
                 tracing::warn!(group, "ignored a graph for a group without Placement::Graph");
             }
+            Request::Administer(Administration::DiscardGeneration { generation, clock }) => {
+                self.handle_discard_request(connection, generation, clock);
+            }
             Request::Administer(request) => self.forward_administration(&request),
             Request::GetStatus { request_id } => self.respond(
                 connection,
@@ -69,11 +72,25 @@ impl Node {
                     None => self.respond(connection, &Response::NotPrimary { request_id }),
                 }
             }
-            Request::OpenSession { name, instance, attempt, is_reconnect, predecessor } => {
+            Request::OpenSession {
+                name,
+                instance,
+                attempt,
+                is_reconnect,
+                predecessor,
+                received_position,
+            } => {
                 self.close_session(connection);
                 let shard = self.find_shard(ActorId::for_client_unchecked(&name));
                 let shard = shard.filter(|_| self.run.is_running() && !self.tables.has_conflict());
+                let assignment = self.tables.table.as_ref().zip(shard);
+                let assignment = assignment.and_then(|(table, shard)| table.get_assignment(shard));
+                let has_diverged = (assignment.zip(received_position))
+                    .is_some_and(|(entry, position)| entry.find_excluding_fork(position).is_some());
                 match shard.and_then(|shard| Some((shard, self.shards.get_host(shard)?))) {
+                    Some((_, (host, log))) if has_diverged => {
+                        host.reject_diverged_session(connection, attempt, log);
+                    }
                     Some((shard, (host, log))) => {
                         let id = SessionId { instance, attempt };
                         let request = SessionRequest { name: &name, id, is_reconnect, predecessor };

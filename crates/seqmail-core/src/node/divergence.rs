@@ -5,40 +5,55 @@ use std::collections::BTreeMap;
 use super::Node;
 use super::shards::Shards;
 use crate::config::NodeConfig;
-use crate::format::client::Administration;
+use crate::format::client::{Administration, NodeClock, Response};
 use crate::format::peer::PeerMessage;
-use crate::id::{NodeId, Position, ShardId};
+use crate::id::{ConnectionId, NodeId, Position, ShardId};
 use crate::placement::{DiskPositions, LostRecords, Member, Table};
 use crate::replication::Evidence;
+use crate::time::Instant;
 
 impl Node {
     pub(super) fn handle_peer_administration(&mut self, peer: NodeId, request: Administration) {
-        match (&request, &self.tables.table) {
-            (Administration::RecordConflict(report), Some(table)) => {
-                if self.tables.conflicts.handle_report(report, table, &mut self.storage) {
-                    self.tables.is_changed = true;
-                    self.links.send_to_partners(&PeerMessage::Administer(request.clone()));
-                }
-                // Its origin may be of the other generation, and have no link to this one's leader.
-                if report.node_id == peer && peer != self.config.node_id {
-                    return self.forward_administration(&request);
-                }
+        if let (Administration::RecordConflict(report), Some(table)) =
+            (&request, &self.tables.table)
+        {
+            if self.tables.conflicts.handle_report(report, table, &mut self.storage) {
+                self.tables.is_changed = true;
+                self.links.send_to_partners(&PeerMessage::Administer(request.clone()));
             }
-            (&Administration::DiscardGeneration { generation }, Some(table)) => {
-                return self.tables.conflicts.request_discard(self.now, generation, table);
+            // Its origin may be of the other generation, and have no link to this one's leader.
+            if report.node_id == peer && peer != self.config.node_id {
+                return self.forward_administration(&request);
             }
-            _ => {}
         }
         self.controller.handle_administration(request);
     }
 
+    /// A request can wait in a socket buffer for any time, so its age counts from this node's `clock`.
+    pub(super) fn handle_discard_request(
+        &mut self,
+        connection: ConnectionId,
+        generation: u64,
+        clock: Option<NodeClock>,
+    ) {
+        let incarnation = self.config.incarnation;
+        let clock = clock.filter(|clock| clock.incarnation == incarnation);
+        if let Some((table, clock)) = self.tables.table.as_ref().zip(clock) {
+            let sent_after = Instant(clock.microseconds).min(self.now);
+            self.tables.conflicts.request_discard(sent_after, generation, table);
+        }
+        let clock = NodeClock { incarnation, microseconds: self.now.0 };
+        self.respond(connection, &Response::Clock(clock));
+    }
+
     pub(super) fn list_conflict_members(&self) -> BTreeMap<NodeId, Member> {
         let table = self.tables.table.as_ref().filter(|_| self.tables.has_conflict());
-        let is_waiting = |_: &&Table| {
-            !self.controller.list_awaited_voters(&self.tables).is_empty()
+        let is_needed = |table: &&Table| {
+            table.controllers.contains(&self.config.node_id)
+                || !self.controller.list_awaited_voters(&self.tables).is_empty()
                 || !self.controller.list_awaited_addresses().is_empty()
         };
-        table.filter(is_waiting).map(|table| table.members.clone()).unwrap_or_default()
+        table.filter(is_needed).map(|table| table.members.clone()).unwrap_or_default()
     }
 
     pub(super) fn list_complete_shards(&self) -> Vec<ShardId> {

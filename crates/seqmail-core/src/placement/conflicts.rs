@@ -17,9 +17,9 @@ use crate::storage::Storage;
 use crate::time::Instant;
 
 const CONFLICT_REPORT_INTERVAL: Duration = Duration::from_millis(200);
-/// A node forgets a request to discard a generation unless it is repeated within this time, so that
-/// a command that has failed has no effect later.
-pub const DISCARD_REQUEST_LIFETIME: Duration = Duration::from_secs(1);
+/// A request to discard a generation expires at most this long after it was sent, so that a command
+/// that has failed has no effect later. It must cover two round trips to the client.
+pub const DISCARD_REQUEST_LIFETIME: Duration = Duration::from_secs(2);
 
 /// The conflicts that a node journals, because its table cannot record them without a quorum.
 #[derive(Default, Serialize, Deserialize)]
@@ -40,6 +40,7 @@ pub(crate) struct Conflicts {
     record: ConflictRecord,
     /// The generation that an operator asks to discard, and when that request expires.
     discard_request: Option<(u64, Instant)>,
+    last_request_sent_after: Instant,
     next_report_at: Instant,
 }
 
@@ -132,12 +133,16 @@ impl Conflicts {
         is_new
     }
 
-    /// Replaces the earlier request. One for a `generation` that is in no conflict with that of
+    /// Replaces an earlier request. One for a `generation` that is in no conflict with that of
     /// `table`, such as that generation itself, only withdraws it.
-    pub fn request_discard(&mut self, now: Instant, generation: u64, table: &Table) {
+    pub fn request_discard(&mut self, sent_after: Instant, generation: u64, table: &Table) {
+        if sent_after < self.last_request_sent_after {
+            return;
+        }
+        self.last_request_sent_after = sent_after;
         let is_conflicting = self.list_generations(table).contains(&generation);
         self.discard_request =
-            is_conflicting.then_some((generation, now + DISCARD_REQUEST_LIFETIME));
+            is_conflicting.then_some((generation, sent_after + DISCARD_REQUEST_LIFETIME));
     }
 
     /// Call before the controller acts at `now`.

@@ -12,7 +12,7 @@ use crate::format::client::{PairCounts, ReadKind, RequestId, Response, SessionId
 use crate::format::codec::Reader;
 use crate::format::message::Message;
 use crate::format::{DecodeError, decode_value, encode_value};
-use crate::id::{ActorId, CLIENT_GROUP, ConnectionId, RecordIndex, Slot};
+use crate::id::{ActorId, CLIENT_GROUP, ConnectionId, Position, RecordIndex, Slot};
 use crate::image::ShardLog;
 use crate::time::Now;
 use crate::turn::TurnContext;
@@ -145,6 +145,17 @@ impl ShardHost {
         Some(slot)
     }
 
+    /// The answer waits for a commit, because this primary's own history may be obsolete.
+    pub fn reject_diverged_session(
+        &mut self,
+        connection: ConnectionId,
+        attempt: u64,
+        log: &mut ShardLog,
+    ) {
+        log.request_commit();
+        self.respond(log, connection, Response::SessionDiverged { attempt });
+    }
+
     pub fn close_session(&mut self, connection: ConnectionId, slot: Slot) {
         if self.has_session(connection, slot) {
             self.sessions.remove(&slot);
@@ -235,11 +246,9 @@ impl ShardHost {
         }
         if !messages.is_empty() {
             let connection = session.connection;
-            self.respond(
-                log,
-                connection,
-                Response::Messages { first_number, messages: messages.into() },
-            );
+            let position = Position { index: log.get_covering_index().0, ..log.image.position };
+            let response = Response::Messages { first_number, messages: messages.into(), position };
+            self.respond(log, connection, response);
         }
     }
 

@@ -61,7 +61,7 @@ impl World {
         let is_complete = others.any(|(.., other)| self.count_missing_shards(other) == 0);
         ensure!(is_complete, Recovery, "only generation {generation} has a copy of some shard");
         tracing::info!(us = self.get_time().0, "discards generation {generation}");
-        self.apply_administration(Administration::DiscardGeneration { generation })
+        self.apply_administration(Administration::DiscardGeneration { generation, clock: None })
     }
 
     /// Runs the command for `duration`, and then until its last request has expired.
@@ -70,10 +70,19 @@ impl World {
         generation: u64,
         duration: Duration,
     ) -> Result<(), Violation> {
-        let request = Administration::DiscardGeneration { generation };
+        self.request_discard_during(generation, |world| world.run_for(duration))
+    }
+
+    /// Runs the command during `action`, and then until its last request has expired.
+    pub fn request_discard_during(
+        &mut self,
+        generation: u64,
+        action: impl FnOnce(&mut Self) -> Result<(), Violation>,
+    ) -> Result<(), Violation> {
+        let request = Administration::DiscardGeneration { generation, clock: None };
         let operation = (self.administrator)
             .start_operation(&mut self.environment, |core| core.administer(request));
-        self.run_for(duration)?;
+        action(self)?;
         self.administrator.cancel_operation(operation);
         self.run_for(2 * DISCARD_REQUEST_LIFETIME)
     }

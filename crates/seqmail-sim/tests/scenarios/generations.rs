@@ -629,6 +629,35 @@ fn failed_discard_has_no_effect_later() {
     );
 }
 
+/// The last requests wait in the socket buffer of a paused node until the command has failed.
+#[test]
+fn failed_discard_has_no_effect_after_a_pause() {
+    for is_reversed in [false, true] {
+        assert_scenario(
+            |seed| WorldConfig::new(seed, 2),
+            |world| {
+                let writer = fork_cluster_with_send(world, false)?;
+                let mut pauses = [1 - writer, 3 - writer].map(Fault::Pause);
+                pauses.rotate_left(usize::from(is_reversed));
+                reconnect_halves(world)?;
+                world.check_conflict()?;
+                let generations = [writer, 1 - writer].map(|node| world.get_generation(node));
+                world.inject(pauses[0].clone())?;
+                world.run_for(seconds(5))?;
+                world.request_discard_during(generations[0], |world| {
+                    world.run_for(seconds(3))?;
+                    world.inject(pauses[1].clone())?;
+                    world.run_for(seconds(1))
+                })?;
+                pauses.iter().try_for_each(|pause| world.lift(pause))?;
+                world.run_for(seconds(10))?;
+                assert_eq!([writer, 1 - writer].map(|it| world.get_generation(it)), generations);
+                Ok(())
+            },
+        );
+    }
+}
+
 /// The administrator has only the table of the later generation.
 #[test]
 fn either_generation_is_kept_after_the_declaration_of_its_lost_voter() {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::net::ToSocketAddrs;
 use std::sync::Arc;
+use std::thread;
 use std::time::Duration;
 
 use seqmail_core::format::client::Administration;
@@ -11,12 +12,12 @@ use seqmail_core::placement::DISCARD_REQUEST_LIFETIME;
 
 use super::diagnosis::{describe_controller, describe_node_failures, join_limited};
 use super::driver::{Deadline, Operation};
-use super::status::{Answer, is_controller_settled};
+use super::status::{Answer, POLL_INTERVAL, is_controller_settled};
 use super::{Client, ClientError, ClusterStatus};
 use crate::{ActorId, ClusterFile, Member, NodeId, NodeStatus, Table};
 
 impl ClusterStatus {
-    /// Returns the members of the table, and of each conflicting generation that waits for a voter.
+    /// Returns the members of the table, and of each conflicting generation.
     pub fn list_members(&self) -> BTreeMap<NodeId, &Member> {
         let statuses = self.nodes.iter().flat_map(|node| &node.status);
         let members = statuses.flat_map(|status| &status.conflict_members);
@@ -96,6 +97,30 @@ impl ClusterStatus {
         let statuses = self.nodes.iter().chain(&self.duplicate_nodes).flat_map(|node| &node.status);
         let shard_count = self.table.as_ref().map_or(0, |table| table.assignments.len());
         seqmail_core::status::count_missing_shards(statuses, generation, shard_count)
+    }
+
+    /// Returns the addresses at which a node may still accept sends in `generation`: the silent ones,
+    /// and those whose node has not stored its conflict.
+    fn list_unstopped_addresses(&self, generation: u64) -> BTreeSet<String> {
+        let table = self.table.as_ref();
+        let members = self.list_members().into_iter().filter(|(node_id, member)| {
+            let is_excluded = table.is_some_and(|table| table.is_excluded(*node_id));
+            member.is_up && !is_excluded && !self.has_answer_from(*node_id)
+        });
+        let is_answering = |address: &&String| {
+            self.nodes.iter().any(|it| it.address == **address && it.status.is_some())
+        };
+        let members = members.map(|(_, member)| &member.address).filter(|it| !is_answering(it));
+        let nodes =
+            self.nodes.iter().chain(&self.duplicate_nodes).filter(|node| match &node.status {
+                Some(status) => {
+                    status.table_version != 0
+                        && status.get_generation() == generation
+                        && !status.has_durable_conflict
+                }
+                None => node.is_listed,
+            });
+        nodes.map(|node| &node.address).chain(members).cloned().collect()
     }
 
     /// Whether the node holds no replica and no controller vote, so that it can be stopped.
@@ -217,7 +242,14 @@ impl Client {
     /// Ends a conflict of [`ClusterStatus::list_conflicts`]: gives up the commits that only `generation`
     /// has, and lets the other history continue. That one needs a controller quorum of its own nodes,
     /// and a [copy of every shard](ClusterStatus::count_missing_shards) on them.
-    pub fn discard_generation(&self, generation: u64) -> Result<(), ClientError> {
+    ///
+    /// A node of `generation` that has missed the conflict could accept more sends. So every known
+    /// address must answer, or be in `lost_addresses`, which says that its disk will never start again.
+    pub fn discard_generation(
+        &self,
+        generation: u64,
+        lost_addresses: &[String],
+    ) -> Result<(), ClientError> {
         let deadline = self.shared.start_deadline("discard_generation");
         let table = self.fetch_newest_table(deadline)?;
         if table.recovery.discarded_generations.contains(&generation) {
@@ -233,8 +265,9 @@ impl Client {
                 return Err(ClientError::IncompleteGeneration { generation, shard_count });
             }
         }
+        self.wait_until_stopped(generation, lost_addresses, deadline)?;
         self.check_fence()?;
-        let request = Administration::DiscardGeneration { generation };
+        let request = Administration::DiscardGeneration { generation, clock: None };
         let operation = self.shared.start_operation(|core| core.administer(request));
         let wait_for_discard = |deadline| {
             self.poll_nodes(deadline, |table, _| {
@@ -247,11 +280,38 @@ impl Client {
             })
         };
         wait_for_discard(deadline).or_else(|error| {
-            // The last request can take effect until it has arrived and expired.
+            // The last request can take effect until it has expired.
             drop(operation);
             let expiry = Deadline::new("discard_generation", 2 * DISCARD_REQUEST_LIFETIME);
             wait_for_discard(expiry).map_err(|_| error)
         })
+    }
+
+    /// Waits for the conflict to reach the running nodes of `generation`, but not for a silent address.
+    fn wait_until_stopped(
+        &self,
+        generation: u64,
+        lost_addresses: &[String],
+        deadline: Deadline,
+    ) -> Result<(), ClientError> {
+        loop {
+            let status = self.get_status()?;
+            let is_answering = |address: &String| {
+                status.nodes.iter().any(|node| node.address == *address && node.status.is_some())
+            };
+            let mut addresses = status.list_unstopped_addresses(generation);
+            addresses.retain(|address| {
+                is_answering(address)
+                    || !lost_addresses.iter().any(|it| it.eq_ignore_ascii_case(address))
+            });
+            if addresses.is_empty() {
+                return Ok(());
+            }
+            if !addresses.iter().any(is_answering) || deadline.get_remaining().is_zero() {
+                return Err(ClientError::UnstoppedGeneration { generation, addresses });
+            }
+            thread::sleep(POLL_INTERVAL);
+        }
     }
 
     /// Lets a drained node take replicas again.

@@ -54,6 +54,7 @@ impl Script {
                 has_lost_commit: false,
                 declared_addresses: Vec::new(),
                 conflicting_generations: Default::default(),
+                has_durable_conflict: false,
                 conflict_members: Default::default(),
                 complete_shards: Vec::new(),
                 node_id: self.nodes[index].hello.node_id,

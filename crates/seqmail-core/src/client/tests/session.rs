@@ -71,7 +71,14 @@ impl Script {
         for byte in bytes {
             Message { actor: build_actor(1), payload: &[*byte] }.write(&mut messages);
         }
-        self.respond(connection, Response::Messages { first_number, messages: messages.into() });
+        self.respond(
+            connection,
+            Response::Messages {
+                first_number,
+                messages: messages.into(),
+                position: Default::default(),
+            },
+        );
     }
 
     fn take_messages(&mut self) -> Vec<(u64, u8)> {
@@ -355,8 +362,16 @@ fn impossible_responses_close_the_connection() {
         Response::Accepted { count: 7 },
         Response::Refused { number: 5, error: BACKLOGGED },
         Response::Refused { number: 7, error: BACKLOGGED },
-        Response::Messages { first_number: 2, messages: message.into() },
-        Response::Messages { first_number: 1, messages: truncated_message.into() },
+        Response::Messages {
+            first_number: 2,
+            messages: message.into(),
+            position: Default::default(),
+        },
+        Response::Messages {
+            first_number: 1,
+            messages: truncated_message.into(),
+            position: Default::default(),
+        },
     ];
     for response in responses {
         let (mut script, connection) = Script::with_session(5);
