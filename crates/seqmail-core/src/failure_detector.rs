@@ -9,40 +9,13 @@ use std::time::Duration;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::id::NodeId;
-use crate::link::{Link, Links};
+use crate::link::{Link, Links, NON_PARTNER_TIMEOUT_FACTOR};
 use crate::placement::{Member, Table};
 use crate::time::Instant;
 
-/// A peer that only exchanges messages with this node has partners that will report it sooner.
-/// This longer timeout matters when only the link to it has failed.
-pub(crate) const NON_PARTNER_TIMEOUT_FACTOR: u32 = 3;
 /// While other connections between two machines carry data, a silent one is probably in TCP's
 /// retransmission backoff. It gets this many failure timeouts, because an eviction would add load.
 pub(crate) const CONGESTION_TIMEOUT_FACTOR: u32 = 16;
-/// The share of the longest echo delay that is forgotten in each tick: half in about 5 s.
-const ECHO_DELAY_DECAY_DIVISOR: u32 = 144;
-
-/// The longest recent wait for a partner's echo.
-///
-/// An overloaded machine answers late before it seems silent, whichever end of the link it is. The
-/// link's timeout grows with this delay, because an eviction would only add load.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct EchoDelay(Duration);
-
-impl EchoDelay {
-    pub fn record(&mut self, delay: Duration) {
-        self.0 = self.0.max(delay);
-    }
-
-    /// Call once for each tick of the node.
-    pub fn decay(&mut self) {
-        self.0 -= self.0 / ECHO_DELAY_DECAY_DIVISOR;
-    }
-
-    fn extend_timeout(self, timeout: Duration) -> Duration {
-        (self.0 * 2).clamp(timeout, timeout * NON_PARTNER_TIMEOUT_FACTOR)
-    }
-}
 
 /// Iterates over the pairs of nodes that monitor each other. A pair can appear many times.
 fn iter_partner_pairs(table: &Table) -> impl Iterator<Item = (NodeId, NodeId)> {

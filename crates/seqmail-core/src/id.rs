@@ -11,6 +11,12 @@ pub type GroupId = u16;
 /// The group whose members are named clients.
 pub const CLIENT_GROUP: GroupId = 0;
 
+/// A log sequence number: the index of an entry. Dense, from zero.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Lsn(pub u64);
+
 /// The maximum length of a client's name.
 pub const MAX_NAME_BYTES: usize = 255;
 

@@ -31,8 +31,11 @@ pub mod turn;
 mod controller;
 mod crash_ledger;
 mod creation_check;
+mod encoding;
 mod failure_detector;
 mod image;
+#[cfg(test)]
+mod layering_tests;
 mod link;
 mod migration;
 mod outbox;
@@ -43,6 +46,7 @@ pub mod reduction;
 mod replication;
 mod shard;
 mod storage;
+mod types;
 
 /// The decisions that `seqmail-model` calls instead of restating them.
 #[doc(hidden)]

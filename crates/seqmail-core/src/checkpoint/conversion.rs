@@ -1,8 +1,8 @@
 //! What a restore changes in a checkpoint's records, for the code that continues it.
 
+use super::migration::{BaseCounts, InvalidVotes, StoredKinds};
 use super::voter_group_change::VoterGroupChange;
 use super::{Manifest, QueuedMessageCheck, Record};
-use crate::migration::{BaseCounts, InvalidVotes, StoredKinds};
 use crate::turn::{Application, VoterGroups};
 
 /// Takes all records of a checkpoint, in order, and then yields their [`Conversion`].
@@ -43,7 +43,7 @@ impl<'a> ConversionBuilder<'a> {
     }
 
     pub fn finish(self) -> Conversion<'a> {
-        let mut voter_groups = VoterGroups::new(self.application);
+        let mut voter_groups = self.application.list_voter_groups();
         voter_groups.add_missing_types(self.recorded_groups);
         // `convert_record` erases this evidence, which a program that registers the type again needs.
         voter_groups.add_missing_types(&self.stored_kinds.list_observed_voter_groups());

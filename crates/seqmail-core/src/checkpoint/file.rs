@@ -5,14 +5,13 @@ use std::io::{self, ErrorKind, Read, Write};
 use crc_fast::{CrcAlgorithm, Digest};
 use serde::{Deserialize, Serialize};
 
-use super::Record;
+use super::migration::ManifestVersion3;
+use super::{Record, RunDescription};
 use crate::format::codec::Reader;
 use crate::format::{DecodeError, decode_value, encode_value};
 use crate::io::MAX_FRAME_BYTES;
-use crate::migration::ManifestVersion3;
 use crate::placement::ShardMap;
 use crate::time::WallTime;
-use crate::turn::VoterGroups;
 
 const MAGIC: [u8; 8] = *b"SEQMAILC";
 /// The version of the blocks, the manifest and the records.
@@ -30,17 +29,6 @@ pub struct Manifest {
     pub created_at: WallTime,
     pub description: RunDescription,
     pub shard_map: ShardMap,
-}
-
-/// The application and the settings of the node that had shard 0.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RunDescription {
-    pub application_name: String,
-    pub application_version: String,
-    /// A JSON object.
-    pub configuration: String,
-    /// Of every type that any node knew. Empty in format versions 1 to 3.
-    pub voter_groups: VoterGroups,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -4,26 +4,12 @@ use std::collections::BTreeMap;
 use std::mem;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
-use super::{Delivery, DeliveryKind, PART_BYTES, Record};
+use super::{Delivery, DeliveryKind, ImportBatch, PART_BYTES, Record};
 use crate::format::append_value;
 use crate::format::chunk::MIN_SHARED_BYTES;
 use crate::id::{ActorId, ShardId};
 use crate::placement::ShardMap;
-
-/// Consecutive records of one shard.
-///
-/// A shard's items are numbered in the checkpoint's order, and its primary skips those that it has.
-/// A batch can therefore be repeated, and so can the whole restore.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ImportBatch {
-    pub checkpoint_id: u64,
-    pub shard: ShardId,
-    /// The number of the shard's items before this batch.
-    pub previous_item_count: u64,
-    pub records: Bytes,
-}
 
 pub struct ImportRouter {
     checkpoint_id: u64,

@@ -8,6 +8,7 @@ mod backlog;
 mod conversion;
 mod file;
 mod import;
+mod migration;
 mod queued_messages;
 mod record;
 #[cfg(test)]
@@ -19,12 +20,14 @@ mod voter_group_change;
 pub use audit::{AuditReport, Auditor, Mismatch};
 pub use backlog::{Backlog, BacklogCounter, Queue};
 pub use conversion::{Conversion, ConversionBuilder};
-pub use file::{CheckpointReader, CheckpointWriter, FileError, Manifest, RunDescription};
-pub use import::{ImportBatch, ImportRouter};
+pub use file::{CheckpointReader, CheckpointWriter, FileError, Manifest};
+pub use import::ImportRouter;
+pub(crate) use migration::StoredKinds;
 pub use queued_messages::QueuedMessageCheck;
 pub use record::{ActorRecord, Delivery, Record, decode_records};
 pub use validation::{Inventory, ValidationError};
 
+pub use crate::format::client::{ImportBatch, RunDescription};
 pub use crate::format::tag::DeliveryKind;
 
 /// A part of a snapshot, or a batch of an import, ends with the record that reaches this size.

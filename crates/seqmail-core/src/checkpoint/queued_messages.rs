@@ -2,10 +2,10 @@
 
 use rustc_hash::FxHashMap;
 
+use super::migration::InvalidVotes;
 use super::voter_group_change::VoterGroupChange;
 use super::{Auditor, Record, ValidationError};
 use crate::id::ActorId;
-use crate::migration::InvalidVotes;
 
 /// Takes a checkpoint's records in order, and distinguishes queued messages from duplicates of
 /// handled ones.

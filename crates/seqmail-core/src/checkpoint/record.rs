@@ -4,11 +4,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::config::{MAX_MESSAGE_BYTES, MAX_STATE_BYTES};
+use crate::format::client::NameOwner;
 use crate::format::codec::Reader;
 use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::format::{DecodeError, decode_value};
 use crate::id::{ActorId, CLIENT_GROUP, SequenceNumber};
-use crate::shard::NameOwner;
 use crate::turn::{EdgeHistory, StepOrigin, StepProgress, Timer, VoteHistory};
 
 /// Pair tables and delivery tags store 46 bits.

@@ -24,7 +24,7 @@ impl<'a> VoterGroupChange<'a> {
         is_previous_recorded: bool,
         application: &'a Application,
     ) -> Self {
-        let changed_groups = previous.iter_differences(&VoterGroups::new(application)).collect();
+        let changed_groups = previous.iter_differences(&application.list_voter_groups()).collect();
         Self { application, changed_groups, previous, is_previous_recorded }
     }
 

@@ -19,7 +19,6 @@ pub mod quorum;
 mod stalled_disk;
 #[cfg(test)]
 mod tests;
-mod timeouts;
 mod translation;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -35,7 +34,7 @@ use self::leadership::Leadership;
 use self::log::Log;
 use self::persistence::PendingWrite;
 use self::quorum::Support;
-pub use self::timeouts::Timeouts;
+pub use crate::config::ControllerTimeouts as Timeouts;
 use crate::format::{DecodeError, decode_value, encode_value};
 use crate::id::{Incarnation, NodeId};
 use crate::time::Instant;

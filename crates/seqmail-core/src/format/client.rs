@@ -10,11 +10,10 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::checkpoint::{ImportBatch, RunDescription};
 use crate::id::{ActorId, GroupId, Incarnation, NodeId, Position, ShardId};
 use crate::placement::{GraphMap, LostRecords, RunLimits, RunPhase, RunState, Table, TableDelta};
 use crate::status::NodeStatus;
-use crate::turn::{SendError, VoterGroups};
+use crate::types::{SendError, VoterGroups};
 
 /// Chosen by the client, and echoed in the response.
 pub type RequestId = u64;
@@ -137,9 +136,41 @@ pub enum SnapshotReply {
     Failed,
 }
 
+/// The application and the settings of the node that had shard 0.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunDescription {
+    pub application_name: String,
+    pub application_version: String,
+    /// A JSON object.
+    pub configuration: String,
+    /// Of every type that any node knew. Empty in format versions 1 to 3.
+    pub voter_groups: VoterGroups,
+}
+
+/// Consecutive records of one shard.
+///
+/// A shard's items are numbered in the checkpoint's order, and its primary skips those that it has.
+/// A batch can therefore be repeated, and so can the whole restore.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ImportBatch {
+    pub checkpoint_id: u64,
+    pub shard: ShardId,
+    /// The number of the shard's items before this batch.
+    pub previous_item_count: u64,
+    pub records: Bytes,
+}
+
 /// Identifies the `OpenSession` that opened a session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SessionId {
+    pub instance: u64,
+    pub attempt: u64,
+}
+
+/// The state of a client actor.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct NameOwner<'a> {
+    pub name: &'a str,
     pub instance: u64,
     pub attempt: u64,
 }

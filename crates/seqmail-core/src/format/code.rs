@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::id::GroupId;
-use crate::turn::VoterGroups;
+use crate::types::VoterGroups;
 
 /// The content of a program, independent of its path and of its declared name and version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

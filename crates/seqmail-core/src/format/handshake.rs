@@ -4,8 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use super::code::{CodeMismatch, NodeCode, check_code};
 use super::{DecodeError, WIRE_VERSION, append_value, decode_value};
-use crate::id::{CreationId, GroupId, Incarnation, NodeId};
-use crate::turn::VoterGroupMismatch;
+use crate::id::{CreationId, GroupId, NodeId};
+pub use crate::types::NodeHello;
+use crate::types::VoterGroupMismatch;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hello {
@@ -28,17 +29,6 @@ pub struct Hello {
     pub last_join_version: u64,
     /// The addresses of the sender's cluster file, from a process that has not been admitted yet.
     pub seed_addresses: Vec<String>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct NodeHello {
-    pub node_id: NodeId,
-    pub incarnation: Incarnation,
-    pub address: String,
-    pub machine: String,
-    pub rack: Option<String>,
-    /// 0 while the node has no table.
-    pub table_version: u64,
 }
 
 /// Why a peer is rejected. Retrying does not help.

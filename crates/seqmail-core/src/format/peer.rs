@@ -14,9 +14,8 @@ use super::codec::{Reader, Writer};
 use super::crash::CrashMessage;
 use super::handshake::NodeHello;
 use super::{DecodeError, append_value};
-use crate::id::{ActorId, Epoch, GroupId, Incarnation, NodeId, Position, ShardId};
+use crate::id::{ActorId, Epoch, GroupId, Incarnation, Lsn, NodeId, Position, ShardId};
 use crate::io::{Frame, FramePart};
-use crate::journal::Lsn;
 use crate::placement::{LostRecords, Table, TableDelta};
 use crate::time::WallTime;
 

@@ -18,7 +18,6 @@ mod tests;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
 pub use self::batch::JournalWrite;
 use self::batch::{HEADER_BYTES, Header, ReleaseMark};
@@ -29,6 +28,7 @@ use self::scan::Scan;
 pub use self::scan::{JournalSummary, summarize_journal};
 use self::segments::SegmentAllocator;
 use crate::format::FORMAT_VERSION;
+pub use crate::id::Lsn;
 use crate::id::NodeId;
 
 /// The alignment of every write's offset and length.
@@ -37,12 +37,6 @@ pub const BLOCK_BYTES: usize = 4096;
 pub const MAX_WRITE_BYTES: usize = 16 << 20;
 /// The largest segment file. Recovery holds whole files in memory.
 pub const MAX_SEGMENT_BYTES: usize = 1 << 30;
-
-/// A log sequence number: the index of an entry. Dense, from zero.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub struct Lsn(pub u64);
 
 pub struct Journal {
     node_id: NodeId,

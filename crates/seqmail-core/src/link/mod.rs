@@ -7,6 +7,7 @@ mod batch;
 mod connection;
 mod control;
 mod creation;
+mod echo_delay;
 mod pacer;
 mod progress;
 #[cfg(test)]
@@ -23,10 +24,11 @@ use self::batch::FrameBatch;
 use self::connection::Connection;
 use self::control::{ControlAction, ControlChannels};
 use self::creation::ProbeRound;
+use self::echo_delay::EchoDelay;
+pub(crate) use self::echo_delay::NON_PARTNER_TIMEOUT_FACTOR;
 use self::pacer::FramePacer;
 use self::progress::Progress;
 use crate::config::NodeConfig;
-use crate::failure_detector::{EchoDelay, NON_PARTNER_TIMEOUT_FACTOR};
 use crate::format::code::NodeCode;
 use crate::format::handshake::{Hello, NodeHello};
 use crate::format::peer::{FrameBuilder, FrameHeader, PeerMessage};
@@ -35,7 +37,7 @@ use crate::io::{Frame, FramePart, NetworkCommand};
 use crate::placement::Table;
 use crate::status::LinkTraffic;
 use crate::time::Instant;
-use crate::turn::VoterGroups;
+use crate::types::VoterGroups;
 
 /// A link that carried nothing for this long is closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);

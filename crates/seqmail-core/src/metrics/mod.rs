@@ -14,7 +14,7 @@ pub use self::delay::{Delay, DelayCause, Severity, WorstDelays};
 pub use self::histogram::Histogram;
 pub use self::work::{Work, WorkCounts};
 use crate::id::ActorId;
-use crate::turn::SendError;
+use crate::types::SendError;
 
 /// The length of each list of actors in [`NodeMetrics`].
 pub const MAX_LISTED_ACTORS: usize = 8;

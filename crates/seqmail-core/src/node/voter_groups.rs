@@ -4,8 +4,8 @@
 //! therefore runs no turn until the table has the voter groups of its code.
 
 use super::Node;
+use crate::checkpoint::StoredKinds;
 use crate::format::client::Administration;
-use crate::migration::StoredKinds;
 use crate::turn::{VoterGroupMismatch, VoterGroups};
 
 #[derive(Default)]
@@ -60,7 +60,7 @@ impl Node {
 
     /// Includes the types that the running code no longer registers.
     pub(super) fn collect_voter_groups(&self) -> VoterGroups {
-        let mut voter_groups = VoterGroups::new(&self.application);
+        let mut voter_groups = self.application.list_voter_groups();
         let recorded = self.links.get_own_code().map(|code| &code.voter_groups);
         for other in recorded.into_iter().chain(self.get_table().map(|it| &it.voter_groups)) {
             voter_groups.add_missing_types(other);

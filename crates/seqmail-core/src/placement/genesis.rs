@@ -6,9 +6,9 @@ use crc_fast::CrcAlgorithm;
 
 use super::ring::Ring;
 use super::{Assignment, Member, ShardMap, Table};
-use crate::format::encode_value;
-use crate::format::handshake::NodeHello;
+use crate::encoding::encode_value;
 use crate::id::{CreationId, Epoch, Position, ShardId};
+use crate::types::NodeHello;
 
 /// Shards `n * SHARDS_PER_NODE..(n + 1) * SHARDS_PER_NODE` start on one node.
 pub const SHARDS_PER_NODE: usize = 8;

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::format::DecodeError;
-use crate::format::codec::{Reader, Writer};
+use crate::encoding::DecodeError;
+use crate::encoding::codec::{Reader, Writer};
 use crate::id::ShardId;
 
 /// Indexed by key. Every node stores and forwards it, so it is encoded once, as runs of keys with
@@ -88,7 +88,7 @@ impl<'de> Deserialize<'de> for GraphMap {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::format::{decode_value, encode_value};
+    use crate::encoding::{decode_value, encode_value};
 
     #[test]
     fn runs_survive_encoding() {

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::id::GroupId;
-use crate::turn::Pacing;
+use crate::types::Pacing;
 
 /// Part of the table, so it outlasts failovers, pauses and stops. The default allows everything.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,10 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::{Fork, GraphMap, RecoveryState, ReplicaSet, RunState, ShardLookup, VersionedRunLimits};
-use crate::format::DecodeError;
-use crate::format::handshake::NodeHello;
+use crate::encoding::DecodeError;
 use crate::id::{ActorId, CreationId, Epoch, GroupId, Incarnation, NodeId, Position, ShardId};
-use crate::turn::VoterGroups;
+use crate::types::{NodeHello, VoterGroups};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Table {

@@ -13,9 +13,8 @@ use serde::{Deserialize, Serialize};
 pub use self::reducer::{CombineFunction, build_reducer_group};
 use crate::id::{ActorId, GroupId};
 use crate::turn::MAX_VOTE_DELAY;
+pub use crate::types::{BLOCK_LENGTH, get_combiner_key, get_distributor_key};
 
-/// The actors whose keys have the same quotient by this number share their reducers.
-pub const BLOCK_LENGTH: u64 = 256;
 const ROOT_KEY: u64 = u64::MAX;
 /// Without a root, each block's value goes to every block. That saves a commit, and is chosen while
 /// it takes at most one delivery for this many contributors and recipients.
@@ -47,16 +46,6 @@ pub enum ReductionError {
     LongDelay(u64),
     #[error("actor {0} is a contributor and a recipient, so the delay must be at least 1")]
     Cycle(ActorId),
-}
-
-/// Returns the key of the reducer that takes the contributions of the actor `key`.
-pub fn get_combiner_key(key: u64) -> u64 {
-    key / BLOCK_LENGTH * 2
-}
-
-/// Returns the key of the reducer that sends the results to the actor `key`.
-pub fn get_distributor_key(key: u64) -> u64 {
-    get_combiner_key(key) + 1
 }
 
 impl ReductionGroups {

@@ -49,7 +49,6 @@ use self::blockers::Blockers;
 pub(crate) use self::delays::DelayContext;
 pub(crate) use self::downstream_progress::{DownstreamProgress, find_rate_limited_groups};
 pub(crate) use self::pacing::SendCredit;
-pub(crate) use self::requests::NameOwner;
 pub(crate) use self::source_pacing::PacingProperties;
 pub(crate) use self::step_cohorts::CohortId;
 pub(crate) use self::window::WindowBudget;

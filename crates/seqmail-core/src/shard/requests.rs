@@ -4,11 +4,12 @@
 //! incoming messages, and its state says which client object owns the name.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
 use super::ShardHost;
 use crate::config::Limits;
-use crate::format::client::{PairCounts, ReadKind, RequestId, Response, SessionId, SessionRequest};
+use crate::format::client::{
+    NameOwner, PairCounts, ReadKind, RequestId, Response, SessionId, SessionRequest,
+};
 use crate::format::codec::Reader;
 use crate::format::message::Message;
 use crate::format::{DecodeError, decode_value, encode_value};
@@ -37,14 +38,6 @@ pub(super) struct QueuedResponse {
     pub index: RecordIndex,
     pub connection: ConnectionId,
     pub response: Response,
-}
-
-/// The state of a client actor.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct NameOwner<'a> {
-    pub name: &'a str,
-    instance: u64,
-    attempt: u64,
 }
 
 impl ShardHost {

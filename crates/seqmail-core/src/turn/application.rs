@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use super::{Call, Messages, Timer, TurnContext};
 use crate::id::GroupId;
+use crate::types::VoterGroups;
 
 /// One live actor. An error or a panic rolls it back to its last recorded state.
 pub trait Behavior: Any + Send {
@@ -89,6 +90,10 @@ pub struct Application {
 }
 
 impl Application {
+    pub fn list_voter_groups(&self) -> VoterGroups {
+        self.groups.iter().map(|(id, group)| (*id, &group.voter_groups[..])).collect()
+    }
+
     /// Whether the actors of `group` are step actors, or can vote for some.
     pub(crate) fn takes_step_input(&self, group: GroupId) -> bool {
         !self.get_voter_groups(group).is_empty()

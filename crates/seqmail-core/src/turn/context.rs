@@ -14,6 +14,7 @@ use crate::format::message::{DELIVERY_OVERHEAD_BYTES, Message};
 use crate::id::{ActorId, GroupId};
 use crate::metrics::{RefusalCause, RefusalCounts};
 use crate::time::WallTime;
+use crate::types::Pacing;
 
 /// Names one of an actor's timers.
 pub type TimerId = u32;
@@ -38,16 +39,6 @@ enum TimerKind {
     AllRecipients,
     Recipient(ActorId),
     Relative(u64, Pacing),
-}
-
-/// What a timer waits for once it is due. It is deferred, never skipped.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Pacing {
-    None,
-    /// Room on each of the actor's pairs. The turn's sends are then not refused for lack of room.
-    AllRecipients,
-    /// Room for a send to this recipient.
-    Recipient(ActorId),
 }
 
 /// Collects a turn's outputs. They commit together with its state and receipts, or not at all.

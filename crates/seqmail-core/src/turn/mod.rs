@@ -17,7 +17,6 @@ mod unwinding;
 mod vote;
 mod vote_history;
 mod vote_numbering;
-mod voter_groups;
 
 use std::num::NonZeroU64;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -26,14 +25,13 @@ use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 
-pub use admission::SendError;
 pub(crate) use admission::{Admission, Backlogs, GroupRule};
 pub use application::{Application, BatchHandler, Behavior, Group, Placement, SaveFormat};
 pub use batch::TurnBatch;
 pub(crate) use batch_watch::BatchWatch;
 pub use call::{Call, Input, MessageCursor, Messages};
 pub(crate) use call::{MESSAGE_PREFETCH_DISTANCE, prefetch_message};
-pub use context::{Pacing, Timer, TimerId, TurnContext};
+pub use context::{Timer, TimerId, TurnContext};
 pub use edge_history::EdgeHistory;
 pub use send_sources::{SendSource, SendSources};
 pub use vote::{MAX_STEP, MAX_VOTE_DELAY, Vote};
@@ -41,13 +39,13 @@ pub(crate) use vote::{MAX_VOTE_HEADER_BYTES, VoteStep};
 pub use vote_history::{InitialVotes, StepOrigin, VoteHistory, VoteSource, VoteSummary};
 pub(crate) use vote_numbering::VoterKind;
 pub use vote_numbering::{StepProgress, VoteLead};
-pub use voter_groups::{VoterGroupMismatch, VoterGroups};
 
 pub(crate) use self::input_buffers::InputBuffers;
 use crate::config::MAX_STATE_BYTES;
 use crate::format::message::Message;
 use crate::id::{ActorId, Epoch, ShardId, Slot};
 pub use crate::prefetch::{prefetch, prefetch_range};
+pub use crate::types::{Pacing, SendError, VoterGroupMismatch, VoterGroups};
 
 /// One actor's input and, after the run, its effects.
 #[derive(Default)]

@@ -11,7 +11,7 @@ use crate::id::{ActorId, GroupId};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VoteHistory {
     pub summary: VoteSummary,
-    /// Only format version 3 has written them. See `migration/vote_kinds.rs`.
+    /// Only format version 3 has written them. See `checkpoint/migration/vote_kinds.rs`.
     pub send_sources: SendSources,
     pub initial_votes: InitialVotes,
     /// For each voter of an earlier set of voters, the step after the last one that named it. The

@@ -16,7 +16,7 @@ use super::{InitialVotes, SendError, StepOrigin, TurnContext, VoteHistory};
 use crate::config::MAX_TURN_SEND_BYTES;
 use crate::format::message::{DELIVERY_OVERHEAD_BYTES, Message};
 use crate::id::{ActorId, GroupId};
-use crate::reduction::get_combiner_key;
+use crate::types::get_combiner_key;
 
 /// The durable step numbers of a step actor.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

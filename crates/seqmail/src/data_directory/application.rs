@@ -40,7 +40,7 @@ impl ApplicationRecord {
         Self {
             name: app.name.clone(),
             is_graph_placed: placements.collect(),
-            voter_groups: VoterGroups::new(&application),
+            voter_groups: application.list_voter_groups(),
             upgrade_version: None,
         }
     }

@@ -13,7 +13,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::{Table, TableDelta};
-use crate::format::{DecodeError, FORMAT_VERSION, append_value, decode_value};
+use crate::encoding::{DecodeError, FORMAT_VERSION, append_value, decode_value};
 
 /// A zero, then the format version. Version 1 starts with a table version, which is never zero.
 const PREFIX: [u8; 2] = [0, FORMAT_VERSION as u8];

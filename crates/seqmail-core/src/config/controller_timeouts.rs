@@ -1,39 +1,39 @@
-//! The timeouts of a member. They decide how soon it makes progress, never what is committed.
+//! The timeouts of a controller member. They decide how soon it makes progress, never what is committed.
 
 use std::time::Duration;
 
 #[derive(Clone, Copy, Debug)]
-pub struct Timeouts {
+pub struct ControllerTimeouts {
     /// The silence after which the first follower polls.
-    pub(super) election: Duration,
+    pub(crate) election: Duration,
     /// The silence of a quorum after which a leader steps down. It must exceed a round trip.
-    pub(super) quorum: Duration,
+    pub(crate) quorum: Duration,
     /// For how long a heartbeat or a vote makes a member refuse polls. More than `heartbeat`
     /// shorter than `election`, because followers may have received different last heartbeats.
-    pub(super) lease: Duration,
+    pub(crate) lease: Duration,
     /// The delay between the first polls of consecutive ranks.
-    pub(super) rank_delay: Duration,
+    pub(crate) rank_delay: Duration,
     /// Polls repeat at doubling intervals. The first is short because the other members usually
     /// learn of a leader's failure within milliseconds.
-    pub(super) min_poll_interval: Duration,
-    pub(super) max_poll_interval: Duration,
+    pub(crate) min_poll_interval: Duration,
+    pub(crate) max_poll_interval: Duration,
     /// For how long a candidate counts votes, once none is known to be queued on a working disk.
-    pub(super) candidacy: Duration,
-    pub(super) heartbeat: Duration,
+    pub(crate) candidacy: Duration,
+    pub(crate) heartbeat: Duration,
     /// When the leader probes whether a snapshot has arrived. Only a rejection resends it.
-    pub(super) snapshot: Duration,
+    pub(crate) snapshot: Duration,
     /// For how long the leader's write may be pending while the followers commit without it.
-    pub(super) leader_write: Duration,
+    pub(crate) leader_write: Duration,
     /// A member with a pending write, whose disk has completed nothing for this long, stops answering
     /// heartbeats and supporting candidates, so that others do not count on it.
-    pub(super) disk_stall: Duration,
+    pub(crate) disk_stall: Duration,
     /// How long a leader stays before it hands over, in case its successor loses or hands back.
-    pub(super) min_leadership: Duration,
+    pub(crate) min_leadership: Duration,
     /// The silence after which a declared loss takes effect. It limits the harm of a wrong one.
-    pub(super) lost_member: Duration,
+    pub(crate) lost_member: Duration,
 }
 
-impl Timeouts {
+impl ControllerTimeouts {
     /// Lengthens the defaults that wait for a disk or a round trip in step with `failure_timeout`.
     pub fn for_failure_timeout(failure_timeout: Duration) -> Self {
         let defaults = Self::default();
@@ -66,7 +66,7 @@ impl Timeouts {
     }
 }
 
-impl Default for Timeouts {
+impl Default for ControllerTimeouts {
     fn default() -> Self {
         Self::adjust_defaults(|timeout| timeout)
     }

@@ -39,7 +39,7 @@ impl StoredKinds {
 
     /// Returns the voter groups of the code that has stored the data.
     pub fn derive_voter_groups(&self, application: &Application) -> VoterGroups {
-        self.apply_kinds(VoterGroups::new(application))
+        self.apply_kinds(application.list_voter_groups())
     }
 
     /// Returns the voter groups that the records show by themselves, for types that no code registers.

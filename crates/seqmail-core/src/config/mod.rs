@@ -1,10 +1,12 @@
 //! A node's identity, limits and timeouts.
 
+mod controller_timeouts;
+
 use std::time::Duration;
 
 use serde::Serialize;
 
-use crate::consensus;
+pub use self::controller_timeouts::ControllerTimeouts;
 use crate::id::{Incarnation, NodeId};
 
 /// The largest message payload: 16 MiB of data, and the headers that its encoding adds.
@@ -32,7 +34,7 @@ pub struct NodeConfig {
     pub seed_addresses: Vec<String>,
     pub limits: Limits,
     pub timeouts: Timeouts,
-    pub controller_timeouts: consensus::Timeouts,
+    pub controller_timeouts: ControllerTimeouts,
 }
 
 /// Buffer limits. The defaults hold several seconds of 375,000 200-byte messages a second.

@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::Application;
 use crate::id::GroupId;
 
 /// The voter groups of each known actor type. A type without steps has none.
@@ -23,13 +22,6 @@ pub struct VoterGroupMismatch {
 }
 
 impl VoterGroups {
-    pub fn new(application: &Application) -> Self {
-        let groups = application.groups.iter();
-        Self(
-            groups.map(|(id, group)| (*id, group.voter_groups.iter().copied().collect())).collect(),
-        )
-    }
-
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -88,12 +80,15 @@ impl VoterGroups {
     }
 }
 
+impl<'a> FromIterator<(GroupId, &'a [GroupId])> for VoterGroups {
+    fn from_iter<T: IntoIterator<Item = (GroupId, &'a [GroupId])>>(types: T) -> Self {
+        let types = types.into_iter();
+        Self(types.map(|(group, voters)| (group, voters.iter().copied().collect())).collect())
+    }
+}
+
 impl<const LENGTH: usize> From<[(GroupId, &[GroupId]); LENGTH]> for VoterGroups {
     fn from(types: [(GroupId, &[GroupId]); LENGTH]) -> Self {
-        Self(
-            types
-                .map(|(group, voter_groups)| (group, voter_groups.iter().copied().collect()))
-                .into(),
-        )
+        types.into_iter().collect()
     }
 }

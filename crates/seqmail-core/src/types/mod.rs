@@ -1,0 +1,13 @@
+//! Plain values that several layers share. The modules that give them meaning re-export them.
+
+mod node_hello;
+mod pacing;
+mod reducer_keys;
+mod send_error;
+mod voter_groups;
+
+pub use node_hello::NodeHello;
+pub use pacing::Pacing;
+pub use reducer_keys::{BLOCK_LENGTH, get_combiner_key, get_distributor_key};
+pub use send_error::SendError;
+pub use voter_groups::{VoterGroupMismatch, VoterGroups};
