@@ -89,7 +89,9 @@ impl Interceptor {
     /// Edits the parts separately, so that an edit leaves the lengths around it valid.
     fn intercept_peer_frame(&mut self, frame: Bytes) -> Bytes {
         // An edited `Hello` can make a client's frames pass for a peer's.
-        let Ok((header, floors, messages)) = decode_frame(&frame) else { return frame.clone() };
+        let Ok((header, floors, messages)) = decode_frame((&frame).into()) else {
+            return frame.clone();
+        };
         let is_general = self.traffic == Traffic::Peer;
         let (mut edited, mut floors) = (encode_value(&header), floors.to_vec());
         if is_general {
@@ -98,7 +100,7 @@ impl Interceptor {
         }
         edited.write_bytes(&floors);
         for (message, body) in messages.flatten() {
-            let (mut encoded, mut body) = (encode_value(&message), Vec::from(body));
+            let (mut encoded, mut body) = (encode_value(&message), body.to_vec());
             let variant = match &message {
                 PeerMessage::Replication { message, .. } => encode_value(message)[0],
                 PeerMessage::Lane(_) | PeerMessage::Table(_) | PeerMessage::Evidence(_) => {
@@ -173,5 +175,5 @@ impl Interceptor {
 }
 
 pub fn is_peer_frame(frame: &Bytes) -> bool {
-    decode_frame(frame).is_ok_and(|(.., mut messages)| messages.all(|result| result.is_ok()))
+    decode_frame(frame.into()).is_ok_and(|(.., mut messages)| messages.all(|result| result.is_ok()))
 }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-pub use crate::frame::{Frame, FramePart};
+pub use crate::frame::{Frame, FrameBytes};
 use crate::id::ConnectionId;
 
 /// The largest frame that a transport accepts. It holds the largest record: one turn's state and

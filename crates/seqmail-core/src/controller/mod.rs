@@ -217,7 +217,7 @@ impl Controller {
         {
             recipients.push(leader);
             let message = PeerMessage::Report { report: Box::new(report.clone()), recipients };
-            links.send(leader, message, vec![]);
+            links.send(leader, message);
         }
         let previous = self.reports.get(&report.node_id).map(|(previous, _)| previous);
         if report.join.is_some() && self.join_requesters.insert(report.node_id) {
@@ -322,10 +322,10 @@ impl Controller {
             match output {
                 Output::Send { recipient, message } => {
                     let generation = tables.get_generation();
-                    links.send(
+                    links.send_with_body(
                         recipient,
                         PeerMessage::Consensus { generation },
-                        vec![message.into()],
+                        |writer| writer.write_slice(&message),
                     )
                 }
                 Output::Persist { bytes, is_checkpoint } => {

@@ -184,7 +184,7 @@ impl Reporter {
             let recipients = targets.iter().copied().filter(is_reachable).collect();
             let message = PeerMessage::Report { report: Box::new(report.clone()), recipients };
             for controller in targets {
-                links.send(controller, message.clone(), vec![]);
+                links.send(controller, message.clone());
             }
             self.last_report = Some(report);
         }

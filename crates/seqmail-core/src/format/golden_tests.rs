@@ -126,7 +126,8 @@ impl Listing {
             Message { actor: ActorId { key, ..ACTOR }, payload: &BODY }.write(&mut body);
         }
         let mut builder = FrameBuilder::default();
-        builder.push(&PeerMessage::Lane(LaneMessage::Data { table_version: 2 }), vec![body.into()]);
+        let message = PeerMessage::Lane(LaneMessage::Data { table_version: 2 });
+        builder.push_with_body(&message, |writer| writer.write_slice(&body));
         let header = FrameHeader {
             join_version: 2,
             table_version: 3,

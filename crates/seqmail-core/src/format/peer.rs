@@ -4,9 +4,6 @@
 //! (`floors`), then any number of [`PeerMessage`]s, each followed by a length-prefixed body that is
 //! often empty.
 
-use std::mem;
-
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::client::Administration;
@@ -14,13 +11,10 @@ use super::codec::{Reader, Writer};
 use super::crash::CrashMessage;
 use super::handshake::NodeHello;
 use super::{DecodeError, append_value};
+use crate::frame::{Frame, FrameBytes, FrameWriter, Placeholder};
 use crate::id::{ActorId, Epoch, GroupId, Incarnation, Lsn, NodeId, Position, ShardId};
-use crate::io::{Frame, FramePart};
 use crate::placement::{LostRecords, Table, TableDelta};
 use crate::time::WallTime;
-
-/// Smaller bodies are copied into the frame; larger ones are referenced.
-const MIN_REFERENCED_BYTES: usize = 1024;
 
 /// Names one opening of a lane. Unique within the sender's process.
 pub(crate) type LaneId = u64;
@@ -329,61 +323,65 @@ impl ControlReport {
     }
 }
 
-/// Room for the acks of a node's lanes, which would otherwise grow the buffer several times.
-const INITIAL_TAIL_BYTES: usize = 256;
-
 /// Collects everything pending for one peer.
-#[derive(Default)]
 pub(crate) struct FrameBuilder {
-    parts: Vec<FramePart>,
-    tail: Vec<u8>,
-    length: usize,
+    writer: FrameWriter,
+    header: Placeholder,
     pub ack_bytes: usize,
+}
+
+impl Default for FrameBuilder {
+    fn default() -> Self {
+        let mut writer = FrameWriter::default();
+        Self { header: writer.add_placeholder(), writer, ack_bytes: 0 }
+    }
 }
 
 impl FrameBuilder {
     pub fn get_length(&self) -> usize {
-        self.length + self.tail.len()
+        self.writer.get_length()
     }
 
-    pub fn push(&mut self, message: &PeerMessage, body: Vec<FramePart>) {
-        let start = self.tail.len();
-        self.tail.reserve(if start == 0 { INITIAL_TAIL_BYTES } else { 0 });
-        append_value(&mut self.tail, message);
-        self.tail.write_length(body.iter().map(FramePart::get_length).sum());
+    pub fn push(&mut self, message: &PeerMessage) {
+        let start = self.get_length();
+        self.writer.write_encoded(|bytes| {
+            append_value(bytes, message);
+            bytes.write_length(0);
+        });
         if let PeerMessage::Lane(LaneMessage::Ack { .. })
         | PeerMessage::Replication { message: ReplicationMessage::Durable { .. }, .. } = message
         {
-            self.ack_bytes += self.tail.len() - start;
-        }
-        for mut part in body {
-            if part.get_length() < MIN_REFERENCED_BYTES {
-                part.consume_bytes(usize::MAX, |bytes| self.tail.extend_from_slice(bytes));
-            } else {
-                self.length += self.tail.len() + part.get_length();
-                self.parts.extend([mem::take(&mut self.tail).into(), part]);
-            }
+            self.ack_bytes += self.get_length() - start;
         }
     }
 
-    pub fn finish(&mut self, header: &FrameHeader, floors: &[u8]) -> Frame {
-        let Self { mut parts, tail, .. } = mem::take(self);
-        let mut head = Vec::with_capacity(size_of::<FrameHeader>() + floors.len() + 8);
-        append_value(&mut head, header);
-        head.write_bytes(floors);
-        parts.insert(0, head.into());
-        parts.push(tail.into());
-        parts.retain(|part| part.get_length() > 0);
-        Frame { parts }
+    pub fn push_with_body(
+        &mut self,
+        message: &PeerMessage,
+        write_body: impl FnOnce(&mut FrameWriter),
+    ) {
+        self.writer.write_encoded(|bytes| append_value(bytes, message));
+        let (placeholder, start) = (self.writer.add_placeholder(), self.get_length());
+        write_body(&mut self.writer);
+        let length = self.get_length() - start;
+        self.writer.fill_placeholder(placeholder, |bytes| bytes.write_length(length));
+    }
+
+    pub fn finish(mut self, header: &FrameHeader, floors: &[u8]) -> Frame {
+        self.writer.fill_placeholder(self.header, |bytes| {
+            append_value(bytes, header);
+            bytes.write_bytes(floors);
+        });
+        self.writer.finish()
     }
 }
 
 /// Splits a frame into its header, its floors and its messages, and stops after the first error. Messages are
 /// decoded one at a time, because a list of the shortest ones would take 48 times the frame's size.
 pub fn decode_frame(
-    frame: &Bytes,
-) -> Result<(FrameHeader, &[u8], impl Iterator<Item = DecodedMessage>), DecodeError> {
-    let mut reader = Reader::new(frame);
+    frame: FrameBytes<'_>,
+) -> Result<(FrameHeader, &[u8], impl Iterator<Item = DecodedMessage<'_>>), DecodeError> {
+    let mut reader = Reader::new(frame.as_slice());
     let (header, floors) = (reader.read_value()?, reader.read_bytes()?);
     let mut remaining = Some(reader);
     let messages = std::iter::from_fn(move || {
@@ -397,7 +395,7 @@ pub fn decode_frame(
 }
 
 /// The body refers into its frame.
-type DecodedMessage = Result<(PeerMessage, Bytes), DecodeError>;
+pub type DecodedMessage<'a> = Result<(PeerMessage, FrameBytes<'a>), DecodeError>;
 
 #[cfg(test)]
 mod tests {
@@ -406,10 +404,10 @@ mod tests {
     #[test]
     fn messages_are_decoded_one_at_a_time_up_to_the_first_error() {
         let mut builder = FrameBuilder::default();
-        builder.push(&PeerMessage::Consensus { generation: 0 }, vec![]);
+        builder.push(&PeerMessage::Consensus { generation: 0 });
         let valid = builder.finish(&FrameHeader::default(), &[]).into_bytes();
-        let frame = Bytes::from([&valid[..], &[0xff; 100]].concat());
-        let (.., messages) = decode_frame(&frame).unwrap();
+        let frame = [&valid[..], &[0xff; 100]].concat();
+        let (.., messages) = decode_frame(frame[..].into()).unwrap();
         assert_eq!(messages.map(|result| result.is_ok()).collect::<Vec<_>>(), [true, false]);
     }
 }

@@ -2,8 +2,7 @@
 
 use std::mem;
 
-use crate::format::peer::{FrameBuilder, PeerMessage};
-use crate::io::FramePart;
+use crate::format::peer::FrameBuilder;
 
 /// Usually one frame. A reset loses the frame in transit, so a long backlog becomes several.
 #[derive(Default)]
@@ -18,13 +17,13 @@ impl FrameBatch {
         self.full_bytes + self.open.get_length()
     }
 
-    /// Starts another frame if the last one has `max_bytes`.
-    pub fn push(&mut self, message: &PeerMessage, body: Vec<FramePart>, max_bytes: usize) {
+    /// Returns the frame for the next message: another one if the last has `max_bytes`.
+    pub fn open_frame(&mut self, max_bytes: usize) -> &mut FrameBuilder {
         if self.open.get_length() >= max_bytes {
             self.full_bytes += self.open.get_length();
             self.full.push(mem::take(&mut self.open));
         }
-        self.open.push(message, body);
+        &mut self.open
     }
 
     /// Returns at least one frame.

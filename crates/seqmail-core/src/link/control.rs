@@ -9,9 +9,8 @@ use std::mem;
 use std::time::Duration;
 
 use super::IDLE_TIMEOUT;
-use crate::format::peer::{FrameBuilder, PeerMessage};
+use crate::format::peer::FrameBuilder;
 use crate::id::{ConnectionId, NodeId};
-use crate::io::FramePart;
 use crate::time::Instant;
 
 /// The receiver replies this many times within the sender's timeout.
@@ -63,9 +62,10 @@ impl ControlChannels {
         self.outbound.contains_key(&peer)
     }
 
-    pub fn send(&mut self, peer: NodeId, message: &PeerMessage, body: Vec<FramePart>) {
-        self.outbound.entry(peer).or_default().builder.push(message, body);
+    /// Returns the frame for the next message to `peer`.
+    pub fn open_frame(&mut self, peer: NodeId) -> &mut FrameBuilder {
         self.due.insert(peer);
+        &mut self.outbound.entry(peer).or_default().builder
     }
 
     pub fn handle_dial(&mut self, peer: NodeId, connection: ConnectionId) {

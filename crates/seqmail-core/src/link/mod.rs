@@ -32,8 +32,9 @@ use crate::config::NodeConfig;
 use crate::format::code::NodeCode;
 use crate::format::handshake::{Hello, NodeHello};
 use crate::format::peer::{FrameBuilder, FrameHeader, PeerMessage};
+use crate::frame::FrameWriter;
 use crate::id::{ConnectionId, CreationId, Incarnation, NodeId};
-use crate::io::{Frame, FramePart, NetworkCommand};
+use crate::io::{Frame, NetworkCommand};
 use crate::placement::Table;
 use crate::status::LinkTraffic;
 use crate::time::Instant;
@@ -287,24 +288,42 @@ impl Links {
         })
     }
 
-    pub fn send(&mut self, peer: NodeId, message: PeerMessage, body: Vec<FramePart>) {
-        if message.is_control() && (self.control.is_in_use(peer) || self.is_congested(peer)) {
-            return self.control.send(peer, &message, body);
-        } else if peer != self.node_id {
-            self.due.insert(peer);
+    pub fn send(&mut self, peer: NodeId, message: PeerMessage) {
+        match self.open_due_frame(peer, &message) {
+            Some(builder) => builder.push(&message),
+            None => self.loopback.push_back((message, Bytes::new())),
         }
-        self.send_with_next_frame(peer, message, body);
+    }
+
+    pub fn send_with_body(
+        &mut self,
+        peer: NodeId,
+        message: PeerMessage,
+        write_body: impl FnOnce(&mut FrameWriter),
+    ) {
+        match self.open_due_frame(peer, &message) {
+            Some(builder) => builder.push_with_body(&message, write_body),
+            None => self.send_to_self(message, write_body),
+        }
     }
 
     pub fn send_to_partners(&mut self, message: &PeerMessage) {
         for peer in self.partners.clone() {
-            self.send(peer, message.clone(), vec![]);
+            self.send(peer, message.clone());
         }
     }
 
     /// Queues a message that no commit waits for. On a busy node it causes no frame of its own.
-    pub fn send_in_background(&mut self, peer: NodeId, message: PeerMessage, body: Vec<FramePart>) {
-        self.send_with_next_frame(peer, message, body);
+    pub fn send_in_background(
+        &mut self,
+        peer: NodeId,
+        message: PeerMessage,
+        write_body: impl FnOnce(&mut FrameWriter),
+    ) {
+        match self.open_frame(peer) {
+            Some(builder) => builder.push_with_body(&message, write_body),
+            None => self.send_to_self(message, write_body),
+        }
         if self.get_backlog(peer) > self.max_deferred_bytes {
             self.due.insert(peer);
         }
@@ -312,7 +331,7 @@ impl Links {
 
     /// Queues a message whose frame waits for the pacer, unless another leaves first.
     pub fn send_paced(&mut self, peer: NodeId, message: PeerMessage) {
-        self.send_with_next_frame(peer, message, vec![]);
+        self.send_with_next_frame(peer, message);
         self.request_paced_frame(peer);
     }
 
@@ -330,17 +349,33 @@ impl Links {
     }
 
     /// Queues a message that causes no socket write of its own before the next heartbeat.
-    pub fn send_with_next_frame(
-        &mut self,
-        peer: NodeId,
-        message: PeerMessage,
-        body: Vec<FramePart>,
-    ) {
-        if peer == self.node_id {
-            self.loopback.push_back((message, Frame { parts: body }.into_bytes()));
-        } else {
-            self.links.entry(peer).or_default().batch.push(&message, body, self.part_bytes);
+    pub fn send_with_next_frame(&mut self, peer: NodeId, message: PeerMessage) {
+        match self.open_frame(peer) {
+            Some(builder) => builder.push(&message),
+            None => self.loopback.push_back((message, Bytes::new())),
         }
+    }
+
+    fn send_to_self(&mut self, message: PeerMessage, write_body: impl FnOnce(&mut FrameWriter)) {
+        let mut writer = FrameWriter::default();
+        write_body(&mut writer);
+        self.loopback.push_back((message, writer.finish().into_bytes()));
+    }
+
+    /// Returns the frame for the next message to `peer`, unless that is this node.
+    fn open_frame(&mut self, peer: NodeId) -> Option<&mut FrameBuilder> {
+        (peer != self.node_id)
+            .then(|| self.links.entry(peer).or_default().batch.open_frame(self.part_bytes))
+    }
+
+    /// Like `open_frame`, and makes the frame leave at the next flush.
+    fn open_due_frame(&mut self, peer: NodeId, message: &PeerMessage) -> Option<&mut FrameBuilder> {
+        if message.is_control() && (self.control.is_in_use(peer) || self.is_congested(peer)) {
+            return Some(self.control.open_frame(peer));
+        } else if peer != self.node_id {
+            self.due.insert(peer);
+        }
+        self.open_frame(peer)
     }
 
     pub fn send_to_client(&mut self, connection: ConnectionId, frame: Vec<u8>) {
@@ -546,7 +581,7 @@ impl Links {
     fn send_peer_frame(
         &mut self,
         connection: ConnectionId,
-        mut builder: FrameBuilder,
+        builder: FrameBuilder,
         header: &FrameHeader,
         floors: &[u8],
     ) -> usize {

@@ -8,6 +8,7 @@ use bytes::Bytes;
 
 use super::Node;
 use crate::format::DecodeError;
+use crate::frame::FrameBytes;
 use crate::id::ConnectionId;
 
 /// Bounds a connection's unsent responses plus what its requests have copied in this tick.
@@ -30,7 +31,7 @@ impl Node {
     pub(super) fn receive_client_frame(
         &mut self,
         connection: ConnectionId,
-        frame: Bytes,
+        frame: FrameBytes<'_>,
     ) -> Result<(), DecodeError> {
         let has_deferred_frame =
             self.client_queues.get(&connection).is_some_and(|queue| !queue.frames.is_empty());
@@ -39,7 +40,7 @@ impl Node {
         }
         let queue = self.client_queues.entry(connection).or_default();
         queue.deferred_bytes += frame.len() + FRAME_OVERHEAD_BYTES;
-        queue.frames.push_back(frame);
+        queue.frames.push_back(frame.to_bytes());
         if queue.deferred_bytes > MAX_DEFERRED_BYTES && queue.frames.len() > 1 {
             return Err(DecodeError("the client does not read its responses"));
         }

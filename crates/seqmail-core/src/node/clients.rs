@@ -132,7 +132,7 @@ impl Node {
         let controllers = self.tables.table.iter().flat_map(|table| &table.controllers);
         let node_id = self.config.node_id;
         for controller in controllers.copied().chain([node_id]).collect::<BTreeSet<_>>() {
-            self.links.send(controller, PeerMessage::Administer(request.clone()), vec![]);
+            self.links.send(controller, PeerMessage::Administer(request.clone()));
         }
     }
 

@@ -106,7 +106,7 @@ impl Node {
         match message {
             ClockMessage::Request { sent_at } => {
                 let reply = ClockMessage::Reply { sent_at, wall_time: self.wall_time };
-                self.links.send(peer, PeerMessage::Clock(reply), vec![]);
+                self.links.send(peer, PeerMessage::Clock(reply));
             }
             ClockMessage::Stepped => self.clocks.discard_sample(peer),
             ClockMessage::Reply { sent_at, wall_time } => {
@@ -140,7 +140,7 @@ impl Node {
                 if now >= clock.next_request_at {
                     clock.next_request_at = now + RETRY_INTERVAL;
                     let request = ClockMessage::Request { sent_at: now.0 };
-                    links.send(peer, PeerMessage::Clock(request), vec![]);
+                    links.send(peer, PeerMessage::Clock(request));
                 }
             }
             if let Some((_, log)) = local.get_host() {

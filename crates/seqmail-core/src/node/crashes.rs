@@ -88,7 +88,7 @@ impl Crashes {
     ) {
         let message = self.build_message(|crash| table.shard_map.get_shard(crash.actor) == shard);
         if !message.crashes.is_empty() || !message.cleared.is_empty() {
-            links.send(peer, PeerMessage::Crashes(message), vec![]);
+            links.send(peer, PeerMessage::Crashes(message));
         }
     }
 
@@ -154,7 +154,7 @@ impl Node {
         }
         if !cleared.is_empty() {
             let reply = CrashMessage { code_id, crashes: Vec::new(), cleared };
-            self.links.send(peer, PeerMessage::Crashes(reply), vec![]);
+            self.links.send(peer, PeerMessage::Crashes(reply));
         }
     }
 
@@ -313,7 +313,7 @@ impl Node {
         }
         for (peer, message) in messages {
             let message = CrashMessage { code_id: code_id.clone(), ..message };
-            self.links.send(peer, PeerMessage::Crashes(message), vec![]);
+            self.links.send(peer, PeerMessage::Crashes(message));
         }
     }
 

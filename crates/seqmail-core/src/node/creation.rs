@@ -1,12 +1,12 @@
 //! A node's creation, and how it gets its first table.
 
-use bytes::Bytes;
-
 use super::Node;
 use super::peers::depends_on_shards;
 use crate::creation_check::CreationConflict;
 use crate::format::DecodeError;
-use crate::format::peer::{FrameHeader, PeerMessage, ReplicationMessage, TableMessage};
+use crate::format::peer::{
+    DecodedMessage, FrameHeader, PeerMessage, ReplicationMessage, TableMessage,
+};
 use crate::id::{CreationId, NodeId};
 use crate::placement::Table;
 
@@ -32,11 +32,11 @@ impl Node {
     }
 
     /// A node without a table may have peers of any creation, so it takes nothing else from them.
-    pub(super) fn fetch_first_table(
+    pub(super) fn fetch_first_table<'a>(
         &mut self,
         peer: NodeId,
         header: &FrameHeader,
-        messages: impl Iterator<Item = Result<(PeerMessage, Bytes), DecodeError>>,
+        messages: impl Iterator<Item = DecodedMessage<'a>>,
     ) -> Result<(), DecodeError> {
         for result in messages {
             let (message, body) = result?;

@@ -28,7 +28,7 @@ impl Node {
         self.schedule.handle_flush(now, self.is_busy());
         loop {
             while let Some((message, body)) = self.links.loopback.pop_front() {
-                let result = self.handle_peer_message(self.config.node_id, message, body);
+                let result = self.handle_peer_message(self.config.node_id, message, (&body).into());
                 result.expect("a node's messages to itself are well formed");
             }
             self.controller.flush(

@@ -121,7 +121,8 @@ impl Node {
             let DeferredAck { peer, shard, epoch, position } = ack;
             let message = ReplicationMessage::Durable { position };
             let message = PeerMessage::Replication { shard, epoch, message };
-            self.handle_peer_message(peer, message, Bytes::new()).expect("an ack has no body");
+            self.handle_peer_message(peer, message, (&Bytes::new()).into())
+                .expect("an ack has no body");
         }
     }
 }

@@ -60,7 +60,7 @@ use crate::format::client::RequestId;
 use crate::format::code::NodeCode;
 use crate::format::handshake::{Hello, NodeHello};
 use crate::id::{ConnectionId, Epoch, NodeId, ShardId, Slot};
-use crate::io::{NetworkCommand, NetworkEvent};
+use crate::io::{FrameBytes, NetworkCommand, NetworkEvent};
 use crate::journal::JournalWrite;
 use crate::link::{LinkEvent, Links, Origin};
 use crate::outbox::Outbox;
@@ -265,21 +265,23 @@ impl Node {
             NetworkEvent::Receiving { connection } => links.handle_receiving(*now, connection),
             NetworkEvent::Closed { connection, reason } => links.handle_closed(connection, &reason),
             NetworkEvent::Received { connection, frame } => {
-                let result = match links.identify_frame(
-                    *now,
-                    connection,
-                    &frame,
-                    self.tables.table.as_ref(),
-                ) {
-                    Some(Origin::Peer(peer)) => self.handle_peer_frame(peer, &frame),
-                    Some(Origin::Control(peer)) => self.handle_control_frame(peer, &frame),
-                    Some(Origin::Client) => self.receive_client_frame(connection, frame),
-                    None => Ok(()),
-                };
-                if let Err(error) = result {
-                    self.reject_connection(connection, error);
-                }
+                return self.handle_frame(connection, (&frame).into());
             }
+        }
+        self.handle_link_events();
+    }
+
+    /// Like [`NetworkEvent::Received`], for a frame that may be in a buffer of the transport.
+    pub fn handle_frame(&mut self, connection: ConnectionId, frame: FrameBytes<'_>) {
+        let table = self.tables.table.as_ref();
+        let result = match self.links.identify_frame(self.now, connection, &frame, table) {
+            Some(Origin::Peer(peer)) => self.handle_peer_frame(peer, frame),
+            Some(Origin::Control(peer)) => self.handle_control_frame(peer, frame),
+            Some(Origin::Client) => self.receive_client_frame(connection, frame),
+            None => Ok(()),
+        };
+        if let Err(error) = result {
+            self.reject_connection(connection, error);
         }
         self.handle_link_events();
     }

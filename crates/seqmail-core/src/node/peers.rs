@@ -8,8 +8,10 @@ use super::loan::DeferredAck;
 use crate::format::DecodeError;
 use crate::format::data::visit_sections;
 use crate::format::peer::{
-    EvidenceMessage, FrameHeader, LaneMessage, PeerMessage, ReplicationMessage, decode_frame,
+    DecodedMessage, EvidenceMessage, FrameHeader, LaneMessage, PeerMessage, ReplicationMessage,
+    decode_frame,
 };
+use crate::frame::FrameBytes;
 use crate::id::{Epoch, NodeId, ShardId};
 use crate::placement::get_generation;
 
@@ -17,7 +19,7 @@ impl Node {
     pub(super) fn handle_peer_frame(
         &mut self,
         peer: NodeId,
-        frame: &Bytes,
+        frame: FrameBytes<'_>,
     ) -> Result<(), DecodeError> {
         let (header, floors, messages) = decode_frame(frame)?;
         self.meter.count_frame(floors);
@@ -42,7 +44,7 @@ impl Node {
     pub(super) fn handle_control_frame(
         &mut self,
         peer: NodeId,
-        frame: &Bytes,
+        frame: FrameBytes<'_>,
     ) -> Result<(), DecodeError> {
         let (header, floors, messages) = decode_frame(frame)?;
         if !floors.is_empty() {
@@ -60,11 +62,11 @@ impl Node {
         self.handle_frame_messages(peer, &header, messages, false)
     }
 
-    fn handle_frame_messages(
+    fn handle_frame_messages<'a>(
         &mut self,
         peer: NodeId,
         header: &FrameHeader,
-        messages: impl Iterator<Item = Result<(PeerMessage, Bytes), DecodeError>>,
+        messages: impl Iterator<Item = DecodedMessage<'a>>,
         is_fenced: bool,
     ) -> Result<(), DecodeError> {
         self.controller.observe_version(header.table_version, &self.tables);
@@ -106,12 +108,12 @@ impl Node {
         &mut self,
         peer: NodeId,
         message: PeerMessage,
-        body: Bytes,
+        body: FrameBytes<'_>,
     ) -> Result<(), DecodeError> {
         self.meter.count_message(&message);
         match message {
             PeerMessage::Lane(LaneMessage::Data { table_version }) => {
-                self.receive_data(peer, table_version, &body)?
+                self.receive_data(peer, table_version, body)?
             }
             PeerMessage::Lane(LaneMessage::Open { shard, primary_epoch, lane_id }) => {
                 if let Some((host, _)) = self
@@ -134,7 +136,7 @@ impl Node {
             PeerMessage::Lane(LaneMessage::Wait(message)) => self.route_wait_message(*message),
             PeerMessage::Lane(message) => self.outbox.handle_message(self.now, peer, message),
             PeerMessage::Replication { shard, epoch, message } => {
-                self.handle_replication_message(peer, shard, epoch, message, body)?
+                self.handle_replication_message(peer, shard, epoch, message, body.to_bytes())?
             }
             PeerMessage::Pacing(message) => self.handle_pacing_message(peer, message),
             PeerMessage::Table(message) => {
@@ -246,11 +248,12 @@ impl Node {
         &mut self,
         peer: NodeId,
         table_version: u64,
-        data: &Bytes,
+        data: FrameBytes<'_>,
     ) -> Result<(), DecodeError> {
         let now = self.now;
         self.schedule.handle_data(now, peer);
-        visit_sections(data, |section| {
+        let data = data.to_bytes();
+        visit_sections(&data, |section| {
             self.received_count += u64::from(section.delivery_count);
             let body = data.clone();
             self.shards.update_host(section.shard, move |host, _| {

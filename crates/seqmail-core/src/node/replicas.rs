@@ -2,6 +2,7 @@
 
 use super::Node;
 use crate::format::peer::{EvidenceMessage, PeerMessage};
+use crate::frame::FrameWriter;
 use crate::id::ShardId;
 use crate::image::ShardLog;
 use crate::replication::{Effect, Replica, Transmit};
@@ -52,7 +53,7 @@ impl Node {
                 Effect::DiscardCopyFragments => self.storage.discard_received_copy(shard),
                 Effect::StoreFloor { witness, position } => {
                     let message = EvidenceMessage::StoreFloor { shard, position };
-                    self.links.send(witness, PeerMessage::Evidence(message), vec![]);
+                    self.links.send(witness, PeerMessage::Evidence(message));
                 }
                 Effect::Committed(position) => self.evidence.floors.record_commit(shard, position),
                 Effect::CommitLatency(times) => {
@@ -104,12 +105,15 @@ impl Node {
     fn send_transmit(&mut self, shard: ShardId, transmit: Transmit) {
         let Transmit { peer, epoch, message, body, is_background } = transmit;
         self.evidence.attach_floors(peer, &message);
-        let body = body.into_iter().map(Into::into).collect();
         let message = PeerMessage::Replication { shard, epoch, message };
+        let write_body =
+            |writer: &mut FrameWriter| body.iter().for_each(|part| writer.write_shared(part));
         if is_background {
-            self.links.send_in_background(peer, message, body);
+            self.links.send_in_background(peer, message, write_body);
+        } else if body.is_empty() {
+            self.links.send(peer, message);
         } else {
-            self.links.send(peer, message, body);
+            self.links.send_with_body(peer, message, write_body);
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Builds the data message for one peer: a section for each lane, then each payload once.
 
-use std::{mem, ptr};
+use std::ptr;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -14,7 +14,7 @@ use crate::format::data::{
 use crate::format::message::DELIVERY_OVERHEAD_BYTES;
 use crate::format::peer::LaneId;
 use crate::format::tag::TagCodec;
-use crate::frame::{BufferRange, FramePart, ScatteredBytes};
+use crate::frame::{BufferRange, FrameWriter};
 use crate::id::ShardId;
 use crate::metrics::{Work, WorkCounts};
 use crate::prefetch::prefetch_line;
@@ -128,15 +128,15 @@ impl DataMessageWriter {
         }
     }
 
-    /// Returns `None` if there is no delivery.
-    pub fn finish_message(&mut self) -> Option<Vec<FramePart>> {
-        if self.ranges.is_empty() {
-            return None;
-        }
+    /// Whether there is no delivery.
+    pub fn is_empty(&self) -> bool {
+        self.ranges.is_empty()
+    }
+
+    pub fn finish_message(&mut self, frame: &mut FrameWriter) {
         finish_sections(&mut self.sections, &self.message_offsets);
-        let (chunks, length) = (mem::take(&mut self.chunks), self.message_bytes as usize);
-        let messages = ScatteredBytes::new(chunks, self.ranges.clone(), length);
-        Some(vec![self.sections.clone().into(), FramePart::Scattered(messages)])
+        frame.write_slice(&self.sections);
+        frame.write_ranges(self.chunks.drain(..), self.ranges.iter().copied());
     }
 
     /// Returns the chunk's index in `chunks`.

@@ -236,7 +236,7 @@ impl Outbox {
             }
             let window_bytes = self.limits.get_min_window_bytes();
             if let Some(open) = lane.open_if_closed(shard, &mut self.last_lane_id, window_bytes) {
-                links.send(peer, PeerMessage::Lane(open), vec![]);
+                links.send(peer, PeerMessage::Lane(open));
             }
             lane.write_section(shard, &mut self.writer, self.limits.part_bytes, &mut self.chunks);
             self.schedule_lane(shard);

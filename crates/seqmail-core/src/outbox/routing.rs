@@ -171,7 +171,7 @@ impl Outbox {
             assert_eq!(lane.get_peer(), Some(peer), "the route to shard {shard} is outdated");
             if let Some(open) = lane.open_if_closed(shard, &mut self.last_lane_id, min_window_bytes)
             {
-                links.send(peer, PeerMessage::Lane(open), vec![]);
+                links.send(peer, PeerMessage::Lane(open));
             }
             let cost = get_cost(segment.message_count, segment.delivery_count);
             if lane.push_segment(chunk, segment_index, segment.delivery_count, first_message, cost)
@@ -184,9 +184,11 @@ impl Outbox {
 
     /// Sends the writer's data message. Returns false if it has no delivery.
     pub(super) fn send_message(&mut self, peer: NodeId, links: &mut Links) -> bool {
-        let Some(data) = self.writer.finish_message() else { return false };
-        let table_version = self.table_version;
-        links.send(peer, PeerMessage::Lane(LaneMessage::Data { table_version }), data);
+        if self.writer.is_empty() {
+            return false;
+        }
+        let message = PeerMessage::Lane(LaneMessage::Data { table_version: self.table_version });
+        links.send_with_body(peer, message, |frame| self.writer.finish_message(frame));
         true
     }
 

@@ -14,7 +14,7 @@ use crate::format::data::RunForm;
 use crate::format::message::{DELIVERY_OVERHEAD_BYTES, Message};
 use crate::format::peer::{Hold, LaneMessage};
 use crate::format::tag::{DeliveryKind, DeliveryTag};
-use crate::frame::{Frame, FramePart};
+use crate::frame::FrameWriter;
 use crate::id::{ActorId, Epoch, NodeId, RecordIndex, SequenceNumber, ShardId};
 use crate::image::ChunkId;
 use crate::io::MAX_FRAME_BYTES;
@@ -181,14 +181,11 @@ fn message_has_only_the_chunks_that_it_refers_to() {
             section.write_run(&deliveries[index..][..1], &mut fixture.chunks);
         }
         section.finish();
-        let messages = Frame { parts: writer.finish_message().unwrap().split_off(1) };
+        let messages = finish_messages(&mut writer);
         let get_message = |index: usize| -> Bytes {
             fixture.chunks.get_bytes(deliveries[index].chunk).slice(..HEADER_BYTES + index)
         };
-        assert_eq!(
-            messages.into_bytes(),
-            [get_message(indexes[0]), get_message(indexes[1])].concat()
-        );
+        assert_eq!(messages, [get_message(indexes[0]), get_message(indexes[1])].concat());
     }
 }
 
@@ -205,8 +202,7 @@ fn multicast_bytes_are_linear_in_message_length_plus_recipient_count() {
             while lane.can_send() {
                 writer.start_message();
                 lane.write_section(ShardId(0), &mut writer, PART_BYTES, &mut fixture.chunks);
-                let message_bytes =
-                    writer.finish_message().unwrap().last().map_or(0, FramePart::get_length);
+                let message_bytes = finish_messages(&mut writer).len();
                 let in_flight_bytes = lane.get_queued_bytes() - lane.get_unsent_bytes();
                 assert!(message_bytes <= in_flight_bytes, "the window is charged for each copy");
                 total_bytes += message_bytes;
@@ -329,4 +325,17 @@ fn planted_bugs_are_caught() {
     use crate::planted_bugs::PlantedBug;
     PlantedBug::AcknowledgementOfOldLane
         .assert_caught_by(ack_counts_only_for_its_own_opening_of_the_lane);
+}
+
+/// Returns what follows the sections and the offsets in the writer's data message.
+fn finish_messages(writer: &mut DataMessageWriter) -> Bytes {
+    let mut frame = FrameWriter::default();
+    writer.finish_message(&mut frame);
+    let body = frame.finish().into_bytes();
+    let mut reader = crate::format::codec::Reader::new(&body);
+    for item_bytes in [1, 4] {
+        let item_count = reader.read_u32().unwrap();
+        reader.read_exact(item_count as usize * item_bytes).unwrap();
+    }
+    body.slice(reader.get_offset()..)
 }

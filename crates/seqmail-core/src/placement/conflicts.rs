@@ -171,7 +171,7 @@ impl Conflicts {
         }) {
             for &controller in &table.controllers {
                 let message = PeerMessage::Table(TableMessage::Rejected { version });
-                links.send(controller, message, vec![]);
+                links.send(controller, message);
             }
         }
         if self.iter_generations().next().is_none()
@@ -186,7 +186,7 @@ impl Conflicts {
             if !table.recovery.conflicting_generations.contains(other) {
                 for &controller in &table.controllers {
                     let request = Administration::RecordConflict(report.clone());
-                    links.send(controller, PeerMessage::Administer(request), vec![]);
+                    links.send(controller, PeerMessage::Administer(request));
                 }
             }
         }
@@ -204,7 +204,7 @@ impl Conflicts {
             };
             for &peer in &peers {
                 let request = Administration::RecordConflict(report.clone());
-                links.send(peer, PeerMessage::Administer(request), vec![]);
+                links.send(peer, PeerMessage::Administer(request));
             }
         }
     }

@@ -157,7 +157,7 @@ impl TableCopy {
         }
         let timeout = PULL_TIMEOUT_PER_SEED * config.seed_addresses.len() as u32;
         self.pull = Some((peer_version, now + timeout.max(MIN_PULL_TIMEOUT)));
-        links.send(peer, PeerMessage::Table(TableMessage::Request { known_version }), vec![]);
+        links.send(peer, PeerMessage::Table(TableMessage::Request { known_version }));
     }
 
     pub fn handle_message(
@@ -183,7 +183,7 @@ impl TableCopy {
                     && let Some(table) = &self.table
                 {
                     let message = TableMessage::Full(Box::new(table.clone()));
-                    links.send(peer, PeerMessage::Table(message), vec![]);
+                    links.send(peer, PeerMessage::Table(message));
                 }
             }
         }
@@ -197,11 +197,7 @@ impl TableCopy {
         if !self.send_deltas(peer, known_version, MAX_SPECULATIVE_ENTRY_COUNT, links)
             && !self.send_deltas(peer, version - 1, usize::MAX, links)
         {
-            links.send(
-                peer,
-                PeerMessage::Table(TableMessage::Request { known_version: version }),
-                vec![],
-            );
+            links.send(peer, PeerMessage::Table(TableMessage::Request { known_version: version }));
         }
         links.get_link_mut(peer).table_version = known_version.max(version);
     }
@@ -290,11 +286,7 @@ impl TableCopy {
             return false;
         };
         for delta in deltas {
-            links.send(
-                peer,
-                PeerMessage::Table(TableMessage::Delta(Box::new(delta.clone()))),
-                vec![],
-            );
+            links.send(peer, PeerMessage::Table(TableMessage::Delta(Box::new(delta.clone()))));
         }
         true
     }

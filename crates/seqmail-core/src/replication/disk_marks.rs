@@ -38,7 +38,7 @@ impl DiskMarks {
             self.partner_marks.insert(peer, (mark, hello.incarnation))
             && incarnation != hello.incarnation
         {
-            links.send(peer, PeerMessage::Evidence(EvidenceMessage::Observed(previous)), vec![]);
+            links.send(peer, PeerMessage::Evidence(EvidenceMessage::Observed(previous)));
         }
     }
 
@@ -58,7 +58,7 @@ impl DiskMarks {
         self.partner_marks.retain(|&peer, &mut (mark, incarnation)| {
             let hello = links.get_link(peer).and_then(|link| link.get_hello());
             if hello.is_some_and(|hello| hello.incarnation != incarnation) {
-                links.send(peer, PeerMessage::Evidence(EvidenceMessage::Observed(mark)), vec![]);
+                links.send(peer, PeerMessage::Evidence(EvidenceMessage::Observed(mark)));
                 return false;
             }
             table.members.contains_key(&peer)
@@ -76,7 +76,7 @@ impl DiskMarks {
         let informed_partners = mem::replace(&mut self.informed_partners, partners.collect());
         for &peer in self.informed_partners.difference(&informed_partners) {
             let message = PeerMessage::Evidence(EvidenceMessage::Synced(mark));
-            links.send_with_next_frame(peer, message, vec![]);
+            links.send_with_next_frame(peer, message);
         }
     }
 }

@@ -107,7 +107,7 @@ impl Evidence {
             && storage.is_durable(lsn)
         {
             let message = EvidenceMessage::FloorStored { shard, position };
-            links.send(primary, PeerMessage::Evidence(message), vec![]);
+            links.send(primary, PeerMessage::Evidence(message));
             self.unsynced_requests.pop_front();
         }
     }

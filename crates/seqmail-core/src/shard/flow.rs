@@ -65,7 +65,7 @@ impl FlowControl {
 
     pub fn send_messages(&mut self, links: &mut Links) {
         for (peer, message) in self.messages.drain(..) {
-            links.send(peer, PeerMessage::Lane(message), vec![]);
+            links.send(peer, PeerMessage::Lane(message));
         }
         self.rejected.drain(..).for_each(|peer| links.close_link(peer));
     }

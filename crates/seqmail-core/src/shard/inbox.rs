@@ -198,7 +198,7 @@ impl Inbox {
                 lane.unflushed_bytes = 0;
                 links.send_paced(peer, ack);
             } else {
-                links.send_with_next_frame(peer, ack, vec![]);
+                links.send_with_next_frame(peer, ack);
             }
             lane.update_congestion(&mut self.congested_count);
         }

@@ -112,7 +112,7 @@ pub(crate) fn capture_frame(
     destination: HostId,
     frame: &Bytes,
 ) -> impl Iterator<Item = CapturedMessage> {
-    let (.., messages) = decode_frame(frame).expect("a node's frames are well formed");
+    let (.., messages) = decode_frame(frame.into()).expect("a node's frames are well formed");
     messages.map(move |result| {
         let (message, body) = result.expect("a node's messages are well formed");
         let payloads = find_markers(&body).collect();

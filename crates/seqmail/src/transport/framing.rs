@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::mem;
 
 use bytes::Bytes;
-use seqmail_core::io::{CloseReason, Frame, FramePart, MAX_FRAME_BYTES};
+use seqmail_core::io::{CloseReason, Frame, MAX_FRAME_BYTES};
 
 use super::MAX_IDLE_CAPACITY;
 
@@ -15,25 +15,24 @@ const MAX_RESERVATION_BYTES: usize = 1 << 20;
 /// The outgoing frames of one connection, consumed as a byte stream.
 #[derive(Default)]
 pub struct FrameQueue {
-    pieces: VecDeque<Piece>,
-    /// The sum over the parts.
+    frames: VecDeque<Frame>,
+    /// The length of the first frame has been popped.
+    is_started: bool,
+    /// The sum over the frames.
     length: usize,
     drained_bytes: usize,
 }
 
 impl FrameQueue {
     pub fn push_frame(&mut self, frame: Frame) {
-        let frame_bytes = frame.get_length();
-        self.length += frame_bytes;
-        self.pieces.push_back(Piece::Header { frame_bytes });
-        self.pieces
-            .extend(frame.parts.into_iter().filter(|part| part.get_length() > 0).map(Piece::Part));
+        self.length += frame.get_length();
+        self.frames.push_back(frame);
     }
 
     /// No byte of `newer` has been popped.
     pub fn append(&mut self, mut newer: Self) {
         self.length += newer.length;
-        self.pieces.append(&mut newer.pieces);
+        self.frames.append(&mut newer.frames);
     }
 
     pub fn get_length(&self) -> usize {
@@ -41,45 +40,38 @@ impl FrameQueue {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.pieces.is_empty()
+        self.frames.is_empty()
     }
 
     /// Moves the next bytes of the stream to the start of `output`, and returns their number.
-    /// This is the only copy of an outgoing byte in user space: `output` is encrypted in place.
+    /// This is the only copy of an outgoing payload in user space: `output` is encrypted in place.
     pub fn pop_bytes(&mut self, output: &mut [u8]) -> Result<usize, CloseReason> {
         let mut offset = 0;
-        while let Some(piece) = self.pieces.front_mut() {
-            let free = &mut output[offset..];
-            match piece {
-                &mut Piece::Header { frame_bytes } if free.len() >= HEADER_BYTES => {
-                    check_frame_length(frame_bytes)
-                        .inspect_err(|reason| tracing::error!(?reason, "cannot send a frame"))?;
-                    free[..HEADER_BYTES].copy_from_slice(&(frame_bytes as u32).to_le_bytes());
-                    offset += HEADER_BYTES;
-                    self.pieces.pop_front();
-                }
-                Piece::Part(part) if !free.is_empty() => {
-                    let start = offset;
-                    part.consume_bytes(free.len(), |bytes| {
-                        output[offset..][..bytes.len()].copy_from_slice(bytes);
-                        offset += bytes.len();
-                    });
-                    self.length -= offset - start;
-                    self.drained_bytes += offset - start;
-                    if part.get_length() == 0 {
-                        self.pieces.pop_front();
-                    }
-                }
-                _ => break,
+        while let Some(frame) = self.frames.front_mut() {
+            if !self.is_started {
+                let Some(header) = output[offset..].first_chunk_mut() else { break };
+                check_frame_length(frame.get_length())
+                    .inspect_err(|reason| tracing::error!(?reason, "cannot send a frame"))?;
+                *header = (frame.get_length() as u32).to_le_bytes();
+                (offset, self.is_started) = (offset + HEADER_BYTES, true);
             }
+            let byte_count = frame.pop_bytes(&mut output[offset..]);
+            offset += byte_count;
+            self.length -= byte_count;
+            self.drained_bytes += byte_count;
+            if frame.get_length() > 0 {
+                break;
+            }
+            self.is_started = false;
+            self.frames.pop_front();
         }
         Ok(offset)
     }
 
     /// The frame bytes, headers excluded, that were popped since the last call.
     pub fn take_drained_bytes(&mut self) -> usize {
-        if self.pieces.is_empty() {
-            self.pieces.shrink_to(MAX_IDLE_CAPACITY);
+        if self.frames.is_empty() {
+            self.frames.shrink_to(MAX_IDLE_CAPACITY);
         }
         mem::take(&mut self.drained_bytes)
     }
@@ -126,14 +118,6 @@ impl FrameDecoder {
     }
 }
 
-enum Piece {
-    Header {
-        frame_bytes: usize,
-    },
-    /// Never empty.
-    Part(FramePart),
-}
-
 fn take_prefix<'a>(input: &mut &'a [u8], max_bytes: usize) -> &'a [u8] {
     let prefix;
     (prefix, *input) = input.split_at(max_bytes.min(input.len()));
@@ -173,7 +157,7 @@ mod tests {
             read_bytes in prop_oneof![1..6usize, 1..50_000usize],
         ) {
             let mut queue = FrameQueue::default();
-            frames.iter().for_each(|parts| queue.push_frame(Frame { parts: parts.iter().cloned().map(Into::into).collect() }));
+            frames.iter().for_each(|parts| queue.push_frame(parts.iter().cloned().collect()));
             let (mut decoder, mut decoded) = (FrameDecoder::default(), Vec::new());
             while !queue.is_empty() {
                 let mut output = [0; RECORD_BYTES];

@@ -70,8 +70,8 @@ fn resumes_partial_writes_when_peer_reads() {
     let (outbound, _) = pair.open_connection();
     let expected: Vec<_> = (0..100).map(|seed| generate_bytes(seed, 400_001)).collect();
     for frame in &expected {
-        let parts = frame.chunks(70_001).map(|part| part.to_vec().into()).collect();
-        pair.client.send_frame(outbound, Frame { parts });
+        let parts = frame.chunks(70_001).map(Bytes::copy_from_slice);
+        pair.client.send_frame(outbound, Frame::from_iter(parts));
     }
     pair.client.run_until(|client| !client.transport.has_queued_work());
     assert!((1..20_000_000).contains(&pair.client.drained_bytes));
@@ -88,7 +88,7 @@ fn delivers_largest_frame_without_starving_another_connection() {
     let (busy, _) = pair.open_connection();
     let (quiet, _) = pair.open_connection();
     let part = Bytes::from(generate_bytes(1, 1 << 20));
-    pair.client.send_frame(busy, Frame { parts: vec![part.clone().into(); MAX_FRAME_BYTES >> 20] });
+    pair.client.send_frame(busy, Frame::from_iter(vec![part.clone(); MAX_FRAME_BYTES >> 20]));
     pair.client.run_step();
     pair.client.send_frame(quiet, b"small".to_vec());
 
@@ -103,8 +103,8 @@ fn delivers_largest_frame_without_starving_another_connection() {
 fn closes_connection_for_oversized_outgoing_frame() {
     let mut pair = Pair::new();
     let (outbound, _) = pair.open_connection();
-    let parts = vec![vec![0; 1 << 20].into(); (MAX_FRAME_BYTES >> 20) + 1];
-    pair.client.send_frame(outbound, Frame { parts });
+    let parts = vec![Bytes::from(vec![0; 1 << 20]); (MAX_FRAME_BYTES >> 20) + 1];
+    pair.client.send_frame(outbound, Frame::from_iter(parts));
     let reason = pair.client.wait_for_close(outbound);
     assert!(format!("{reason:?}").contains("exceeds the limit"), "{reason:?}");
 }

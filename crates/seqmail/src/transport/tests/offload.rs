@@ -29,7 +29,7 @@ fn frames_keep_their_order_while_connections_change_threads() {
         let length = [rng.usize(0..100), rng.usize(0..200_000), 1_000_000][rng.usize(0..21) / 10];
         expected.push(Bytes::from(generate_bytes(seed, length)));
         for (outbound, inbound) in connections {
-            let frame = Frame { parts: vec![expected[seed].clone().into()] };
+            let frame = Frame::from_iter([expected[seed].clone()]);
             pair.client.send_frame(outbound, frame.clone());
             pair.server.send_frame(inbound, frame);
         }
