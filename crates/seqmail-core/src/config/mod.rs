@@ -58,6 +58,7 @@ pub struct Limits {
     /// The size of one part of a checkpoint or replica transfer, and of one frame's messages.
     pub part_bytes: usize,
     /// The rate of full copies and large deltas to standbys, which leaves room for live traffic.
+    /// A ready standby also gets a multiple of its shard's write rate.
     pub repair_bytes_per_second: usize,
     /// The rate of sent and received messages at which a node waits longest, 16 ms, to make its
     /// batches larger. Below a sixteenth of it the node never waits.

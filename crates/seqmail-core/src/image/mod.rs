@@ -54,6 +54,8 @@ pub(crate) struct ShardImage {
     outbox_bytes: usize,
     inbox_bytes: usize,
     actor_copies: Vec<ActorCopy>,
+    /// The base of the standby's next delta. Large states keep their patches after it.
+    standby_index: Option<RecordIndex>,
 }
 
 #[derive(Default)]

@@ -7,7 +7,6 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use super::pair_counters::PairCounters;
-use super::state::IndexRange;
 use super::{ActorImage, ChunkId, ClockOffsets, ShardImage, TimerSet};
 use crate::format::codec::{Reader, Writer};
 use crate::format::{DecodeError, append_value};
@@ -20,8 +19,8 @@ use crate::turn::{SendSource, Timer};
 const MIN_SHARED_CHUNK_BYTES: usize = 8 << 10;
 const UNKNOWN_PAIR: DecodeError = DecodeError("unknown pair index");
 
-// Each tag up to `STATE`, and each from `STEP_PROGRESS` but `CLOCK_OFFSETS`, is followed by the
-// actor's slot.
+// Each tag up to `STATE`, and each from `STEP_PROGRESS` but `CLOCK_OFFSETS` and `STANDBY_INDEX`, is
+// followed by the actor's slot.
 /// An address, a sequence floor and the two message totals. Creates the actor in the next slot, or
 /// empties an existing actor's pair tables.
 pub(super) const RESET_ACTOR: u8 = 0;
@@ -65,6 +64,8 @@ pub(super) const END_VOTERS: u8 = 20;
 pub(super) const EDGE_CHANGE: u8 = 21;
 /// A `SendSource`, as `postcard`. Only format version 3 has written it.
 pub(super) const SEND_SOURCE: u8 = 22;
+/// An optional record index, as `postcard`.
+pub(super) const STANDBY_INDEX: u8 = 23;
 
 #[inline(always)]
 pub(super) fn write_tag(buffer: &mut Vec<u8>, tag: u8, slot: Slot) {
@@ -221,10 +222,7 @@ impl ShardImage {
         end: Position,
         operations: &Bytes,
     ) -> Result<(), DecodeError> {
-        let range = IndexRange {
-            base_index: self.position.get_record_index(),
-            end_index: end.get_record_index(),
-        };
+        let range = self.get_index_range(end.get_record_index());
         let (mut reader, mut next_slot) = (Reader::new(operations), 0);
         while !reader.is_empty() {
             match reader.read_byte()? {
@@ -269,6 +267,9 @@ impl ShardImage {
                     removed.into_iter().for_each(|id| self.remove_chunk(id));
                 }
                 CLOCK_OFFSETS => self.clock_offsets = reader.read_value()?,
+                STANDBY_INDEX => {
+                    self.standby_index = reader.read_value::<Option<u64>>()?.map(RecordIndex)
+                }
                 GROUP => drop(reader.read_u32()?),
                 _ => return Err(DecodeError("unknown operation")),
             }

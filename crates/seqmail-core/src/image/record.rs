@@ -10,10 +10,9 @@ use bytes::Bytes;
 
 use super::operation::{
     ADD_INBOUND, ADD_OUTBOUND, IncrementWriter, RECEIPTS, REMOVE_INBOUND, REMOVE_OUTBOUND, SENDS,
-    SET_INBOUND, STATE, STEP_PROGRESS, TIMER_CHANGES, VOTERS, write_clock_offsets, write_pairs,
-    write_put_chunk, write_remove_chunk, write_reset_actor, write_tag, write_value,
+    SET_INBOUND, STANDBY_INDEX, STATE, STEP_PROGRESS, TIMER_CHANGES, VOTERS, write_clock_offsets,
+    write_pairs, write_put_chunk, write_remove_chunk, write_reset_actor, write_tag, write_value,
 };
-use super::state::IndexRange;
 use super::{
     ActorImage, ActorMut, ChunkId, ClockOffsets, EdgeChange, PendingTransfer, ShardImage, Update,
 };
@@ -282,10 +281,7 @@ impl ShardLog {
         write: impl FnOnce(&mut Vec<u8>, &mut ActorImage),
     ) {
         self.request_commit();
-        let range = IndexRange {
-            base_index: self.image.position.get_record_index(),
-            end_index: self.image.get_open_index(),
-        };
+        let range = self.image.get_index_range(self.image.get_open_index());
         let actor = self.image.modify_actor(slot);
         write_tag(&mut self.operations, STATE, slot);
         let start = self.operations.len();
@@ -358,6 +354,15 @@ impl ShardLog {
         self.request_commit();
         write_clock_offsets(&mut self.operations, &offsets);
         self.image.clock_offsets = offsets;
+    }
+
+    /// Makes this replica and the backup keep the patches after `index`, so that either can send the
+    /// standby a delta. Call it just before `seal_record`, since it alone is not worth a record.
+    pub fn record_standby_index(&mut self, index: Option<RecordIndex>) {
+        if mem::replace(&mut self.image.standby_index, index) != index {
+            self.operations.push(STANDBY_INDEX);
+            append_value(&mut self.operations, &index.map(|index| index.0));
+        }
     }
 
     pub fn add_inbox_chunk(&mut self, bytes: Bytes) -> ChunkId {

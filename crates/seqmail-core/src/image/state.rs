@@ -2,6 +2,7 @@
 //!
 //! A large state keeps a log of its recent patches. The log is what a standby's delta ships, and it
 //! is applied in bulk, so a commit costs what changed and causes no scattered cache misses.
+//! It reaches back to the standby's position, unless the whole state is about as cheap to send.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -9,6 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use super::ShardImage;
 use crate::format::DecodeError;
 use crate::format::codec::Reader;
 use crate::format::patch::{apply_patches, validate_patches};
@@ -38,6 +40,8 @@ pub(crate) struct LoggedState {
     /// The log has every change after this record.
     floor_index: RecordIndex,
     state_length: usize,
+    /// The log is applied and trimmed once it is longer.
+    max_log_bytes: usize,
 }
 
 /// The records that an update covers: those after `base_index`, up to `end_index`.
@@ -45,6 +49,8 @@ pub(crate) struct LoggedState {
 pub(super) struct IndexRange {
     pub base_index: RecordIndex,
     pub end_index: RecordIndex,
+    /// The shard's `standby_index`.
+    pub standby_index: Option<RecordIndex>,
 }
 
 struct SharedBytes(Arc<Vec<u8>>);
@@ -142,6 +148,7 @@ impl SavedState {
                 entries: VecDeque::new(),
                 applied_offset: 0,
                 floor_index: range.end_index,
+                max_log_bytes: 0,
             }));
         }
         Ok(())
@@ -158,15 +165,20 @@ impl LoggedState {
         let input = reader.get_remainder();
         self.state_length = validate_patches(self.state_length, reader)?;
         let patches = &input[..input.len() - reader.get_remainder().len()];
+        let log_bytes = self.patches.len() + patches.len();
+        if log_bytes > self.patches.capacity() {
+            // Plain doubling would waste up to the log's size, in three replicas.
+            let capacity = (2 * log_bytes).min(self.max_log_bytes) + patches.len();
+            self.patches.reserve_exact(capacity.max(log_bytes) - self.patches.len());
+        }
         self.patches.extend_from_slice(patches);
         self.entries.push_back((range.end_index, patches.len() as u32));
         if range.base_index.get_next() != range.end_index {
             // A delta does not say which of its records made which change.
             self.floor_index = range.end_index;
         }
-        let max_log_bytes = (self.state_length / 128 + 512) * (8 + jitter as usize % 8);
-        if self.patches.len() > max_log_bytes {
-            self.trim_log(max_log_bytes / 2);
+        if log_bytes > self.max_log_bytes {
+            self.trim_log(range.standby_index, jitter);
         }
         Ok(())
     }
@@ -183,18 +195,43 @@ impl LoggedState {
         self.applied_offset = self.patches.len();
     }
 
-    fn trim_log(&mut self, retained_bytes: usize) {
-        self.apply_log();
-        let mut removed_bytes = 0;
-        while self.patches.len() - removed_bytes > retained_bytes
-            && let Some((index, length)) = self.entries.pop_front()
-        {
-            self.floor_index = self.floor_index.max(index);
-            removed_bytes += length as usize;
+    #[cold]
+    fn trim_log(&mut self, standby_index: Option<RecordIndex>, jitter: u32) {
+        // Every log keeps this much, for a replica that lacks only the last few records.
+        let batch_bytes = (self.state_length / 2048 + 256) * (8 + jitter as usize % 8);
+        let max_retained_bytes = batch_bytes.max(self.state_length / 2);
+        // Applying the log to a state that a transfer or a snapshot shares would copy the state.
+        if Arc::strong_count(&self.bytes) == 1 || self.patches.len() > max_retained_bytes {
+            self.apply_log();
+            let mut retained_bytes = self.patches.len();
+            while let Some(&(index, length)) = self.entries.front() {
+                let is_needed = standby_index.is_some_and(|standby_index| index > standby_index);
+                let max_bytes = if is_needed { max_retained_bytes } else { batch_bytes };
+                if index > self.floor_index && retained_bytes <= max_bytes {
+                    break;
+                }
+                self.entries.pop_front();
+                self.floor_index = self.floor_index.max(index);
+                retained_bytes -= length as usize;
+            }
+            self.patches.drain(..self.patches.len() - retained_bytes);
+            self.applied_offset = retained_bytes;
         }
-        self.patches.drain(..removed_bytes);
-        self.patches.shrink_to(4 * retained_bytes);
-        self.applied_offset = self.patches.len();
+        // A trim moves what it retains, so a long log is trimmed less often.
+        self.max_log_bytes = self.patches.len() + batch_bytes.max(self.patches.len() / 4);
+        if self.patches.capacity() > 2 * self.max_log_bytes {
+            self.patches.shrink_to(self.max_log_bytes);
+            self.entries.shrink_to_fit();
+        }
+    }
+}
+
+impl ShardImage {
+    /// Returns the range of an update from the image's position to `end_index`.
+    #[inline]
+    pub(super) fn get_index_range(&self, end_index: RecordIndex) -> IndexRange {
+        let base_index = self.position.get_record_index();
+        IndexRange { base_index, end_index, standby_index: self.standby_index }
     }
 }
 

@@ -5,7 +5,7 @@ use super::{ActorImage, ChunkId, FragmentAssembler, ShardImage, ShardLog, Staged
 use crate::format::chunk::ChunkWriter;
 use crate::format::codec::Reader;
 use crate::format::message::Message;
-use crate::format::patch::apply_patches;
+use crate::format::patch::{PatchWriter, apply_patches};
 use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::id::{ActorId, Epoch, Position, SequenceNumber, Slot};
 use crate::turn::{Pacing, Timer, TurnContext};
@@ -229,4 +229,66 @@ fn record_and_delta_sizes_follow_the_change_and_not_the_state() {
     log.record_state(slot, &state);
     log.seal_record(Epoch(1));
     assert!(log.build_transfer(standby_position).get_length() < 64);
+}
+
+/// Overwrites `byte_count` bytes of the only actor, in a record that `backup` applies too.
+fn write_record(log: &mut ShardLog, backup: &mut ShardImage, state: &mut [u8], byte_count: usize) {
+    let index = log.image.position.index as usize;
+    let offset = index * 4099 % (state.len() - byte_count);
+    state[offset..offset + byte_count].iter_mut().for_each(|byte| *byte = byte.wrapping_add(1));
+    log.record_patches(Slot(0), |buffer, _| {
+        let mut patches = PatchWriter::new(buffer, state.len());
+        patches.write(offset, &state[offset..offset + byte_count]);
+        patches.finish();
+    });
+    apply_in_fragments(backup, log.seal_record(Epoch(1)));
+}
+
+fn build_large_actor() -> (ShardLog, ShardImage, Vec<u8>) {
+    let (mut log, mut backup, state) =
+        (ShardLog::default(), ShardImage::default(), vec![0; 1 << 20]);
+    let slot = log.create_actor(get_actor(0));
+    log.record_state(slot, &state);
+    apply_in_fragments(&mut backup, log.seal_record(Epoch(1)));
+    (log, backup, state)
+}
+
+#[test]
+fn primary_and_backup_keep_patches_for_the_standby_up_to_half_of_the_state() {
+    for (record_count, expected_lengths) in [(400, 400_000..420_000), (800, 1 << 20..2 << 20)] {
+        let (mut log, mut backup, mut state) = build_large_actor();
+        let mut standby = ShardImage::default();
+        apply_in_fragments(&mut standby, log.build_transfer(Position::default()));
+        log.record_standby_index(Some(standby.position.get_record_index()));
+        (0..record_count).for_each(|_| write_record(&mut log, &mut backup, &mut state, 1000));
+        let [primary_delta, backup_delta] =
+            [&log.image, &backup].map(|image| image.start_transfer(standby.position).finish(image));
+        assert!(expected_lengths.contains(&primary_delta.get_length()));
+        assert!(expected_lengths.contains(&backup_delta.get_length()));
+        apply_in_fragments(&mut standby, backup_delta);
+        assert!(standby.actors[0].state.as_mut().unwrap().get_bytes() == state);
+    }
+}
+
+#[test]
+fn patches_that_the_standby_has_are_dropped() {
+    let (mut log, mut backup, mut state) = build_large_actor();
+    let start_index = log.image.position.get_record_index();
+    for _ in 0..50 {
+        log.record_standby_index(Some(log.image.position.get_record_index()));
+        write_record(&mut log, &mut backup, &mut state, 1000);
+    }
+    for image in [&log.image, &backup] {
+        assert!(image.actors[0].state.as_ref().unwrap().get_patches_after(start_index).is_none());
+    }
+}
+
+#[test]
+fn state_is_not_copied_while_a_transfer_shares_it() {
+    let (mut log, mut backup, mut state) = build_large_actor();
+    let get_address =
+        |log: &ShardLog| log.image.actors[0].state.as_ref().unwrap().get_parts().0.as_ptr();
+    let (_transfer, address) = (log.build_transfer(Position::default()), get_address(&log));
+    (0..400).for_each(|_| write_record(&mut log, &mut backup, &mut state, 1000));
+    assert_eq!(get_address(&log), address);
 }

@@ -7,12 +7,16 @@ use super::update_queue::{Fragment, UpdateQueue};
 use super::{LocalCopy, Transmit};
 use crate::format::peer::ReplicationMessage;
 use crate::id::{NodeId, Position, RecordIndex};
-use crate::image::{PendingTransfer, ShardImage, Update};
+use crate::image::{PendingTransfer, ShardImage, ShardLog, Update};
 use crate::rate_limit::RateLimit;
 use crate::time::Instant;
 
 /// A replica holds a probe until it can answer, so this covers only one that restarted meanwhile.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// What a ready standby may be sent beyond the repair rate, for each byte of the shard's records. An
+/// update is at most this many times its records: a whole state replaces patches of half its size,
+/// and a full copy a delta of a quarter of its size. So updates get shorter at any write rate.
+const CREDIT_FACTOR: usize = 8;
 
 pub(super) struct Feed {
     pub peer: NodeId,
@@ -29,6 +33,10 @@ pub(super) struct Feed {
     queued_at_index: RecordIndex,
     /// When the next background fragment, which is charged already, may be sent.
     reserved_at: Option<Instant>,
+    /// What may be sent of the queued background update without the repair rate.
+    credit_bytes: usize,
+    /// The end of the last full copy that was queued for a standby.
+    copy_end: Position,
 }
 
 impl Feed {
@@ -42,6 +50,8 @@ impl Feed {
             pending_transfer: None,
             queued_at_index: RecordIndex(0),
             reserved_at: None,
+            credit_bytes: 0,
+            copy_end: Position::default(),
         }
     }
 
@@ -63,7 +73,27 @@ impl Feed {
     pub fn push_pending_transfer(&mut self, image: &ShardImage) {
         if let Some(pending_transfer) = self.pending_transfer.take() {
             self.queued_at_index = image.position.get_record_index();
+            if pending_transfer.get_base().is_none() {
+                self.copy_end = pending_transfer.get_end();
+            }
+            self.credit_bytes = 0;
             self.push_update(pending_transfer.finish(image));
+        }
+    }
+
+    /// Records the base of a standby's next delta, once its position is known. The backup needs it
+    /// too, because a takeover starts with that delta.
+    pub fn retain_patches(&self, log: &mut ShardLog) {
+        if self.queued.is_some() {
+            log.record_standby_index(Some(self.durable.max(self.copy_end).get_record_index()));
+        }
+    }
+
+    /// Call on a standby's feed for each record. A new standby gets no credit, since many are
+    /// filled at once after a failure.
+    pub fn count_record(&mut self, byte_count: usize, copy: &LocalCopy) {
+        if copy.is_ready_standby(self.peer) {
+            self.credit_bytes = self.credit_bytes.saturating_add(CREDIT_FACTOR * byte_count);
         }
     }
 
@@ -95,10 +125,8 @@ impl Feed {
         }
     }
 
-    /// A standby's committed update goes behind live traffic, and a large one at the repair rate.
-    ///
-    /// A routine delta that waited behind another shard's full copy would outlive the patch logs,
-    /// and the next one would carry whole states.
+    /// A standby's committed update goes behind live traffic. A large one goes at the repair rate
+    /// plus its credit, and a routine delta never waits behind another shard's full copy.
     pub fn poll_background_fragment(
         &mut self,
         now: Instant,
@@ -114,18 +142,21 @@ impl Feed {
         if !can_send {
             return None;
         }
-        if !self.queue.is_next_routine(part_bytes) {
+        let length = self.queue.get_next_length(part_bytes);
+        if self.credit_bytes >= length {
+            self.credit_bytes -= length;
+        } else if !self.queue.is_next_routine(part_bytes) {
             // Reservations serve the shards in turn, or the first could use the whole rate.
             let reserved_at = *self.reserved_at.get_or_insert_with(|| {
                 let ready_at = repair_limit.get_ready_at();
-                repair_limit.charge(now, self.queue.get_next_length(part_bytes));
+                repair_limit.charge(now, length);
                 ready_at
             });
             if now < reserved_at {
                 return None;
             }
+            self.reserved_at = None;
         }
-        self.reserved_at = None;
         Some(take_fragment(&mut self.queue, self.peer, copy))
     }
 }

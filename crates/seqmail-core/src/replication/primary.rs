@@ -212,8 +212,15 @@ impl Primary {
     }
 
     fn append_record(&mut self, now: Instant, epoch: Epoch, copy: &mut LocalCopy) {
+        match &self.standby {
+            Some(standby) => standby.retain_patches(&mut copy.log),
+            None => copy.log.record_standby_index(None),
+        }
         let update = copy.log.seal_record(epoch);
         self.uncommitted.push(now, update.end.get_record_index(), update.get_length());
+        if let Some(standby) = &mut self.standby {
+            standby.count_record(update.get_length(), copy);
+        }
         if let Some(backup) = self.backup.as_mut().filter(|feed| feed.queued.is_some()) {
             backup.push_update(update.clone());
         }

@@ -99,9 +99,11 @@ fn the_lag_of_a_standby_that_never_catches_up_does_not_restart_with_each_delta()
         let get_lag = |world: &World| {
             world.get_shard_status(world.get_primary(actor), ShardId(0)).unwrap().standby_lag
         };
-        // Each delta takes 5 s or more.
+        // Each delta takes until the next write, whose credit lets it finish.
         for index in 0..60 {
-            world.send_reaction(0, actor, Reaction::Store(vec![index; 40_000]));
+            if index % 10 == 0 {
+                world.send_reaction(0, actor, Reaction::Store(vec![index; 60_000]));
+            }
             world.run_for(millis(500))?;
             assert!(index < 12 || get_lag(world) > seconds(3), "{index}: {:?}", get_lag(world));
         }

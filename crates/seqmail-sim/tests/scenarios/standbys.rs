@@ -1,6 +1,7 @@
 //! A standby's deltas.
 
 use seqmail_core::format::peer::{PeerMessage, ReplicationMessage};
+use seqmail_core::id::ShardId;
 use seqmail_sim::{CapturedMessage, Reaction, assert_scenario};
 
 use super::support::*;
@@ -30,6 +31,28 @@ fn standby_is_not_probed_again_after_a_delta_that_took_long_to_send() {
             )
         };
         assert!(!world.iter_captured(subject.primary, subject.standby).any(is_probe));
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn standby_keeps_up_with_ten_times_the_repair_rate() {
+    let build_config = |seed| {
+        let mut config = build_five_machines(seed);
+        (config.limits.part_bytes, config.limits.repair_bytes_per_second) = (1 << 10, 8 << 10);
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let shard = ShardId(0);
+        let actors = [(); 5].map(|()| world.add_actor(shard));
+        for index in 0..60 {
+            let actor = actors[usize::from(index) % actors.len()];
+            world.send_reaction(0, actor, Reaction::Store(vec![index; 16 << 10]));
+            world.run_for(millis(200))?;
+            let lag = world.get_shard_status(world.get_primary(actor), shard).unwrap().standby_lag;
+            assert!(lag < seconds(2), "{index}: {lag:?}");
+        }
         world.check_convergence()
     });
 }
