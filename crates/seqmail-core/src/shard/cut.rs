@@ -99,8 +99,7 @@ impl ShardHost {
 
     fn reset_actor(&mut self, slot: Slot, is_timer: bool) -> &mut ActorRuntime {
         let runtime = &mut self.runtimes[slot];
-        let mailbox = runtime.inputs.open_mailbox();
-        (mailbox.running_count, mailbox.handled_count) = (0, 0);
+        runtime.inputs.roll_back();
         (runtime.schedule.unrecorded_since, runtime.schedule.is_save_due) = (None, false);
         runtime.schedule.is_timer_due |= is_timer;
         runtime

@@ -120,7 +120,7 @@ impl ShardHost {
             ) else {
                 break;
             };
-            mailbox.envelopes.push_back(Envelope { section: section.key, offset, pair_index });
+            mailbox.push_envelope(Envelope { section: section.key, offset, pair_index });
             if let Some((step, next_step)) = &mut step {
                 step.count_arrival(message, sequence, pending_count, *next_step, &actor);
             }
@@ -142,7 +142,7 @@ impl ShardHost {
         log: &ShardLog,
     ) {
         let (runtime, actor) = (&mut self.runtimes[slot], log.image.get_actor(slot));
-        runtime.inputs.open_mailbox().envelopes.push_back(envelope);
+        runtime.inputs.open_mailbox().push_envelope(envelope);
         if runtime.schedule.id.group == CLIENT_GROUP {
             self.unparked_clients.insert(slot);
             return;

@@ -269,10 +269,8 @@ impl ShardHost {
     /// has their senders hold them. At least one message stays, and its receipt ends the hold.
     pub(super) fn return_messages(&mut self, slot: Slot, min_count: usize, log: &mut ShardLog) {
         let mailbox = self.runtimes[slot].inputs.open_mailbox();
-        let unparked = mailbox
-            .envelopes
-            .range(mailbox.parked_count as usize..)
-            .map(|envelope| envelope.section);
+        let unparked =
+            mailbox.iter_envelopes(mailbox.get_parked_count()..).map(|envelope| envelope.section);
         let mut sections: BTreeSet<_> = unparked.collect();
         let duplicates = mailbox.take_duplicates();
         sections.extend(&duplicates);
@@ -280,9 +278,8 @@ impl ShardHost {
             sections.into_iter().map(|key| self.inbox.sections[key as usize].origin).collect();
 
         let mut actor = log.image.get_actor_mut(slot);
-        let retained_count =
-            (mailbox.handled_count + mailbox.running_count).max(min_count as u32).max(1);
-        for envelope in mailbox.envelopes.drain(retained_count as usize..) {
+        let retained_count = mailbox.get_taken_count().max(min_count).max(1);
+        for envelope in mailbox.remove_after(retained_count) {
             actor.get_inbound_mut().remove_last_pending(envelope.pair_index as usize);
             self.inbox.release_section(envelope.section);
         }

@@ -5,7 +5,6 @@
 
 use super::inbox::Inbox;
 use super::mailbox::{Envelope, Mailbox};
-use crate::prefetch::prefetch;
 use crate::time::Instant;
 use crate::turn::prefetch_message;
 
@@ -50,16 +49,16 @@ impl ActorInputs {
     pub fn get_counts(&self) -> InputCounts {
         InputCounts {
             message_count: self.mailbox.get_length(),
-            handled_count: self.mailbox.handled_count as usize,
-            parked_count: self.mailbox.parked_count as usize,
-            parked_bytes: self.mailbox.parked_bytes,
+            handled_count: self.mailbox.get_handled_count(),
+            parked_count: self.mailbox.get_parked_count(),
+            parked_bytes: self.mailbox.get_parked_bytes(),
         }
     }
 
     /// Returns the arrival of the message at `index` of the mailbox, if there is one.
     #[inline]
     pub fn find_arrival(&self, index: usize, inbox: &Inbox) -> Option<InputArrival> {
-        self.mailbox.envelopes.get(index).map(|envelope| get_arrival(envelope, inbox))
+        (index < self.mailbox.get_length()).then(|| get_arrival(&self.mailbox[index], inbox))
     }
 
     /// Iterates over the arrivals of the messages from `first_index` of the mailbox onward.
@@ -68,7 +67,12 @@ impl ActorInputs {
         first_index: usize,
         inbox: &Inbox,
     ) -> impl DoubleEndedIterator<Item = InputArrival> {
-        self.mailbox.envelopes.range(first_index..).map(|envelope| get_arrival(envelope, inbox))
+        self.mailbox.iter_envelopes(first_index..).map(|envelope| get_arrival(envelope, inbox))
+    }
+
+    /// Makes every message whose receipt is not recorded unhandled.
+    pub fn roll_back(&mut self) {
+        self.mailbox.roll_back();
     }
 
     /// Frees the buffers, if the actor has recorded nothing since the last call.
@@ -78,7 +82,7 @@ impl ActorInputs {
 
     #[inline(always)]
     pub fn prefetch_front(&self) {
-        prefetch(self.mailbox.envelopes.as_slices().0);
+        self.mailbox.prefetch_front();
     }
 
     #[inline(always)]
@@ -89,7 +93,7 @@ impl ActorInputs {
     /// Loads the first `max_count` unhandled messages.
     #[inline(always)]
     pub fn prefetch_messages(&self, max_count: usize, inbox: &Inbox) {
-        let unhandled = self.mailbox.envelopes.range(self.mailbox.handled_count as usize..);
+        let unhandled = self.mailbox.iter_envelopes(self.mailbox.get_handled_count()..);
         for envelope in unhandled.take(max_count) {
             prefetch_message(&inbox.sections[envelope.section as usize].bytes, envelope.offset);
         }

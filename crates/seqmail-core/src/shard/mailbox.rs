@@ -1,8 +1,9 @@
 //! One actor's received messages. They stay until their receipt is recorded, which allows rollback.
 
 use std::collections::VecDeque;
+use std::ops::{Index, RangeBounds};
 
-use crate::prefetch::prefetch_range;
+use crate::prefetch::{prefetch, prefetch_range};
 
 /// The index of a section in the shard's inbox.
 pub(super) type SectionKey = u32;
@@ -19,17 +20,26 @@ pub(super) struct Envelope {
 #[repr(C)]
 pub(super) struct Mailbox {
     /// The live actor has handled this many at the front. Their receipts are not recorded yet.
-    pub handled_count: u32,
+    handled_count: u32,
     /// This many after them are the input of a turn that is running.
-    pub running_count: u32,
+    running_count: u32,
     /// This many at the front are in the inbox journal.
-    pub parked_count: u32,
+    parked_count: u32,
     was_used: bool,
-    pub parked_bytes: usize,
+    parked_bytes: usize,
     /// Sections with a duplicate of a message in this mailbox. Each may be acknowledged only once
     /// the given number of envelopes at the front are recorded or parked.
     duplicates: Vec<(SectionKey, u32)>,
-    pub envelopes: VecDeque<Envelope>,
+    envelopes: VecDeque<Envelope>,
+}
+
+impl Index<usize> for Mailbox {
+    type Output = Envelope;
+
+    #[inline(always)]
+    fn index(&self, index: usize) -> &Envelope {
+        &self.envelopes[index]
+    }
 }
 
 impl Mailbox {
@@ -38,6 +48,96 @@ impl Mailbox {
 
     pub fn get_length(&self) -> usize {
         self.envelopes.len()
+    }
+
+    #[inline(always)]
+    pub fn get_handled_count(&self) -> usize {
+        self.handled_count as usize
+    }
+
+    /// Returns how many messages at the front are handled or in a running turn.
+    pub fn get_taken_count(&self) -> usize {
+        (self.handled_count + self.running_count) as usize
+    }
+
+    #[inline(always)]
+    pub fn get_parked_count(&self) -> usize {
+        self.parked_count as usize
+    }
+
+    #[inline(always)]
+    pub fn get_parked_bytes(&self) -> usize {
+        self.parked_bytes
+    }
+
+    #[inline(always)]
+    pub fn iter_envelopes(
+        &self,
+        indexes: impl RangeBounds<usize>,
+    ) -> std::collections::vec_deque::Iter<'_, Envelope> {
+        self.envelopes.range(indexes)
+    }
+
+    #[inline(always)]
+    pub fn push_envelope(&mut self, envelope: Envelope) {
+        self.envelopes.push_back(envelope);
+    }
+
+    /// Removes the envelopes from index `length` onward, none of which may be taken or parked.
+    pub fn remove_after(&mut self, length: usize) -> impl Iterator<Item = Envelope> {
+        self.envelopes.drain(length..)
+    }
+
+    /// `is_kept` sees the envelopes in order, and must keep those that are taken or parked.
+    pub fn retain_envelopes(&mut self, is_kept: impl FnMut(&Envelope) -> bool) {
+        self.envelopes.retain(is_kept);
+    }
+
+    pub fn replace_pair_indexes(&mut self, get_new_index: impl Fn(u32) -> u32) {
+        self.envelopes.iter_mut().for_each(|it| it.pair_index = get_new_index(it.pair_index));
+    }
+
+    /// Returns the parked and the unparked envelopes for sorting, which must keep each pair's order.
+    /// Returns `None` while a held duplicate depends on their order.
+    pub fn split_for_sorting(&mut self) -> Option<(&mut [Envelope], &mut [Envelope])> {
+        (self.duplicates.is_empty())
+            .then(|| self.envelopes.make_contiguous().split_at_mut(self.parked_count as usize))
+    }
+
+    /// Makes the first unparked envelope refer to its parked copy of `cost` bytes. Returns what it was.
+    pub fn park_next(&mut self, section: SectionKey, offset: u32, cost: usize) -> Envelope {
+        let envelope = &mut self.envelopes[self.parked_count as usize];
+        self.parked_count += 1;
+        self.parked_bytes += cost;
+        std::mem::replace(envelope, Envelope { section, offset, ..*envelope })
+    }
+
+    /// Call with the cost of the handled messages that are parked, before `remove_handled`.
+    pub fn subtract_parked_bytes(&mut self, cost: usize) {
+        self.parked_bytes -= cost;
+    }
+
+    /// Makes the next `count` unhandled envelopes the input of a running turn, and returns them.
+    #[inline(always)]
+    pub fn start_turn(&mut self, count: usize) -> impl ExactSizeIterator<Item = &Envelope> + Clone {
+        self.running_count = count as u32;
+        self.envelopes.range(self.handled_count as usize..self.handled_count as usize + count)
+    }
+
+    /// Marks the first `handled_count` unhandled envelopes as handled.
+    #[inline(always)]
+    pub fn finish_turn(&mut self, handled_count: usize) {
+        (self.running_count, self.handled_count) = (0, self.handled_count + handled_count as u32);
+    }
+
+    /// Makes every envelope unhandled.
+    pub fn roll_back(&mut self) {
+        (self.running_count, self.handled_count) = (0, 0);
+    }
+
+    #[inline(always)]
+    pub fn prefetch_front(&self) {
+        prefetch(self.envelopes.as_slices().0);
     }
 
     /// Loads roughly the memory that the next envelopes go to.
@@ -59,10 +159,6 @@ impl Mailbox {
             self.duplicates.push((section, length));
         }
         is_new
-    }
-
-    pub fn has_duplicates(&self) -> bool {
-        !self.duplicates.is_empty()
     }
 
     /// Removes every hold. The caller releases the sections.

@@ -34,6 +34,7 @@ mod step_rate;
 mod steps;
 mod suspension;
 mod timer_queue;
+mod turn_inputs;
 mod turns;
 mod unused_votes;
 mod vote_source;

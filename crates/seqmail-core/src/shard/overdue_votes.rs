@@ -40,21 +40,19 @@ impl ShardHost {
     ) -> usize {
         let runtime = &mut self.runtimes[slot];
         let mailbox = runtime.inputs.open_mailbox();
-        // An ordinary actor, a running turn and a held duplicate all depend on the mailbox's order.
-        if runtime.step.is_none()
-            || runtime.schedule.state == TurnState::Running
-            || mailbox.has_duplicates()
-        {
-            return mailbox.get_length();
-        }
-        let parked_count = mailbox.parked_count as usize;
-        let unparked = &mut mailbox.envelopes.make_contiguous()[parked_count..];
+        let length = mailbox.get_length();
+        // An ordinary actor and a running turn depend on the mailbox's order.
+        let may_sort = runtime.step.is_some() && runtime.schedule.state != TurnState::Running;
+        let Some((parked, unparked)) = may_sort.then(|| mailbox.split_for_sorting()).flatten()
+        else {
+            return length;
+        };
         let is_overdue = |envelope: &&Envelope| {
             now - self.inbox.sections[envelope.section as usize].received_at >= min_age
         };
         let pairs: FxHashSet<_> =
             unparked.iter().filter(is_overdue).map(|envelope| envelope.pair_index).collect();
         unparked.sort_by_key(|envelope| !pairs.contains(&envelope.pair_index));
-        parked_count + unparked.partition_point(|envelope| pairs.contains(&envelope.pair_index))
+        parked.len() + unparked.partition_point(|envelope| pairs.contains(&envelope.pair_index))
     }
 }

@@ -17,7 +17,6 @@ use rustc_hash::FxHashMap;
 use super::ShardHost;
 use super::inbox::Origin;
 use super::inputs::ActorInputs;
-use super::mailbox::Envelope;
 use crate::config::NodeConfig;
 use crate::format::chunk::{ChunkView, ChunkWriter};
 use crate::format::message::Message;
@@ -77,9 +76,7 @@ impl PairMoves {
         }
         let moves = self.original_indexes.into_iter().map(|(index, original)| (original, index));
         let indexes: FxHashMap<_, _> = moves.collect();
-        for Envelope { pair_index, .. } in &mut inputs.open_mailbox().envelopes {
-            *pair_index = *indexes.get(pair_index).unwrap_or(pair_index);
-        }
+        inputs.open_mailbox().replace_pair_indexes(|index| *indexes.get(&index).unwrap_or(&index));
     }
 }
 
@@ -291,7 +288,7 @@ impl ShardHost {
         while let Some((slot, distances)) = self.reclamation.shifts.pop_first() {
             let &ActorImage { id: recipient, ref inbound, .. } = log.image.get_actor(slot);
             let mailbox = self.runtimes[slot].inputs.open_mailbox();
-            let mailbox_chunk_ids = (mailbox.envelopes.range(..mailbox.parked_count as usize))
+            let mailbox_chunk_ids = (mailbox.iter_envelopes(..mailbox.get_parked_count()))
                 .filter(|envelope| {
                     distances.contains_key(&inbound.get_peer(envelope.pair_index as usize))
                 })

@@ -201,9 +201,9 @@ impl ShardHost {
         let Some(session) = self.sessions.get_mut(&slot) else { return };
         let mailbox = self.runtimes[slot].inputs.open_mailbox();
         let new_count =
-            count.saturating_sub(session.consumed_count).min(mailbox.parked_count.into());
-        mailbox.handled_count = new_count as u32;
-        let previous_bytes = mailbox.parked_bytes;
+            count.saturating_sub(session.consumed_count).min(mailbox.get_parked_count() as u64);
+        mailbox.finish_turn(new_count as usize);
+        let previous_bytes = mailbox.get_parked_bytes();
         session.consumed_count += new_count;
         session.streamed_count = session.streamed_count.saturating_sub(new_count as usize);
         let (connection, count) = (session.connection, session.consumed_count);
@@ -223,9 +223,7 @@ impl ShardHost {
         let mailbox = self.runtimes[slot].inputs.open_mailbox();
         let first_number = session.consumed_count + session.streamed_count as u64 + 1;
         let mut messages = Vec::new();
-        for envelope in
-            mailbox.envelopes.range(session.streamed_count..mailbox.parked_count as usize)
-        {
+        for envelope in mailbox.iter_envelopes(session.streamed_count..mailbox.get_parked_count()) {
             if session.streamed_bytes >= MAX_UNACKNOWLEDGED_BYTES {
                 break;
             }

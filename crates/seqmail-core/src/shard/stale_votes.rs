@@ -90,7 +90,7 @@ impl ShardHost {
         let base_counts = &actor.get_vote_history().base_counts;
         let (mut stale_indexes, mut has_irregular_vote) = (Vec::new(), false);
         let mailbox = runtime.inputs.open_mailbox();
-        for (index, envelope) in (0..).zip(&mailbox.envelopes) {
+        for (index, envelope) in (0..).zip(mailbox.iter_envelopes(..)) {
             let section = &self.inbox.sections[envelope.section as usize];
             let Message { actor: voter, payload } =
                 Message::read_validated(&section.bytes, envelope.offset);

@@ -45,7 +45,7 @@ impl StepState {
     ) {
         let wait_time = now.monotonic - self.waiting_since;
         self.rate_lag.record_step(started_at, now.wall, actor.get_step_period(), wait_time);
-        if let Some(oldest) = mailbox.envelopes.front() {
+        if let Some(oldest) = mailbox.iter_envelopes(..).next() {
             let vote_count = actor.inbound.get_pending_count(oldest.pair_index as usize);
             self.backlog_trend.record_count(now.monotonic, vote_count);
         }

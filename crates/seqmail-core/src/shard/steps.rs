@@ -153,7 +153,7 @@ impl StepState {
         actor: &ActorImage,
     ) {
         let ordinary = (0..)
-            .zip(&mailbox.envelopes)
+            .zip(mailbox.iter_envelopes(..))
             .filter(|(_, envelope)| !self.is_vote(envelope.pair_index, actor));
         self.selection =
             ordinary.map(|(index, _)| index).take(max_count.min(self.ordinary_count)).collect();

@@ -8,29 +8,21 @@ use std::sync::Arc;
 
 use super::batch_budget::{self, BatchBudget};
 use super::failures::Retry;
-use super::inbox::Origin;
-use super::inspection::iter_missing_pairs;
-use super::mailbox::Envelope;
 use super::scheduler::TurnState;
 use super::{ActorRuntime, SendCredit, ShardHost};
 use crate::config::{Limits, NodeConfig};
 use crate::format::codec::Reader;
-use crate::format::message::Message;
 use crate::format::patch::validate_patches;
 use crate::id::Slot;
 use crate::image::{SavedState, ShardLog};
 use crate::prefetch::prefetch;
 use crate::time::{Instant, Now, WallTime};
-use crate::turn::{
-    Admission, InputBuffers, MESSAGE_PREFETCH_DISTANCE, Pacing, SaveFormat, Timer, Turn, TurnBatch,
-    TurnOwner,
-};
+use crate::turn::{Admission, InputBuffers, Pacing, SaveFormat, Timer, Turn, TurnBatch, TurnOwner};
 
 /// Bounds a turn, so that one busy actor cannot hold a thread or its own timers for long.
 const MAX_TURN_MESSAGE_COUNT: usize = 1024;
 /// An actor's due timers fire without a pause until they have filled this fraction of the outbox.
 const TIMER_BURST_DIVISOR: usize = 8;
-const MAX_PREFETCHED_VOTES: usize = 40;
 
 impl ShardHost {
     #[inline]
@@ -234,29 +226,12 @@ impl ShardHost {
         let slot = turn.owner.slot;
         let runtime = &mut self.runtimes[slot];
         runtime.schedule.state = TurnState::Idle;
-        let mailbox = runtime.inputs.open_mailbox();
-        mailbox.running_count = 0;
         if let Some(error) = turn.error.take().or_else(|| find_patch_error(turn, log)) {
             self.roll_back(slot, error, turn);
         } else {
             runtime.behavior = turn.behavior.take();
-            match &mut runtime.step {
-                None => mailbox.handled_count += turn.handled_count as u32,
-                Some(step) => {
-                    if turn.is_step {
-                        let (actor, started_at) =
-                            (log.image.get_actor(slot), runtime.schedule.started_at);
-                        step.record_lag(now, started_at, mailbox, actor);
-                    }
-                    step.finish_turn(turn.is_step, turn.handled_count, mailbox);
-                    // New voters do not end a wait that has begun.
-                    let is_waiting =
-                        || iter_missing_pairs(log.image.get_actor(slot)).next().is_some();
-                    if turn.is_step || (turn.context.voters.is_some() && !is_waiting()) {
-                        step.restart_wait(now.monotonic, self.started_at, turn.is_step);
-                    }
-                }
-            }
+            self.finish_inputs(now, turn, log);
+            let runtime = &mut self.runtimes[slot];
             runtime.schedule.is_behind = turn.handled_count < turn.inputs.len()
                 || turn.handled_count == MAX_TURN_MESSAGE_COUNT;
             runtime.blockers.record_success(turn);
@@ -294,7 +269,6 @@ impl ShardHost {
         }
         if let Some((runtime, actor)) = find_actor(1) {
             runtime.behavior.as_deref().into_iter().for_each(prefetch);
-            runtime.inputs.prefetch_front();
             if will_record(runtime) {
                 actor.prefetch_tables();
             }
@@ -303,19 +277,12 @@ impl ShardHost {
                 actor.prefetch_voters();
             }
         }
-        if let Some((runtime, actor)) = find_actor(0) {
-            if will_record(runtime) {
-                actor.prefetch_state();
-            }
-
-            // A step takes its votes in another order.
-            let max_count = if runtime.step.is_some() {
-                MAX_PREFETCHED_VOTES
-            } else {
-                MESSAGE_PREFETCH_DISTANCE
-            };
-            runtime.inputs.prefetch_messages(max_count, &self.inbox);
+        if let Some((runtime, actor)) = find_actor(0)
+            && will_record(runtime)
+        {
+            actor.prefetch_state();
         }
+        self.prefetch_inputs();
     }
 
     /// Returns the timer to fire, unless it is the messages' turn or no due timer has room.
@@ -361,12 +328,6 @@ impl ShardHost {
                 turn.is_step = credit.poll_step_room(actor, &mut runtime.blockers);
                 step.is_waiting_for_room = !turn.is_step;
                 if turn.is_step {
-                    let mailbox = runtime.inputs.open_mailbox();
-                    for index in step.select_votes(mailbox, actor, &mut self.scratch_indexes) {
-                        let Envelope { section, offset, .. } = mailbox.envelopes[*index as usize];
-                        let bytes = &self.inbox.sections[section as usize].bytes;
-                        turn.context.typed_votes.push(Message::read_validated(bytes, offset));
-                    }
                     turn.context.reserve_room();
                 } else {
                     self.room_waiters.push(slot, &mut runtime.schedule, credit);
@@ -390,24 +351,13 @@ impl ShardHost {
         if message_count > 0 {
             runtime.prepare_message_retry(&mut turn.context);
         }
-        let (mailbox, message_count) =
-            (runtime.inputs.open_mailbox(), message_count.min(max_count));
-        let to_input = |envelope: &Envelope| {
-            buffers.retain(envelope.section, &self.inbox.sections[envelope.section as usize].bytes);
-            (envelope.section, envelope.offset)
-        };
-        let Some(step) = &mut runtime.step else {
-            let start = mailbox.handled_count as usize;
-            turn.inputs.extend(mailbox.envelopes.range(start..start + message_count).map(to_input));
-            mailbox.running_count = message_count as u32;
-            return;
-        };
-        if message_count > 0 {
-            step.select_ordinary_messages(message_count, mailbox, actor);
+        let is_step_actor = runtime.step.is_some();
+        if turn.is_step {
+            self.select_votes(log, turn, buffers);
+        } else {
+            self.select_messages(message_count.min(max_count), log, turn, buffers);
         }
-        let selected = step.selection.iter().map(|index| &mailbox.envelopes[*index as usize]);
-        turn.inputs.extend(selected.map(to_input));
-        turn.should_save &= !turn.inputs.is_empty();
+        turn.should_save &= !is_step_actor || !turn.inputs.is_empty();
     }
 
     pub(super) fn resume_actor(&mut self, slot: Slot) {
@@ -416,48 +366,6 @@ impl ShardHost {
             (runtime.failures, runtime.schedule.has_blocked_messages) = (None, false);
             runtime.schedule.state = TurnState::Idle;
             self.scheduler.wake_actor(slot, &mut runtime.schedule);
-        }
-    }
-
-    /// Records the receipts of the handled messages, and removes them from the mailbox.
-    #[inline]
-    pub(super) fn record_receipts(&mut self, slot: Slot, limits: &Limits, log: &mut ShardLog) {
-        let mailbox = self.runtimes[slot].inputs.open_mailbox();
-        let handled_count = mailbox.handled_count as usize;
-        if handled_count == 0 {
-            return;
-        }
-        for envelope in mailbox.envelopes.range(..handled_count.min(mailbox.parked_count as usize))
-        {
-            let section = &self.inbox.sections[envelope.section as usize];
-            if matches!(section.origin, Origin::Parked(_)) {
-                mailbox.parked_bytes -=
-                    Message::read_validated(&section.bytes, envelope.offset).get_cost();
-            }
-        }
-        let pair_indexes = mailbox.envelopes.range(..handled_count).map(|envelope| {
-            self.inbox.release_section(envelope.section);
-            envelope.pair_index
-        });
-        log.record_receipts(slot, pair_indexes);
-        // A receipt too many wraps the pending count. The idle pairs' sweep checks all pairs.
-        let (actor, last) = (log.image.get_actor(slot), mailbox.envelopes[handled_count - 1]);
-        assert!(
-            actor.inbound.get_pending_count(last.pair_index as usize) as usize
-                <= mailbox.get_length() - handled_count,
-            "actor {} has pending numbers without a message on pair {}",
-            actor.id,
-            last.pair_index
-        );
-        if self.flow.is_restricting() {
-            let handled = mailbox.envelopes.range(..handled_count);
-            self.flow.record_handled_pairs(slot, handled.map(|envelope| envelope.pair_index));
-        }
-        mailbox.remove_handled();
-        mailbox.release_duplicates(|section| self.inbox.release_section(section));
-        self.retire_sections(log);
-        if self.flow.is_restricting() {
-            self.resume_senders(slot, limits, log);
         }
     }
 

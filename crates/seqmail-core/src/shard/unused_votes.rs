@@ -152,7 +152,7 @@ impl ShardHost {
         let mut excess_counts: Vec<_> = (0..actor.inbound.get_length()).map(count_excess).collect();
         let mut indexes = Vec::new();
         let mailbox = runtime.inputs.open_mailbox();
-        for (index, envelope) in (0..).zip(&mailbox.envelopes) {
+        for (index, envelope) in (0..).zip(mailbox.iter_envelopes(..)) {
             let bytes = &self.inbox.sections[envelope.section as usize].bytes;
             let vote = Vote::decode(Message::read_validated(bytes, envelope.offset).payload);
             let count = &mut excess_counts[envelope.pair_index as usize];

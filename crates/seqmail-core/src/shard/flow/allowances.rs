@@ -133,9 +133,8 @@ impl Allowances {
         runtime: &mut ActorRuntime,
         actor: &mut ActorMut<'_>,
     ) -> Vec<Envelope> {
-        let mailbox = runtime.inputs.open_mailbox();
-        let mut envelopes = std::mem::take(&mut mailbox.envelopes);
-        let min_count = min_count.max((mailbox.handled_count + mailbox.running_count) as usize);
+        let mut mailbox = std::mem::take(runtime.inputs.open_mailbox());
+        let min_count = min_count.max(mailbox.get_taken_count());
         let running =
             runtime.step.as_ref().filter(|_| runtime.schedule.state == TurnState::Running);
         let mut selection = running.map(|step| step.selection.clone()).unwrap_or_default();
@@ -144,7 +143,7 @@ impl Allowances {
         // The count and the allowance of each pair.
         let mut pairs = FxHashMap::<u32, (u32, Option<u32>)>::default();
         let (mut index, mut ordinary_count, mut excess) = (0, 0, Vec::new());
-        envelopes.retain(|envelope| {
+        mailbox.retain_envelopes(|envelope| {
             let pair_index = envelope.pair_index as usize;
             let sender = actor.inbound.get_peer(pair_index);
             let (count, allowance) = (pairs.entry(envelope.pair_index))
@@ -165,7 +164,7 @@ impl Allowances {
             index += 1;
             is_kept
         });
-        runtime.inputs.open_mailbox().envelopes = envelopes;
+        *runtime.inputs.open_mailbox() = mailbox;
         if let Some(step) = &mut runtime.step {
             (step.selection, step.ordinary_count) = (selection, ordinary_count);
         }
@@ -245,7 +244,7 @@ impl ShardHost {
     fn measure_message_bytes(&mut self, slot: Slot, sender: ActorId, log: &ShardLog) -> usize {
         let inbound = &log.image.get_actor(slot).inbound;
         let (mut message_count, mut byte_count) = (0, 0);
-        for envelope in &self.runtimes[slot].inputs.open_mailbox().envelopes {
+        for envelope in self.runtimes[slot].inputs.open_mailbox().iter_envelopes(..) {
             if inbound.get_peer(envelope.pair_index as usize) == sender {
                 let bytes = &self.inbox.sections[envelope.section as usize].bytes;
                 byte_count += Message::read_validated(bytes, envelope.offset).get_cost();

@@ -192,17 +192,17 @@ impl ShardHost {
         let limits = &config.limits;
         let ActorRuntime { inputs, schedule, .. } = &mut self.runtimes[slot];
         let mailbox = inputs.open_mailbox();
-        let parked_count = mailbox.parked_count as usize;
+        let (parked_count, parked_bytes) = (mailbox.get_parked_count(), mailbox.get_parked_bytes());
         let (inbox_bytes, quarter_bytes) =
             (log.image.get_inbox_bytes() + plan.byte_count, limits.shard_inbox_bytes / 4);
         let actor_quota = quarter_bytes.max(2 * get_backlog_limit(schedule.id, limits));
         if inbox_bytes >= limits.shard_inbox_bytes
-            || (mailbox.parked_bytes >= actor_quota && !self.flow.is_draining(now, slot, config))
+            || (parked_bytes >= actor_quota && !self.flow.is_draining(now, slot, config))
             || self.flow.is_held(slot)
         {
             return parked_count;
         }
-        let room_bytes = (limits.actor_backlog_bytes.saturating_sub(mailbox.parked_bytes))
+        let room_bytes = (limits.actor_backlog_bytes.saturating_sub(parked_bytes))
             .max((limits.shard_inbox_bytes - quarter_bytes).saturating_sub(inbox_bytes));
         let mut added_bytes = 0;
         let has_room = |envelope: &&Envelope| {
@@ -210,7 +210,7 @@ impl ShardHost {
             added_bytes += plan.get_added_bytes(message, payload_bytes);
             added_bytes <= room_bytes
         };
-        parked_count + mailbox.envelopes.range(parked_count..).take_while(has_room).count()
+        parked_count + mailbox.iter_envelopes(parked_count..).take_while(has_room).count()
     }
 
     /// Plans to park every message before the index `end`, handled or not, so that the durable part
@@ -218,7 +218,7 @@ impl ShardHost {
     fn plan_messages(&mut self, slot: Slot, end: usize, plan: &mut ParkingPlan, log: &ShardLog) {
         let (actor, mailbox) =
             (log.image.get_actor(slot), self.runtimes[slot].inputs.open_mailbox());
-        let envelopes = mailbox.envelopes.range(mailbox.parked_count as usize..end);
+        let envelopes = mailbox.iter_envelopes(mailbox.get_parked_count()..end);
         // Envelopes carry no sequence number. Count back from each pair's last pending message.
         let mut later_counts = FxHashMap::<u32, u32>::default();
         for envelope in envelopes.clone() {
@@ -254,16 +254,13 @@ impl ShardHost {
             let cost = message.get_cost();
             for delivery in run {
                 let mailbox = self.runtimes[delivery.slot].inputs.open_mailbox();
-                let envelope = &mut mailbox.envelopes[mailbox.parked_count as usize];
-                (envelope.section, envelope.offset) = (key, offset);
+                let envelope = mailbox.park_next(key, offset, cost);
                 if let Origin::Lane(lane) = origin {
                     sources
                         .entry(delivery.slot)
                         .or_default()
                         .insert((envelope.pair_index, lane.peer));
                 }
-                mailbox.parked_count += 1;
-                mailbox.parked_bytes += cost;
                 self.inbox.release_section(section);
             }
         }
@@ -295,8 +292,7 @@ impl ShardHost {
                     let envelope = Envelope { section, offset, pair_index: pair_index as u32 };
                     self.push_envelope(slot, envelope, message, log);
                     let mailbox = self.runtimes[slot].inputs.open_mailbox();
-                    mailbox.parked_count += 1;
-                    mailbox.parked_bytes += message.get_cost();
+                    mailbox.park_next(section, offset, message.get_cost());
                     reference_count += 1;
                 }
             });

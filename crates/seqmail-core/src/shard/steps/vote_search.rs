@@ -31,18 +31,17 @@ impl VoteSearch {
         first_indexes: &mut Vec<u32>,
     ) {
         let length = mailbox.get_length();
-        // A held duplicate depends on the mailbox's order.
-        if self.read_count > SORT_COST_FACTOR * length && !mailbox.has_duplicates() {
+        if self.read_count > SORT_COST_FACTOR * length
+            && let Some((parked, unparked)) = mailbox.split_for_sorting()
+        {
             self.read_count = 0;
-            let envelopes = mailbox.envelopes.make_contiguous();
-            let (parked, unparked) = envelopes.split_at_mut(mailbox.parked_count as usize);
             [parked, unparked].into_iter().for_each(sort_by_rank);
         }
         first_indexes.clear();
         first_indexes.resize(actor.inbound.get_length(), NOT_FOUND);
         let mut window_length = MIN_WINDOW_LENGTH + WINDOW_STEP_COUNT * actor.voters.len();
         loop {
-            let front = mailbox.envelopes.range(..window_length.min(length));
+            let front = mailbox.iter_envelopes(..window_length.min(length));
             for (index, envelope) in front.enumerate().rev() {
                 first_indexes[envelope.pair_index as usize] = index as u32;
             }
@@ -67,7 +66,7 @@ fn search_back(
     let missing = actor.voters.iter().filter(|index| first_indexes[**index as usize] == NOT_FOUND);
     let mut pending_counts: FxHashMap<_, _> =
         missing.map(|index| (*index, actor.inbound.get_pending_count(*index as usize))).collect();
-    for (index, envelope) in mailbox.envelopes.iter().enumerate().rev().take(window_length) {
+    for (index, envelope) in mailbox.iter_envelopes(..).enumerate().rev().take(window_length) {
         if pending_counts.is_empty() {
             break;
         } else if let Some(count) = pending_counts.get_mut(&envelope.pair_index) {
@@ -114,13 +113,13 @@ mod tests {
                 let arrival =
                     actor.get_inbound_mut().classify_arrival(pair_index as usize, sequence);
                 assert_eq!(arrival, Arrival::Next);
-                mailbox.envelopes.push_back(Envelope { section: 0, offset: step, pair_index });
+                mailbox.push_envelope(Envelope { section: 0, offset: step, pair_index });
             };
 
         for pair_index in 0..2 {
             (0..STEP_COUNT).for_each(|step| receive_vote(&mut log, &mut mailbox, pair_index, step));
         }
-        mailbox.parked_count = 2 * STEP_COUNT;
+        (0..2 * STEP_COUNT).for_each(|index| _ = mailbox.park_next(0, index % STEP_COUNT, 0));
         let (mut search, mut indexes, mut total_depth) = (VoteSearch::default(), Vec::new(), 0);
         for step in 0..STEP_COUNT {
             receive_vote(&mut log, &mut mailbox, 2, step);
@@ -129,13 +128,13 @@ mod tests {
             total_depth += indexes.iter().map(|index| (length - index).min(*index)).sum::<u32>();
             indexes.sort_unstable();
             mailbox.mark_handled(&indexes);
-            let handled = mailbox.envelopes.range(..3).map(|vote| (vote.pair_index, vote.offset));
+            let handled = mailbox.iter_envelopes(..3).map(|vote| (vote.pair_index, vote.offset));
             let mut handled: Vec<_> = handled.collect();
             handled.sort_unstable();
             assert_eq!(handled, [(0, step), (1, step), (2, step)]);
             log.record_receipts(slot, 0..3);
             mailbox.remove_handled();
-            assert_eq!(mailbox.parked_count, 2 * (STEP_COUNT - step - 1));
+            assert_eq!(mailbox.get_parked_count() as u32, 2 * (STEP_COUNT - step - 1));
         }
         assert!(total_depth < 30 * STEP_COUNT, "the votes were {total_depth} envelopes deep");
     }
