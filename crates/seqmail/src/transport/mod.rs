@@ -18,6 +18,7 @@ pub(crate) mod resolver;
 mod saturation;
 mod session;
 mod setup;
+mod socket_options;
 mod stream;
 #[cfg(test)]
 mod tests;

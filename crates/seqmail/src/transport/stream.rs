@@ -11,13 +11,11 @@ use super::CloseOnFork;
 use super::framing::{FrameDecoder, FrameQueue};
 use super::records::{MAX_SEALED_BYTES, RECORD_BYTES};
 use super::session::Session;
+use super::socket_options::configure_socket;
 
 /// The most bytes in one read or write, and so one connection's share of a scheduling round.
 /// It holds the largest typical frame.
 const BATCH_BYTES: usize = 640 << 10;
-/// The kernel accepts no more bytes while this many are unsent, which bounds a new frame's wait.
-#[cfg(target_os = "linux")]
-const MAX_UNSENT_BYTES: u32 = 256 << 10;
 /// Holds an incomplete record. Only an oversized handshake message needs more.
 const MAX_REMAINDER_BYTES: usize = 2 * RECORD_BYTES;
 
@@ -74,10 +72,7 @@ pub struct Stream {
 
 impl Stream {
     pub fn new(socket: CloseOnFork<TcpStream>, mut session: Session) -> Result<Self, CloseReason> {
-        socket.set_nodelay(true).map_err(describe_error)?;
-        // Some sandboxed kernels lack the option, and it affects only latency.
-        #[cfg(target_os = "linux")]
-        let _ = socket2::SockRef::from(&*socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
+        configure_socket(&socket).map_err(describe_error)?;
         let mut client_hello = Vec::new();
         session.decrypt(&mut [], &mut client_hello, |_| Ok(()))?;
         Ok(Self {
