@@ -60,7 +60,7 @@ impl Node {
     /// Returns whether it has transmitted.
     pub(super) fn transmit_data(&mut self) -> bool {
         let Self { now, links, config, .. } = self;
-        if !self.outbox.can_transmit(links) {
+        if !self.outbox.can_transmit(|peer| links.get_backlog(peer)) {
             self.schedule.finish_transmit_wait();
             return false;
         }
@@ -73,9 +73,21 @@ impl Node {
             return false;
         }
         self.schedule.finish_transmit_wait();
-        let frame_count = links.pace_frames(|links| self.outbox.transmit(links, config.node_id));
-        self.meter.work_counts[Work::SentDataFrame] += frame_count as u64;
-        if self.outbox.can_transmit(links) {
+        self.outbox.start_sweep(|peer| links.get_backlog(peer));
+        links.pace_frames(|links| {
+            let mut last_peer = None;
+            while let Some(mut data) = self.outbox.poll_data() {
+                let (peer, table_version) = (data.peer, data.table_version);
+                for opening in data.lane_openings.drain(..) {
+                    links.send(peer, PeerMessage::Lane(opening));
+                }
+                let message = PeerMessage::Lane(LaneMessage::Data { table_version });
+                links.send_with_body(peer, message, |frame| data.write_body(frame));
+                let is_new_frame = last_peer.replace(peer) != Some(peer) && peer != config.node_id;
+                self.meter.work_counts[Work::SentDataFrame] += u64::from(is_new_frame);
+            }
+        });
+        if self.outbox.can_transmit(|peer| links.get_backlog(peer)) {
             self.deadline = *now;
         }
         true
@@ -95,8 +107,11 @@ impl Node {
         if !full_shards.is_empty() {
             self.outbox.measure_few_held_bytes();
         }
-        if has_transmitted || self.outbox.is_admission_changed || full_shards != self.full_shards {
-            self.outbox.request_acks(&full_shards, links);
+        if has_transmitted || self.outbox.is_admission_changed() || full_shards != self.full_shards
+        {
+            for (peer, request) in self.outbox.take_ack_requests(&full_shards) {
+                links.send_paced(peer, PeerMessage::Lane(request));
+            }
             self.full_shards = full_shards;
         }
     }

@@ -55,7 +55,7 @@ impl Node {
                 break;
             }
         }
-        if self.outbox.is_admission_changed {
+        if self.outbox.is_admission_changed() {
             self.update_admission();
         }
         self.wake_actors();
@@ -103,7 +103,7 @@ impl Node {
         }
         self.request_voter_group_record();
         self.controller.handle_tick(now, &self.tables, &self.config, &mut self.links);
-        let delivery_count = self.received_count + self.outbox.routed_count;
+        let delivery_count = self.received_count + self.outbox.get_routed_count();
         self.schedule.handle_tick(now, delivery_count, &self.config.limits);
         self.links.max_deferred_bytes =
             if self.schedule.is_batching() { self.config.limits.part_bytes } else { 0 };

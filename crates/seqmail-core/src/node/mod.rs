@@ -379,7 +379,7 @@ impl Node {
             table_version: self.tables.get_version(),
             journal_bytes: self.storage.get_retained_bytes(),
             link_traffic: self.links.traffic,
-            retransmitted_count: self.outbox.retransmitted_count,
+            retransmitted_count: self.outbox.get_retransmitted_count(),
             metrics: Box::new(self.get_metrics()),
             shards: (self.shards.iter())
                 .filter_map(|local| {

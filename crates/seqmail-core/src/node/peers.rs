@@ -129,8 +129,11 @@ impl Node {
                 }
             }
             PeerMessage::Lane(LaneMessage::AckRequest { shard, lane_id }) => {
-                if let Some((host, _)) = self.shards.get_host(shard) {
-                    host.handle_ack_request(peer, lane_id, &mut self.links);
+                if let Some((host, _)) = self.shards.get_host(shard)
+                    && host.handle_ack_request(peer, lane_id)
+                {
+                    // An earlier acknowledgement may be waiting for a frame.
+                    self.links.request_paced_frame(peer);
                 }
             }
             PeerMessage::Lane(LaneMessage::Wait(message)) => self.route_wait_message(*message),

@@ -116,7 +116,7 @@ impl Node {
     /// While a peer has a graph map that this node lacks, a message may arrive from an actor that
     /// has used it. No turn runs until the map is here, or a reply would be refused wrongly.
     pub(super) fn update_admission(&mut self) {
-        self.outbox.is_admission_changed = false;
+        self.outbox.clear_admission_change();
         let table = self.tables.table.as_ref().filter(|table| table.run.is_running());
         let table = table.filter(|_| !self.tables.has_conflict());
         let table = table.filter(|_| !self.voter_group_registration.is_blocking_turns);

@@ -4,16 +4,16 @@
 //! `Timeouts::receipt_delay`, and sends the acknowledgement with its next frame.
 
 use super::Outbox;
-use crate::format::peer::{LaneMessage, PeerMessage};
-use crate::id::ShardId;
-use crate::link::Links;
+use crate::format::peer::LaneMessage;
+use crate::id::{NodeId, ShardId};
 
 impl Outbox {
-    /// Requests the acknowledgements of the backlogged lanes, and of those that keep the outbox of
+    /// Returns requests for the acknowledgements of the backlogged lanes, and of those that keep the outbox of
     /// one of `full_sources` full. Each section is asked for once.
-    pub fn request_acks(&mut self, full_sources: &[ShardId], links: &mut Links) {
+    pub fn take_ack_requests(&mut self, full_sources: &[ShardId]) -> Vec<(NodeId, LaneMessage)> {
+        let mut requests = Vec::new();
         if full_sources.is_empty() && self.backlogged_shards.is_empty() {
-            return;
+            return requests;
         }
         for &shard in &self.used {
             let lane = &mut self.lanes[shard.to_index()];
@@ -23,11 +23,9 @@ impl Outbox {
                 && let Some((peer, lane_id)) = lane.get_peer().zip(lane.id)
             {
                 lane.mark_requested();
-                links.send_paced(
-                    peer,
-                    PeerMessage::Lane(LaneMessage::AckRequest { shard, lane_id }),
-                );
+                requests.push((peer, LaneMessage::AckRequest { shard, lane_id }));
             }
         }
+        requests
     }
 }

@@ -29,11 +29,11 @@ use self::lane::Lane;
 use self::route::PeerIndex;
 use self::routing::PeerQueue;
 use crate::config::{Limits, NodeConfig, Timeouts};
-use crate::format::peer::{LaneId, PeerMessage};
+use crate::format::peer::{LaneId, LaneMessage};
+use crate::frame::FrameWriter;
 use crate::id::{ActorId, Epoch, NodeId, ShardId};
 use crate::image::ChunkId;
 use crate::io::MAX_FRAME_BYTES;
-use crate::link::Links;
 use crate::metrics::WorkCounts;
 use crate::placement::Table;
 use crate::time::Instant;
@@ -49,6 +49,28 @@ pub(crate) struct ChunkChange {
     pub bytes: Option<Bytes>,
 }
 
+/// The next data message for `peer`. The outbox counts it as sent.
+pub(crate) struct OutgoingData<'a> {
+    pub peer: NodeId,
+    pub table_version: u64,
+    /// Each must be sent before the data.
+    pub lane_openings: Vec<LaneMessage>,
+    writer: &'a mut DataMessageWriter,
+}
+
+/// What a sweep sends a peer next.
+#[derive(Clone, Copy)]
+enum SweepStage {
+    Parts,
+    Deliveries,
+}
+
+impl OutgoingData<'_> {
+    pub fn write_body(self, frame: &mut FrameWriter) {
+        self.writer.finish_message(frame);
+    }
+}
+
 pub(crate) struct Outbox {
     chunks: ChunkSet,
     /// Indexed by destination shard.
@@ -60,6 +82,9 @@ pub(crate) struct Outbox {
     peer_indexes: FxHashMap<NodeId, PeerIndex>,
     /// Peers that may have something to transmit.
     ready_peers: Vec<PeerIndex>,
+    /// The rest of the current sweep, in reverse.
+    sweep: Vec<(PeerIndex, SweepStage)>,
+    lane_openings: Vec<LaneMessage>,
     /// Scratch space for the lanes of one data message.
     section_shards: Vec<ShardId>,
     last_lane_id: LaneId,
@@ -73,10 +98,9 @@ pub(crate) struct Outbox {
     /// By (sender, recipient), with the recipient's shard.
     paused_pairs: FxHashMap<(ActorId, ActorId), ShardId>,
     holds: Holds,
-    /// The set of refused destinations has changed.
-    pub is_admission_changed: bool,
-    pub routed_count: u64,
-    pub retransmitted_count: u64,
+    is_admission_changed: bool,
+    routed_count: u64,
+    retransmitted_count: u64,
 }
 
 impl Outbox {
@@ -88,6 +112,8 @@ impl Outbox {
             peer_queues: vec![PeerQueue::new(None)],
             peer_indexes: FxHashMap::default(),
             ready_peers: Vec::new(),
+            sweep: Vec::new(),
+            lane_openings: Vec::new(),
             section_shards: Vec::new(),
             last_lane_id: 0,
             last_acked_peer: 0,
@@ -184,33 +210,65 @@ impl Outbox {
         self.chunks.compact(now, min_age, queued.chain(self.holds.queues.values_mut().flatten()));
     }
 
-    /// Puts what the windows and links have room for into the peers' next frames.
-    /// Returns the number of other nodes written to.
-    pub fn transmit(&mut self, links: &mut Links, node_id: NodeId) -> usize {
-        let (mut ready_peers, mut remote_count) = (self.ready_peers.clone(), 0);
-        ready_peers.retain(|&index| {
-            let peer = self.peer_queues[index as usize].peer;
-            if let Some(peer) = peer.filter(|peer| self.has_link_room(*peer, links)) {
-                let has_sent = self.transmit_parts(index, peer, links)
-                    | self.transmit_deliveries(index, peer, links);
-                remote_count += usize::from(has_sent && peer != node_id);
+    /// Starts a sweep of the peers whose links have room, and which `poll_data` must finish.
+    /// `get_backlog` returns the bytes that wait for a peer's link.
+    pub fn start_sweep(&mut self, get_backlog: impl Fn(NodeId) -> usize) {
+        for &index in self.ready_peers.iter().rev() {
+            if self.has_link_room(index, &get_backlog) {
+                self.sweep.extend([(index, SweepStage::Deliveries), (index, SweepStage::Parts)]);
             }
-            let queue = &mut self.peer_queues[index as usize];
+        }
+    }
+
+    /// Returns the sweep's next message. Those of one peer are adjacent.
+    pub fn poll_data(&mut self) -> Option<OutgoingData<'_>> {
+        while let Some((index, stage)) = self.sweep.pop() {
+            let peer = self.peer_queues[index as usize].peer.expect("a link has room");
+            self.writer.start_message();
+            match stage {
+                SweepStage::Parts => self.write_parts(index, peer),
+                SweepStage::Deliveries => self.write_deliveries(index),
+            }
+            if !self.writer.is_empty() {
+                let (table_version, lane_openings) =
+                    (self.table_version, mem::take(&mut self.lane_openings));
+                let writer = &mut self.writer;
+                return Some(OutgoingData { peer, table_version, lane_openings, writer });
+            }
+        }
+        self.ready_peers.retain(|index| {
+            let queue = &mut self.peer_queues[*index as usize];
             queue.is_ready = queue.has_work();
             queue.is_ready
         });
-        self.ready_peers = ready_peers;
-        remote_count
+        None
+    }
+
+    /// Returns whether the set of refused destinations has changed since `clear_admission_change`.
+    pub fn is_admission_changed(&self) -> bool {
+        self.is_admission_changed
+    }
+
+    pub fn clear_admission_change(&mut self) {
+        self.is_admission_changed = false;
+    }
+
+    pub fn get_routed_count(&self) -> u64 {
+        self.routed_count
+    }
+
+    pub fn get_retransmitted_count(&self) -> u64 {
+        self.retransmitted_count
     }
 
     pub fn get_work_counts(&self) -> WorkCounts {
         self.writer.counts
     }
 
-    /// Whether `transmit` would send anything.
-    pub fn can_transmit(&self, links: &Links) -> bool {
-        self.ready_peers.iter().map(|index| &self.peer_queues[*index as usize]).any(|queue| {
-            queue.has_work() && queue.peer.is_some_and(|peer| self.has_link_room(peer, links))
+    /// Whether a sweep would send anything.
+    pub fn can_transmit(&self, get_backlog: impl Fn(NodeId) -> usize) -> bool {
+        self.ready_peers.iter().any(|&index| {
+            self.peer_queues[index as usize].has_work() && self.has_link_room(index, &get_backlog)
         })
     }
 
@@ -218,13 +276,13 @@ impl Outbox {
         self.used.iter().map(|shard| &self.lanes[shard.to_index()])
     }
 
-    fn has_link_room(&self, peer: NodeId, links: &Links) -> bool {
-        links.get_backlog(peer) < 2 * self.limits.part_bytes
+    fn has_link_room(&self, index: PeerIndex, get_backlog: impl Fn(NodeId) -> usize) -> bool {
+        let peer = self.peer_queues[index as usize].peer;
+        peer.is_some_and(|peer| get_backlog(peer) < 2 * self.limits.part_bytes)
     }
 
-    /// Sends the expanded deliveries of the peer's lanes in one data message, if there are any.
-    fn transmit_deliveries(&mut self, index: PeerIndex, peer: NodeId, links: &mut Links) -> bool {
-        self.writer.start_message();
+    /// Writes the expanded deliveries of the peer's lanes.
+    fn write_deliveries(&mut self, index: PeerIndex) {
         let mut shards = mem::take(&mut self.peer_queues[index as usize].ready_lanes).into_iter();
         while self.writer.get_length() < MAX_DATA_BYTES
             && let Some(shard) = shards.next()
@@ -235,14 +293,15 @@ impl Outbox {
                 continue;
             }
             let window_bytes = self.limits.get_min_window_bytes();
-            if let Some(open) = lane.open_if_closed(shard, &mut self.last_lane_id, window_bytes) {
-                links.send(peer, PeerMessage::Lane(open));
-            }
+            self.lane_openings.extend(lane.open_if_closed(
+                shard,
+                &mut self.last_lane_id,
+                window_bytes,
+            ));
             lane.write_section(shard, &mut self.writer, self.limits.part_bytes, &mut self.chunks);
             self.schedule_lane(shard);
         }
         self.peer_queues[index as usize].ready_lanes.splice(..0, shards);
-        self.send_message(peer, links)
     }
 
     fn retarget_lane(&mut self, shard: ShardId, target: Option<(NodeId, Epoch)>) {

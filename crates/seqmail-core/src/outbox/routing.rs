@@ -15,10 +15,8 @@ use super::data_message::MAX_SECTION_DELIVERY_COUNT;
 use super::lane::Lane;
 use super::route::PeerIndex;
 use crate::format::message::DELIVERY_OVERHEAD_BYTES;
-use crate::format::peer::{LaneMessage, PeerMessage};
 use crate::id::{NodeId, ShardId};
 use crate::image::ChunkId;
-use crate::link::Links;
 use crate::placement::ShardMap;
 use crate::prefetch::prefetch;
 use crate::time::Instant;
@@ -97,14 +95,8 @@ impl Outbox {
         blocked_peers.into_iter().for_each(|peer| self.expand_parts(peer));
     }
 
-    /// Sends the peer's parts in one data message, and expands them from the first that a lane has
-    /// no room for. Returns whether it has sent any.
-    pub(super) fn transmit_parts(
-        &mut self,
-        index: PeerIndex,
-        peer: NodeId,
-        links: &mut Links,
-    ) -> bool {
+    /// Writes the peer's parts, and expands them from the first that a lane has no room for.
+    pub(super) fn write_parts(&mut self, index: PeerIndex, peer: NodeId) {
         let parts = &self.peer_queues[index as usize].parts;
         if parts.len() > 1 {
             parts
@@ -112,13 +104,12 @@ impl Outbox {
                 .for_each(|part| self.chunks.get_route(part.chunk).prefetch_part(part.index));
             self.prefetch_lanes(index);
         }
-        self.writer.start_message();
         let mut shards = mem::take(&mut self.section_shards);
         let mut is_blocked = false;
         while self.writer.get_length() < MAX_PART_FACTOR * self.limits.part_bytes
             && let Some(&queued) = self.peer_queues[index as usize].parts.front()
         {
-            is_blocked = !self.add_part(queued, peer, &mut shards, links);
+            is_blocked = !self.add_part(queued, peer, &mut shards);
             if is_blocked {
                 break;
             }
@@ -135,7 +126,6 @@ impl Outbox {
         if is_blocked {
             self.expand_parts(index);
         }
-        self.send_message(peer, links)
     }
 
     /// Adds the part's messages to the writer and its segments to their lanes' next sections, if
@@ -145,7 +135,6 @@ impl Outbox {
         QueuedPart { chunk, index, message_bytes }: QueuedPart,
         peer: NodeId,
         shards: &mut Vec<ShardId>,
-        links: &mut Links,
     ) -> bool {
         let route = self.chunks.get_route(chunk);
         let part = &route.parts[index as usize];
@@ -169,26 +158,17 @@ impl Outbox {
         for (segment_index, segment) in part.segments.clone().zip(segments) {
             let (shard, lane) = (segment.shard, &mut self.lanes[segment.shard.to_index()]);
             assert_eq!(lane.get_peer(), Some(peer), "the route to shard {shard} is outdated");
-            if let Some(open) = lane.open_if_closed(shard, &mut self.last_lane_id, min_window_bytes)
-            {
-                links.send(peer, PeerMessage::Lane(open));
-            }
+            self.lane_openings.extend(lane.open_if_closed(
+                shard,
+                &mut self.last_lane_id,
+                min_window_bytes,
+            ));
             let cost = get_cost(segment.message_count, segment.delivery_count);
             if lane.push_segment(chunk, segment_index, segment.delivery_count, first_message, cost)
             {
                 shards.push(shard);
             }
         }
-        true
-    }
-
-    /// Sends the writer's data message. Returns false if it has no delivery.
-    pub(super) fn send_message(&mut self, peer: NodeId, links: &mut Links) -> bool {
-        if self.writer.is_empty() {
-            return false;
-        }
-        let message = PeerMessage::Lane(LaneMessage::Data { table_version: self.table_version });
-        links.send_with_body(peer, message, |frame| self.writer.finish_message(frame));
         true
     }
 

@@ -248,7 +248,7 @@ fn route_that_opens_or_closes_pairs_is_never_named() {
 #[test]
 fn largest_messages_to_many_shards_of_a_node_fit_frames() {
     const SHARD_COUNT: u16 = 17;
-    let (mut links, config) = build_links();
+    let (_, config) = build_links();
     let (mut outbox, shard_map) = (Outbox::new(&config), Fixture::new(SHARD_COUNT).shard_map);
     for shard in (0..SHARD_COUNT).map(ShardId) {
         outbox.lanes.push(Lane::default());
@@ -267,9 +267,8 @@ fn largest_messages_to_many_shards_of_a_node_fit_frames() {
         outbox.add_chunk(Instant(0), origin, &writer.finish().into(), &shard_map);
     }
     let mut message_count = 0;
-    while outbox.can_transmit(&links) {
-        outbox.transmit(&mut links, config.node_id);
-        for (_, body) in links.loopback.drain(..) {
+    while outbox.can_transmit(|_| 0) {
+        for body in run_sweep(&mut outbox) {
             assert!(body.len() < MAX_FRAME_BYTES / 2, "a data message has {} bytes", body.len());
             message_count += body.len() / MAX_MESSAGE_BYTES;
         }
@@ -301,7 +300,7 @@ fn only_bytes_held_for_whole_recipients_shrink_the_reserve() {
 
 #[test]
 fn ack_counts_only_for_its_own_opening_of_the_lane() {
-    let (mut links, config) = build_links();
+    let (_, config) = build_links();
     let (mut outbox, shard) = (Outbox::new(&config), ShardId(0));
     outbox.lanes.push(Lane::default());
     outbox.retarget_lane(shard, Some((config.node_id, Epoch(1))));
@@ -310,7 +309,7 @@ fn ack_counts_only_for_its_own_opening_of_the_lane() {
     writer.write_message(Message { actor: ActorId::default(), payload: &[0] }, [tag]);
     let origin = (shard, ChunkId { index: RecordIndex(1), ordinal: 0 });
     outbox.add_chunk(Instant(0), origin, &writer.finish().into(), &Fixture::new(1).shard_map);
-    outbox.transmit(&mut links, config.node_id);
+    run_sweep(&mut outbox);
     let open_id = outbox.lanes[0].id.unwrap();
     for lane_id in [open_id.wrapping_sub(1), open_id] {
         let ack = LaneMessage::Ack { shard, lane_id, section_count: 1, window_bytes: 1 << 20 };
@@ -338,4 +337,15 @@ fn finish_messages(writer: &mut DataMessageWriter) -> Bytes {
         reader.read_exact(item_count as usize * item_bytes).unwrap();
     }
     body.slice(reader.get_offset()..)
+}
+
+/// Returns the bodies of one sweep's data messages.
+fn run_sweep(outbox: &mut Outbox) -> Vec<Bytes> {
+    outbox.start_sweep(|_| 0);
+    let poll_body = || {
+        let mut frame = FrameWriter::default();
+        outbox.poll_data()?.write_body(&mut frame);
+        Some(frame.finish().into_bytes())
+    };
+    std::iter::from_fn(poll_body).collect()
 }

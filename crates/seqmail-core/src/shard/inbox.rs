@@ -14,10 +14,9 @@ use slab::Slab;
 use super::ShardHost;
 use super::mailbox::SectionKey;
 use super::window::{RecentBytes, WindowBudget};
-use crate::format::peer::{LaneId, LaneMessage, PeerMessage};
+use crate::format::peer::{LaneId, LaneMessage};
 use crate::id::{Incarnation, NodeId, ShardId};
 use crate::image::{ChunkId, ShardLog};
-use crate::link::Links;
 use crate::time::Instant;
 
 #[derive(Default)]
@@ -33,7 +32,7 @@ pub(super) struct Inbox {
     /// The highest id that each process has opened. Its ids only increase.
     last_lane_ids: FxHashMap<(NodeId, Incarnation), LaneId>,
     /// Peers whose lane `is_ack_due`.
-    ack_due: Vec<NodeId>,
+    ack_due: VecDeque<NodeId>,
     /// The number of lanes that have used half of their window, or whose sender has no room.
     congested_count: usize,
     /// A lane's sender has had to stop since `take_blocked_flag`.
@@ -65,6 +64,13 @@ pub(super) struct LaneSection {
     pub peer: NodeId,
     opening: u64,
     number: u64,
+}
+
+pub(super) struct OutgoingAck {
+    pub peer: NodeId,
+    pub message: LaneMessage,
+    /// The sender is about to stall, so the ack must not wait for another frame.
+    pub is_urgent: bool,
 }
 
 struct InboundLane {
@@ -156,11 +162,17 @@ impl Inbox {
         }
     }
 
-    pub fn send_acks(&mut self, now: Instant, shard: ShardId, links: &mut Links) {
-        for peer in self.ack_due.drain(..) {
+    /// `has_sent_since` tells whether a frame has gone to a peer with what was queued before a time.
+    pub fn poll_ack(
+        &mut self,
+        now: Instant,
+        shard: ShardId,
+        has_sent_since: impl Fn(NodeId, Instant) -> bool,
+    ) -> Option<OutgoingAck> {
+        while let Some(peer) = self.ack_due.pop_front() {
             let Some(lane) = self.lanes.get_mut(&peer) else { continue };
             lane.is_ack_due = false;
-            if links.has_sent_since(peer, mem::replace(&mut lane.acked_at, now)) {
+            if has_sent_since(peer, mem::replace(&mut lane.acked_at, now)) {
                 lane.unflushed_bytes = 0;
             }
             let previous_count = lane.acked_count;
@@ -188,27 +200,21 @@ impl Inbox {
                 || lane.unflushed_bytes >= lane.window_bytes.min(window_bytes) / 4;
             lane.window_bytes = window_bytes;
             let (section_count, window_bytes) = (lane.acked_count, lane.window_bytes as u64);
-            let ack = PeerMessage::Lane(LaneMessage::Ack {
-                shard,
-                lane_id: lane.id,
-                section_count,
-                window_bytes,
-            });
+            let message = LaneMessage::Ack { shard, lane_id: lane.id, section_count, window_bytes };
             if is_urgent {
                 lane.unflushed_bytes = 0;
-                links.send_paced(peer, ack);
-            } else {
-                links.send_with_next_frame(peer, ack);
             }
             lane.update_congestion(&mut self.congested_count);
+            return Some(OutgoingAck { peer, message, is_urgent });
         }
+        None
     }
 }
 
 impl InboundLane {
-    fn schedule_ack(&mut self, peer: NodeId, ack_due: &mut Vec<NodeId>) {
+    fn schedule_ack(&mut self, peer: NodeId, ack_due: &mut VecDeque<NodeId>) {
         if !mem::replace(&mut self.is_ack_due, true) {
-            ack_due.push(peer);
+            ack_due.push_back(peer);
         }
     }
 
@@ -262,18 +268,18 @@ impl ShardHost {
             is_ack_due: true,
         };
         self.inbox.lanes.insert(peer, lane);
-        self.inbox.ack_due.push(peer);
+        self.inbox.ack_due.push_back(peer);
     }
 
-    /// Treats the lane as congested until what it has carried so far is acknowledged.
-    pub fn handle_ack_request(&mut self, peer: NodeId, id: LaneId, links: &mut Links) {
+    /// Treats the lane as congested until what it has carried so far is acknowledged. Returns
+    /// whether the lane is open.
+    pub fn handle_ack_request(&mut self, peer: NodeId, id: LaneId) -> bool {
         let Inbox { lanes, congested_count, has_blocked_sender, .. } = &mut self.inbox;
-        let Some(lane) = lanes.get_mut(&peer).filter(|lane| lane.id == id) else { return };
+        let Some(lane) = lanes.get_mut(&peer).filter(|lane| lane.id == id) else { return false };
         lane.requested_count = lane.received_count;
         lane.update_congestion(congested_count);
         *has_blocked_sender |= lane.is_congested;
-        // An earlier acknowledgement may be waiting for a frame.
-        links.request_paced_frame(peer);
+        true
     }
 
     /// The lane's messages stay in their mailboxes, and arrive again as duplicates.

@@ -73,6 +73,7 @@ use self::steps::StepState;
 use self::unused_votes::VoterlessActors;
 use crate::format::client::Response;
 use crate::format::encode_value;
+use crate::format::peer::PeerMessage;
 use crate::id::{ActorId, Epoch, RecordIndex, ShardId, Slot};
 use crate::image::{ActorImage, ShardLog};
 use crate::link::Links;
@@ -246,7 +247,14 @@ impl ShardHost {
             self.inbox.mark_committed(section);
             self.acks.pop_front();
         }
-        self.inbox.send_acks(now, self.shard, links);
+        while let Some(ack) =
+            self.inbox.poll_ack(now, self.shard, |peer, time| links.has_sent_since(peer, time))
+        {
+            match ack.is_urgent {
+                true => links.send_paced(ack.peer, PeerMessage::Lane(ack.message)),
+                false => links.send_with_next_frame(ack.peer, PeerMessage::Lane(ack.message)),
+            }
+        }
         self.flow.send_messages(links);
         while let Some(next) = self.responses.front()
             && next.index <= last_index
