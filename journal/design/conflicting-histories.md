@@ -81,6 +81,7 @@ The `generations` model has each old rule as a defect, and finds the three losse
 A request's lifetime started when a node read it, so one that waited in the socket buffer of a paused node took effect after its command had timed out (3 of 3 runs).
 The first plan was a token for each controller member in a forwarded request. The command already needs an answer from every node, so forwarding was deleted instead:
 a node answers each request with its clock, and the next request on that connection repeats it. The lifetime counts from that reading, and is 2 s to cover two round trips.
+The first build still expired requests at the 50 ms tick. The simulated test passed, and the real one failed 4 of 4, since a loopback election takes less than a tick. They now expire in each flush.
 A proposal that a leader has appended can still commit after a timeout, as with any Raft command.
 
 ## Nodes that miss the conflict

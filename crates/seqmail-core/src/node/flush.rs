@@ -20,6 +20,7 @@ impl Node {
     /// keep coming, and at [`Node::get_deadline`]. It can make turns ready.
     pub fn flush(&mut self) {
         let now = self.now;
+        self.tables.conflicts.expire_discard_request(now);
         if now - self.last_tick_at >= TICK_INTERVAL {
             self.handle_tick();
         }
@@ -97,7 +98,6 @@ impl Node {
         if !self.is_joined {
             self.reporter.contact_seed(now, &self.config, &mut self.links);
         }
-        self.tables.conflicts.expire_discard_request(now);
         if let Some(table) = &self.tables.table {
             self.tables.conflicts.send_reports(now, table, &mut self.links, &self.storage);
         }

@@ -145,7 +145,7 @@ impl Conflicts {
             is_conflicting.then_some((generation, sent_after + DISCARD_REQUEST_LIFETIME));
     }
 
-    /// Call before the controller acts at `now`.
+    /// Call before each flush of the controller, since a request can have expired when it arrives.
     pub fn expire_discard_request(&mut self, now: Instant) {
         self.discard_request.take_if(|(_, expires_at)| now >= *expires_at);
     }

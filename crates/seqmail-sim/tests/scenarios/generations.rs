@@ -1,6 +1,7 @@
 //! Disks that return after the cluster has replaced, retired or declared machines.
 
 use std::cell::Cell;
+use std::time::Duration;
 
 use seqmail_core::id::ShardId;
 use seqmail_core::placement::{MAX_FORK_COUNT, ShardHealth, get_generation};
@@ -632,29 +633,34 @@ fn failed_discard_has_no_effect_later() {
 /// The last requests wait in the socket buffer of a paused node until the command has failed.
 #[test]
 fn failed_discard_has_no_effect_after_a_pause() {
+    // An election then takes less than a tick.
+    let build_config = |seed| {
+        let mut config = WorldConfig::new(seed, 2);
+        let delay = Duration::from_micros(100);
+        (config.network.min_delay, config.network.max_delay) = (delay, delay);
+        (config.network.max_wake_delay, config.process.max_sync_time) = (delay, delay);
+        config
+    };
     for is_reversed in [false, true] {
-        assert_scenario(
-            |seed| WorldConfig::new(seed, 2),
-            |world| {
-                let writer = fork_cluster_with_send(world, false)?;
-                let mut pauses = [1 - writer, 3 - writer].map(Fault::Pause);
-                pauses.rotate_left(usize::from(is_reversed));
-                reconnect_halves(world)?;
-                world.check_conflict()?;
-                let generations = [writer, 1 - writer].map(|node| world.get_generation(node));
-                world.inject(pauses[0].clone())?;
-                world.run_for(seconds(5))?;
-                world.request_discard_during(generations[0], |world| {
-                    world.run_for(seconds(3))?;
-                    world.inject(pauses[1].clone())?;
-                    world.run_for(seconds(1))
-                })?;
-                pauses.iter().try_for_each(|pause| world.lift(pause))?;
-                world.run_for(seconds(10))?;
-                assert_eq!([writer, 1 - writer].map(|it| world.get_generation(it)), generations);
-                Ok(())
-            },
-        );
+        assert_scenario(build_config, |world| {
+            let writer = fork_cluster_with_send(world, false)?;
+            let mut pauses = [1 - writer, 3 - writer].map(Fault::Pause);
+            pauses.rotate_left(usize::from(is_reversed));
+            reconnect_halves(world)?;
+            world.check_conflict()?;
+            let generations = [writer, 1 - writer].map(|node| world.get_generation(node));
+            world.inject(pauses[0].clone())?;
+            world.run_for(seconds(5))?;
+            world.request_discard_during(generations[0], |world| {
+                world.run_for(seconds(3))?;
+                world.inject(pauses[1].clone())?;
+                world.run_for(seconds(1))
+            })?;
+            pauses.iter().try_for_each(|pause| world.lift(pause))?;
+            world.run_for(seconds(10))?;
+            assert_eq!([writer, 1 - writer].map(|it| world.get_generation(it)), generations);
+            Ok(())
+        });
     }
 }
 
