@@ -4,9 +4,7 @@ use arbitrary::Arbitrary;
 use bytes::Bytes;
 use crc_fast::crc32_iscsi;
 use seqmail_core::id::NodeId;
-use seqmail_core::journal::{
-    BLOCK_BYTES, Journal, JournalWrite, Lsn, check_high_water_mark, summarize_journal,
-};
+use seqmail_core::journal::{BLOCK_BYTES, Journal, JournalWrite, Lsn, summarize_journal};
 
 use crate::parse_input;
 use crate::workload::build_limits;
@@ -80,7 +78,7 @@ pub fn fuzz_journal_files(input: &[u8]) {
                 fields[usize::from(offset) % fields.len()] = value;
                 *checksum = crc32_iscsi(fields).to_le_bytes();
                 mark.truncate(length.into());
-                let _ = check_high_water_mark(NODE_ID, &disk.read_files(), &mark);
+                let _ = summarize_journal(NODE_ID, (disk.read_files(), mark));
             }
             Step::Recover => {
                 let summary = summarize_journal(NODE_ID, disk.read_files()).ok();

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::io::IoSlice;
+use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 use crc_fast::crc32_iscsi;
@@ -191,10 +192,13 @@ impl Header {
         Lsn(self.first_lsn.0 + u64::from(self.is_continuation))
     }
 
-    /// Returns this header's body, from the content of its file, if the checksum matches.
-    pub fn read_body(&self, segment: &Bytes) -> Option<Bytes> {
+    /// Returns where the body is in its file.
+    pub fn get_body_range(&self) -> Range<usize> {
         let start = self.get_offset() as usize + HEADER_BYTES;
-        let body = segment.slice_ref(segment.get(start..start + self.body_bytes as usize)?);
-        (compute_body_checksum(&body)? == self.body_checksum).then_some(body)
+        start..start + self.body_bytes as usize
+    }
+
+    pub fn is_valid_body(&self, body: &Bytes) -> bool {
+        compute_body_checksum(body) == Some(self.body_checksum)
     }
 }

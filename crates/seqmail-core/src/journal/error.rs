@@ -19,6 +19,9 @@ pub enum JournalError {
          to {MAX_SEGMENT_BYTES}"
     )]
     InvalidSegmentBytes(usize),
+    /// An I/O error, which proves no damage. The message names the path.
+    #[error("{0}")]
+    Unreadable(String),
 }
 
 impl JournalError {

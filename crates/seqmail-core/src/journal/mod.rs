@@ -12,6 +12,7 @@ mod high_water_mark;
 mod queue;
 mod scan;
 mod segments;
+mod source;
 #[cfg(test)]
 mod tests;
 
@@ -22,11 +23,12 @@ use bytes::Bytes;
 pub use self::batch::JournalWrite;
 use self::batch::{HEADER_BYTES, Header, ReleaseMark};
 pub use self::error::{Damage, JournalError};
-pub use self::high_water_mark::{HIGH_WATER_MARK_BYTES, check_high_water_mark};
+pub use self::high_water_mark::HIGH_WATER_MARK_BYTES;
 use self::queue::EntryQueue;
 use self::scan::Scan;
-pub use self::scan::{JournalSummary, summarize_journal};
+pub use self::scan::{BatchChain, JournalSummary, summarize_journal};
 use self::segments::SegmentAllocator;
+pub use self::source::SegmentSource;
 use crate::format::FORMAT_VERSION;
 pub use crate::id::Lsn;
 use crate::id::NodeId;
@@ -35,7 +37,7 @@ use crate::id::NodeId;
 pub const BLOCK_BYTES: usize = 4096;
 /// The largest write. It bounds the disk thread's buffer.
 pub const MAX_WRITE_BYTES: usize = 16 << 20;
-/// The largest segment file. Recovery holds whole files in memory.
+/// The largest segment file.
 pub const MAX_SEGMENT_BYTES: usize = 1 << 30;
 
 pub struct Journal {
@@ -60,44 +62,55 @@ pub struct Journal {
 }
 
 impl Journal {
-    /// Returns the journal and its entries from the last durable release mark onward, in order.
-    ///
-    /// `segments[i]` is the durable content of file `i`. `segment_bytes` is the size of files that
-    /// are created from now on. An entry inside one batch shares its file's buffer, so copy what
-    /// stays in memory.
+    /// Like [`Self::recover_streaming`], with all entries in memory.
     pub fn recover(
         node_id: NodeId,
         segment_bytes: usize,
-        segments: Vec<Bytes>,
+        source: impl SegmentSource,
     ) -> Result<(Self, Vec<(Lsn, Bytes)>), JournalError> {
+        let mut entries = Vec::new();
+        let (journal, _) =
+            Self::recover_streaming(node_id, segment_bytes, &source, |lsn, entry| {
+                entries.push((lsn, entry));
+                Ok::<_, JournalError>(())
+            })?;
+        Ok((journal, entries))
+    }
+
+    /// Calls `handle_entry` with the entries from the last durable release mark onward, in order.
+    /// An entry inside one batch shares that batch's buffer, so copy what stays in memory.
+    ///
+    /// `segment_bytes` is the size of files that are created from now on.
+    pub fn recover_streaming<E: From<JournalError>>(
+        node_id: NodeId,
+        segment_bytes: usize,
+        source: &impl SegmentSource,
+        handle_entry: impl FnMut(Lsn, Bytes) -> Result<(), E>,
+    ) -> Result<(Self, BatchChain), E> {
         if !(BLOCK_BYTES..=MAX_SEGMENT_BYTES).contains(&segment_bytes)
             || !segment_bytes.is_multiple_of(BLOCK_BYTES)
         {
-            return Err(JournalError::InvalidSegmentBytes(segment_bytes));
+            return Err(JournalError::InvalidSegmentBytes(segment_bytes).into());
         }
-        let mut entries = Vec::new();
-        let scan = Scan::run(node_id, segments, |lsn, fragments| match fragments {
-            [entry] => entries.push((lsn, entry.clone())),
-            _ => entries.push((lsn, fragments.concat().into())),
-        })?;
+        let scan = Scan::run(node_id, source, handle_entry)?;
         let segment_blocks = (segment_bytes / BLOCK_BYTES) as u32;
         let mut journal = Self {
             node_id,
             queue: EntryQueue::new(scan.next_lsn),
             allocator: SegmentAllocator::new(scan.segments, segment_blocks, scan.current_segment),
             batches: VecDeque::new(),
-            next_batch_number: scan.release.batch_number,
+            next_batch_number: scan.chain.release.batch_number,
             end_position: 0,
             pending_releases: VecDeque::new(),
-            release: scan.release,
+            release: scan.chain.release,
             durable_end: scan.next_lsn,
             outstanding_bytes: None,
             max_write_bytes: MAX_WRITE_BYTES,
             max_file_bytes: u64::MAX,
             has_torn_tail: scan.has_torn_tail,
         };
-        scan.chain.iter().for_each(|header| journal.record_batch(header));
-        Ok((journal, entries))
+        scan.chain.headers.iter().for_each(|header| journal.record_batch(header));
+        Ok((journal, scan.chain))
     }
 
     /// Queues one entry, the concatenation of `parts`, without copying it. Recovery returns all of

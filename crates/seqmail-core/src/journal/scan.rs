@@ -4,10 +4,14 @@ use bytes::Bytes;
 
 use super::batch::{Header, ReleaseMark};
 use super::body::Fragment;
+use super::high_water_mark::decode_mark;
 use super::segments::Segment;
-use super::{BLOCK_BYTES, Damage, JournalError, Lsn};
+use super::{BLOCK_BYTES, Damage, JournalError, Lsn, SegmentSource};
 use crate::format::READABLE_FORMAT_VERSIONS;
 use crate::id::NodeId;
+
+/// How much of a file the search for headers reads at a time.
+const SEARCH_BYTES: usize = 256 * BLOCK_BYTES;
 
 /// The result of a read-only check of a journal that is not damaged.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -25,22 +29,23 @@ pub struct JournalSummary {
     pub has_torn_tail: bool,
 }
 
-/// Checks the content of the segment files exactly as [`Journal::recover`](super::Journal::recover)
-/// does, without copying entries.
+/// Checks the segment files exactly as [`Journal::recover`](super::Journal::recover) does.
 pub fn summarize_journal(
     node_id: NodeId,
-    files: Vec<Bytes>,
+    source: impl SegmentSource,
 ) -> Result<JournalSummary, JournalError> {
+    let lengths = source.list_segment_lengths();
     let mut summary = JournalSummary {
-        segment_count: files.len(),
-        file_bytes: files.iter().map(|file| file.len() as u64).sum(),
+        segment_count: lengths.len(),
+        file_bytes: lengths.iter().sum::<usize>() as u64,
         ..JournalSummary::default()
     };
-    let scan = Scan::run(node_id, files, |_, fragments| {
+    let scan = Scan::run(node_id, &source, |_, entry| {
         summary.entry_count += 1;
-        summary.entry_bytes += fragments.iter().map(|fragment| fragment.len() as u64).sum::<u64>();
+        summary.entry_bytes += entry.len() as u64;
+        Ok::<_, JournalError>(())
     })?;
-    summary.batch_count = scan.chain.len();
+    summary.batch_count = scan.chain.headers.len();
     summary.has_torn_tail = scan.has_torn_tail;
     Ok(summary)
 }
@@ -50,26 +55,38 @@ pub(super) struct Scan {
     pub segments: Vec<Segment>,
     /// The segment with the newest batch, complete or torn.
     pub current_segment: Option<usize>,
-    /// The complete batches from the release mark onward.
-    pub chain: Vec<Header>,
-    pub release: ReleaseMark,
+    pub chain: BatchChain,
     pub next_lsn: Lsn,
     pub has_torn_tail: bool,
 }
 
+/// The complete batches from the release mark onward.
+pub struct BatchChain {
+    pub(super) headers: Vec<Header>,
+    pub(super) release: ReleaseMark,
+}
+
+/// A batch with valid checksums.
+struct Batch {
+    header: Header,
+    body: Bytes,
+}
+
 impl Scan {
-    /// Calls `handle_entry` with the fragments of each entry from the release mark onward.
-    pub fn run(
+    /// Calls `handle_entry` with each entry from the release mark onward.
+    pub fn run<E: From<JournalError>>(
         node_id: NodeId,
-        files: Vec<Bytes>,
-        handle_entry: impl FnMut(Lsn, &[Bytes]),
-    ) -> Result<Self, JournalError> {
-        let headers = list_headers(node_id, &files)?;
+        source: &impl SegmentSource,
+        handle_entry: impl FnMut(Lsn, Bytes) -> Result<(), E>,
+    ) -> Result<Self, E> {
+        let headers = list_headers(node_id, source)?;
+        check_high_water_mark(node_id, &headers, source)?;
 
         // Torn batches keep their space. If a later write reused it, a second crash could supply
         // the missing blocks and bring back entries that this recovery has dropped.
+        let lengths = source.list_segment_lengths().into_iter();
         let mut segments: Vec<_> =
-            files.iter().map(|file| Segment::new((file.len() / BLOCK_BYTES) as u32)).collect();
+            lengths.map(|length| Segment::new((length / BLOCK_BYTES) as u32)).collect();
         for header in &headers {
             segments[header.segment as usize].record_batch(header);
         }
@@ -78,133 +95,152 @@ impl Scan {
             segment.last_batch_number == newest_number && segment.end_block < segment.block_count
         });
 
-        let batches = read_chain(&headers, &files)?;
-        // Each file is now freed as soon as no batch or entry refers to it.
-        drop(files);
-        let chain: Vec<_> = batches.iter().map(|batch| batch.header).collect();
-        let release = chain.last().map(|head| head.release).unwrap_or_default();
+        let head = find_head(&headers, source)?;
+        let release = head.map(|head| head.release).unwrap_or_default();
+        let mut chain = BatchChain { headers: Vec::new(), release };
+        let numbers = head.iter().flat_map(|head| head.release.batch_number..=head.number);
+        let batches = numbers.map(|number| {
+            read_batch(&headers, source, number).inspect(|batch| chain.headers.push(batch.header))
+        });
         let (next_lsn, has_unfinished_entry) = read_entries(batches, release.lsn, handle_entry)?;
-        let has_torn_batch = chain.last().map(|head| head.number) != newest_number;
-        let has_torn_tail = has_torn_batch || has_unfinished_entry;
-        Ok(Self { segments, current_segment, chain, release, next_lsn, has_torn_tail })
+        let has_torn_tail = head.map(|head| head.number) != newest_number || has_unfinished_entry;
+        Ok(Self { segments, current_segment, chain, next_lsn, has_torn_tail })
     }
 }
 
-/// A batch with valid checksums.
-pub(super) struct Batch {
-    header: Header,
-    body: Bytes,
+impl BatchChain {
+    /// Reads the recovered entries again, and verifies their checksums again.
+    pub fn visit_entries<E: From<JournalError>>(
+        &self,
+        source: &impl SegmentSource,
+        handle_entry: impl FnMut(Lsn, Bytes) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let batches =
+            self.headers.iter().map(|header| read_batch(&self.headers, source, header.number));
+        read_entries(batches, self.release.lsn, handle_entry).map(drop)
+    }
 }
 
-/// Returns the valid headers, sorted by number.
-pub(super) fn list_headers(node_id: NodeId, files: &[Bytes]) -> Result<Vec<Header>, JournalError> {
-    check_versions(node_id, files)?;
-    let mut headers = Vec::new();
-    for (index, file) in files.iter().enumerate() {
-        find_headers(node_id, index as u32, file, &mut headers)?;
+/// Returns the valid headers, sorted by number. It examines every block, so that a destroyed header
+/// cannot hide the batches after it.
+fn list_headers(node_id: NodeId, source: &impl SegmentSource) -> Result<Vec<Header>, JournalError> {
+    // Valid files of another version can look damaged, so damage is reported only at the end.
+    let (mut headers, mut first_damage) = (Vec::new(), None);
+    for (segment, length) in (0..).zip(source.list_segment_lengths()) {
+        let truncation = Damage::TruncatedSegment { segment, length: length as u64 };
+        if length == 0 {
+            first_damage.get_or_insert(Damage::MissingSegment { segment });
+        } else if !length.is_multiple_of(BLOCK_BYTES) {
+            first_damage.get_or_insert(truncation);
+        }
+        for start in (0..length).step_by(SEARCH_BYTES) {
+            let bytes = source.read_range(segment, start..length.min(start + SEARCH_BYTES))?;
+            for (block, content) in (start / BLOCK_BYTES..).zip(bytes.chunks(BLOCK_BYTES)) {
+                let Some(header) = Header::decode(content) else { continue };
+                let Header { version, .. } = header;
+                if header.node_id == node_id && !READABLE_FORMAT_VERSIONS.contains(&version) {
+                    return Err(JournalError::UnsupportedVersion { segment, version });
+                }
+                let location = (header.node_id, header.segment, header.block as usize);
+                if location != (node_id, segment, block) {
+                    // An entry can contain anything, but the first block never holds the middle of one.
+                    if block == 0 {
+                        first_damage.get_or_insert(Damage::ForeignSegment { segment });
+                    }
+                } else if header.segment_blocks as usize > length / BLOCK_BYTES {
+                    first_damage.get_or_insert(truncation);
+                } else if header.is_consistent() {
+                    headers.push(header);
+                } else {
+                    first_damage.get_or_insert(report_corrupt_batch(&header));
+                }
+            }
+        }
     }
     headers.sort_by_key(|header| (header.number, header.segment, header.block));
-    Ok(headers)
+    first_damage.map_or(Ok(headers), |damage| Err(damage.into()))
 }
 
-/// Precedes every other check, because valid files of another version can look damaged.
-fn check_versions(node_id: NodeId, files: &[Bytes]) -> Result<(), JournalError> {
-    for (segment, file) in (0..).zip(files) {
-        for header in file.chunks(BLOCK_BYTES).filter_map(Header::decode) {
-            if header.node_id == node_id && !READABLE_FORMAT_VERSIONS.contains(&header.version) {
-                return Err(JournalError::UnsupportedVersion { segment, version: header.version });
-            }
-        }
-    }
-    Ok(())
-}
-
-/// Examines every block, so that a destroyed header cannot hide the batches after it.
-fn find_headers(
+/// Reports damage if the files have lost the batch that the high-water mark names.
+fn check_high_water_mark(
     node_id: NodeId,
-    segment: u32,
-    file: &[u8],
-    headers: &mut Vec<Header>,
+    headers: &[Header],
+    source: &impl SegmentSource,
 ) -> Result<(), JournalError> {
-    let truncation = Damage::TruncatedSegment { segment, length: file.len() as u64 };
-    if file.is_empty() {
-        return Err(Damage::MissingSegment { segment }.into());
+    let Some(last_number) = decode_mark(node_id, source.get_high_water_mark()) else {
+        return Ok(());
+    };
+    let first_number = headers.last().map_or(0, |newest| newest.number + 1);
+    if first_number <= last_number {
+        return Err(Damage::LostBatches { first_number, last_number }.into());
     }
-    if !file.len().is_multiple_of(BLOCK_BYTES) {
-        return Err(truncation.into());
-    }
-    for (block, content) in file.chunks_exact(BLOCK_BYTES).enumerate() {
-        let Some(header) = Header::decode(content) else { continue };
-        if (header.node_id, header.segment, header.block as usize) != (node_id, segment, block) {
-            // An entry can contain anything, but the first block never holds the middle of one.
-            if block == 0 {
-                return Err(Damage::ForeignSegment { segment }.into());
-            }
-        } else if header.segment_blocks as usize > file.len() / BLOCK_BYTES {
-            return Err(truncation.into());
-        } else if header.is_consistent() {
-            headers.push(header);
-        } else {
-            return Err(report_corrupt_batch(&header).into());
-        }
+    // `find_head` would take a corrupt newest batch for a torn write.
+    if first_number - 1 == last_number {
+        read_batch(headers, source, last_number)?;
     }
     Ok(())
 }
 
-/// Returns the batches from the release mark of the newest complete batch up to that batch.
-/// `headers` is sorted by number.
-fn read_chain(headers: &[Header], files: &[Bytes]) -> Result<Vec<Batch>, Damage> {
-    let Some(newest) = headers.last() else { return Ok(Vec::new()) };
+/// Returns the header of the newest complete batch. `headers` is sorted by number.
+fn find_head(
+    headers: &[Header],
+    source: &impl SegmentSource,
+) -> Result<Option<Header>, JournalError> {
+    let Some(newest) = headers.last() else { return Ok(None) };
     // A write starts only after the previous one is durable, so only the newest can be torn.
-    let head = match read_batch(headers, files, newest.number) {
-        Err(Damage::CorruptBatch { .. }) if newest.number == 0 => return Ok(Vec::new()),
-        Err(Damage::CorruptBatch { .. }) => read_batch(headers, files, newest.number - 1)?,
-        result => result?,
+    let head = match read_batch(headers, source, newest.number) {
+        Err(JournalError::Damaged(Damage::CorruptBatch { .. })) => {
+            let previous = newest.number.checked_sub(1);
+            previous.map(|number| read_batch(headers, source, number)).transpose()?
+        }
+        result => Some(result?),
     };
-    let mut batches = (head.header.release.batch_number..head.header.number)
-        .map(|number| read_batch(headers, files, number))
-        .collect::<Result<Vec<_>, _>>()?;
-    batches.push(head);
-    Ok(batches)
+    Ok(head.map(|batch| batch.header))
 }
 
 /// Returns the complete batch `number`. Torn writes before earlier crashes can share its number.
-pub(super) fn read_batch(
+fn read_batch(
     headers: &[Header],
-    files: &[Bytes],
+    source: &impl SegmentSource,
     number: u64,
-) -> Result<Batch, Damage> {
+) -> Result<Batch, JournalError> {
     let start = headers.partition_point(|header| header.number < number);
     let end = headers.partition_point(|header| header.number <= number);
-    let mut batches = headers[start..end].iter().filter_map(|&header| {
-        Some(Batch { header, body: header.read_body(&files[header.segment as usize])? })
-    });
-    match (batches.next(), batches.next()) {
-        (Some(batch), None) => Ok(batch),
-        (Some(_), Some(_)) => Err(Damage::DuplicateBatch { number }),
-        (None, _) if start < end => Err(report_corrupt_batch(&headers[end - 1])),
-        (None, _) => {
-            let next = &headers[end];
-            Err(Damage::MissingBatch { number, segment: next.segment, offset: next.get_offset() })
+    let mut batch = None;
+    for &header in &headers[start..end] {
+        let body = source.read_range(header.segment, header.get_body_range())?;
+        if header.is_valid_body(&body) && batch.replace(Batch { header, body }).is_some() {
+            return Err(Damage::DuplicateBatch { number }.into());
         }
     }
+    batch.ok_or_else(|| match start < end {
+        true => report_corrupt_batch(&headers[end - 1]).into(),
+        false => {
+            let (segment, offset) = (headers[end].segment, headers[end].get_offset());
+            Damage::MissingBatch { number, segment, offset }.into()
+        }
+    })
 }
 
 /// Returns the entry after the last complete one, and whether that entry has fragments.
-fn read_entries(
-    batches: Vec<Batch>,
+fn read_entries<E: From<JournalError>>(
+    batches: impl Iterator<Item = Result<Batch, JournalError>>,
     release_lsn: Lsn,
-    mut handle_entry: impl FnMut(Lsn, &[Bytes]),
-) -> Result<(Lsn, bool), Damage> {
-    let Some(first) = batches.first().map(|batch| batch.header) else {
-        return Ok((Lsn::default(), false));
-    };
-    let mut lsn = first.first_lsn;
-    let mut is_unfinished = first.is_continuation;
+    mut handle_entry: impl FnMut(Lsn, Bytes) -> Result<(), E>,
+) -> Result<(Lsn, bool), E> {
+    let build_error = |header| E::from(report_corrupt_batch(&header).into());
+    let (mut first, mut lsn, mut is_unfinished) = (None, Lsn::default(), false);
     let mut fragments = Vec::new();
-    for Batch { header, mut body } in batches {
+    for batch in batches {
+        let Batch { header, mut body } = batch?;
+        if first.is_none() {
+            (first, lsn, is_unfinished) = (Some(header), header.first_lsn, header.is_continuation);
+            if release_lsn < header.get_start_lsn() {
+                return Err(build_error(header));
+            }
+        }
         if header.first_lsn != lsn || (header.is_continuation && !is_unfinished) {
-            return Err(report_corrupt_batch(&header));
+            return Err(build_error(header));
         }
         if !header.is_continuation {
             // An earlier recovery dropped the unfinished entry and reassigned its number.
@@ -212,22 +248,26 @@ fn read_entries(
         }
         while !body.is_empty() {
             let (fragment, content) =
-                Fragment::read(&mut body).ok_or_else(|| report_corrupt_batch(&header))?;
+                Fragment::read(&mut body).ok_or_else(|| build_error(header))?;
             fragments.push(content);
             is_unfinished = !fragment.is_last;
             if fragment.is_last {
                 if lsn >= release_lsn {
-                    handle_entry(lsn, &fragments);
+                    let entry = match &fragments[..] {
+                        [entry] => entry.clone(),
+                        _ => fragments.concat().into(),
+                    };
+                    handle_entry(lsn, entry)?;
                 }
                 fragments.clear();
                 lsn.0 += 1;
             }
         }
     }
-    if !(first.get_start_lsn()..=lsn).contains(&release_lsn) {
-        return Err(report_corrupt_batch(&first));
+    match first {
+        Some(first) if lsn < release_lsn => Err(build_error(first)),
+        _ => Ok((lsn, is_unfinished)),
     }
-    Ok((lsn, is_unfinished))
 }
 
 fn report_corrupt_batch(header: &Header) -> Damage {

@@ -61,7 +61,7 @@ use crate::format::code::NodeCode;
 use crate::format::handshake::{Hello, NodeHello};
 use crate::id::{ConnectionId, Epoch, NodeId, ShardId, Slot};
 use crate::io::{FrameBytes, NetworkCommand, NetworkEvent};
-use crate::journal::JournalWrite;
+use crate::journal::{JournalWrite, SegmentSource};
 use crate::link::{LinkEvent, Links, Origin};
 use crate::outbox::Outbox;
 use crate::placement::gossip::TableCopy;
@@ -151,11 +151,11 @@ pub struct Node {
 }
 
 impl Node {
-    /// `segments[i]` is the content of journal file `i`. The list is empty for a new disk.
+    /// `segments` has no file for a new disk.
     pub fn recover(
         config: NodeConfig,
         application: Arc<Application>,
-        segments: Vec<Bytes>,
+        segments: impl SegmentSource,
         now: Now,
     ) -> Result<Self, RecoveryError> {
         let (storage, recovered) = Storage::recover(&config, segments)?;

@@ -5,6 +5,7 @@
 
 mod checkpoint;
 mod replay;
+mod shard_replay;
 #[cfg(test)]
 mod tests;
 

@@ -1,17 +1,21 @@
 //! Rebuilds a node's replicas, table and Raft entries from its journal. No handler runs.
+//!
+//! The journal is several times the size of the replicas, and is never in memory. The first pass
+//! finds each shard's last checkpoint, and the second applies that and the later updates.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
-use super::{EntryHeader, Owner, Pin, Storage, is_self_contained};
+use super::shard_replay::ShardReplay;
+use super::{EntryHeader, Owner, Pin, Storage};
 use crate::config::NodeConfig;
 use crate::format::DecodeError;
 use crate::format::codec::Reader;
 use crate::format::crash::CrashMessage;
-use crate::id::{Position, ShardId};
-use crate::image::{FragmentAssembler, ShardImage};
-use crate::journal::{Journal, JournalError, Lsn};
+use crate::id::ShardId;
+use crate::image::ShardImage;
+use crate::journal::{Journal, JournalError, Lsn, SegmentSource};
 use crate::placement::conflicts::ConflictRecord;
 use crate::placement::{Stored, Table, TableDelta};
 
@@ -47,126 +51,111 @@ pub(crate) struct Recovered {
     pub conflicts: Option<ConflictRecord>,
 }
 
-struct StoredUpdate {
-    lsn: Lsn,
-    base: Option<Position>,
-    end: Position,
-    operations: Bytes,
-}
-
-/// One shard's updates, from its last whole checkpoint onward.
-#[derive(Default)]
-struct ShardHistory {
-    updates: Vec<StoredUpdate>,
-    assembler: FragmentAssembler,
-    checkpoint_lsn: Option<Lsn>,
-}
-
 impl Storage {
     pub fn recover(
         config: &NodeConfig,
-        segments: Vec<Bytes>,
+        source: impl SegmentSource,
     ) -> Result<(Self, Recovered), RecoveryError> {
-        let (journal, entries) =
-            Journal::recover(config.node_id, config.limits.journal_segment_bytes, segments)?;
-        let mut storage = Self::new(journal, &config.limits);
-        let mut recovered = Recovered::default();
-        let mut histories = BTreeMap::<ShardId, ShardHistory>::new();
-        for (lsn, entry) in entries {
-            let mut reader = Reader::new(&entry);
-            let header = reader.read_value()?;
-            let body = entry.slice(reader.get_offset()..);
-            let pin = Pin { lsn, checkpoint_bytes: body.len() };
-            match header {
-                EntryHeader::Update { shard, base, end } => {
-                    let updates = &mut histories.entry(shard).or_default().updates;
-                    if is_self_contained(base) {
-                        updates.clear();
-                    }
-                    updates.push(StoredUpdate { lsn, base, end, operations: body });
+        let (mut recovered, mut pins) = (Recovered::default(), BTreeMap::new());
+        let mut shards = BTreeMap::<ShardId, ShardReplay>::new();
+        let segment_bytes = config.limits.journal_segment_bytes;
+        let (journal, chain) =
+            Journal::recover_streaming(config.node_id, segment_bytes, &source, |lsn, entry| {
+                let (header, body) = split_entry(&entry)?;
+                match header.get_shard() {
+                    Some(shard) => shards.entry(shard).or_default().index_entry(lsn, &header, body),
+                    None => recovered.add_entry(lsn, &header, body, &mut pins)?,
                 }
-                EntryHeader::Checkpoint { shard, fragment } => {
-                    let history = histories.entry(shard).or_default();
-                    if fragment.is_first {
-                        history.checkpoint_lsn = Some(lsn);
-                    }
-                    if let Some(operations) = history.assembler.push(&fragment, body)
-                        && let Some(lsn) = history.checkpoint_lsn
-                    {
-                        history.updates.retain(|update| update.lsn > lsn);
-                        let checkpoint =
-                            StoredUpdate { lsn, base: None, end: fragment.end, operations };
-                        history.updates.insert(0, checkpoint);
-                    }
-                }
-                EntryHeader::Table => {
-                    let table = Table::decode_stored(&body)?;
-                    table.validate()?;
-                    recovered.table = Some(table);
-                    storage.pins.insert(Owner::Table, pin);
-                }
-                EntryHeader::SyncMarker => {}
-                EntryHeader::Version1Evidence => {
-                    recovered.version_1_evidence = Some(body);
-                    storage.pins.insert(Owner::Evidence, pin);
-                }
-                EntryHeader::Evidence { is_checkpoint } => {
-                    if is_checkpoint {
-                        (recovered.version_1_evidence, recovered.evidence_entries) =
-                            Default::default();
-                        storage.pins.insert(Owner::Evidence, pin);
-                    }
-                    recovered.evidence_entries.push(body);
-                }
-                EntryHeader::Crashes => {
-                    recovered.crashes = reader.read_value()?;
-                    storage.pins.insert(Owner::Crashes, pin);
-                }
-                EntryHeader::Conflicts => {
-                    recovered.conflicts = Some(reader.read_value()?);
-                    storage.pins.insert(Owner::Conflicts, pin);
-                }
-                EntryHeader::TableDelta => {
-                    if let Some(table) = &mut recovered.table {
-                        table.apply_delta(&TableDelta::decode_stored(&body)?);
-                    }
-                }
-                EntryHeader::Consensus { is_checkpoint } => {
-                    if is_checkpoint {
-                        recovered.consensus_entries.clear();
-                        storage.pins.insert(Owner::Consensus, pin);
-                    }
-                    if storage.pins.contains_key(&Owner::Consensus) {
-                        recovered.consensus_entries.push(Bytes::copy_from_slice(&body));
-                    }
-                }
-            }
-        }
+                Ok::<_, RecoveryError>(())
+            })?;
         if recovered.table.as_ref().is_some_and(|table| table.is_excluded(config.node_id)) {
             return Err(RecoveryError::Diverged);
         }
-        for (shard, history) in histories {
-            // Without a checkpoint, these are the last entries of a replica that was removed.
-            let Some(first) = history.updates.first().filter(|first| is_self_contained(first.base))
-            else {
-                continue;
-            };
-            let pin = Pin { lsn: first.lsn, checkpoint_bytes: first.operations.len() };
-            storage.pins.insert(Owner::Shard(shard), pin);
-            recovered.images.insert(shard, replay_updates(&history.updates)?);
+        chain.visit_entries(&source, |lsn, entry| {
+            let (header, body) = split_entry(&entry)?;
+            if let Some(replay) = header.get_shard().and_then(|shard| shards.get_mut(&shard)) {
+                replay.apply_entry(lsn, &header, body)?;
+            }
+            Ok::<_, RecoveryError>(())
+        })?;
+        for (shard, replay) in shards {
+            if let Some((pin, image)) = replay.finish() {
+                pins.insert(Owner::Shard(shard), pin);
+                recovered.images.insert(shard, image);
+            }
         }
-        Ok((storage, recovered))
+        Ok((Self { pins, ..Self::new(journal, &config.limits) }, recovered))
     }
 }
 
-fn replay_updates(updates: &[StoredUpdate]) -> Result<ShardImage, DecodeError> {
-    let mut image = ShardImage::default();
-    for update in updates {
-        if !image.is_base(update.base) {
-            return Err(DecodeError("an update does not follow the previous one"));
+fn split_entry(entry: &[u8]) -> Result<(EntryHeader, &[u8]), DecodeError> {
+    let mut reader = Reader::new(entry);
+    Ok((reader.read_value()?, reader.get_remainder()))
+}
+
+impl EntryHeader {
+    fn get_shard(&self) -> Option<ShardId> {
+        match self {
+            Self::Update { shard, .. } | Self::Checkpoint { shard, .. } => Some(*shard),
+            _ => None,
         }
-        image.apply_update(update.base, update.end, &update.operations)?;
     }
-    image.detach_chunks();
-    Ok(image)
+}
+
+impl Recovered {
+    /// Takes an entry that belongs to no shard.
+    fn add_entry(
+        &mut self,
+        lsn: Lsn,
+        header: &EntryHeader,
+        body: &[u8],
+        pins: &mut BTreeMap<Owner, Pin>,
+    ) -> Result<(), DecodeError> {
+        let pin = Pin { lsn, checkpoint_bytes: body.len() };
+        match *header {
+            EntryHeader::Update { .. }
+            | EntryHeader::Checkpoint { .. }
+            | EntryHeader::SyncMarker => {}
+            EntryHeader::Table => {
+                let table = Table::decode_stored(body)?;
+                table.validate()?;
+                self.table = Some(table);
+                pins.insert(Owner::Table, pin);
+            }
+            EntryHeader::Version1Evidence => {
+                self.version_1_evidence = Some(Bytes::copy_from_slice(body));
+                pins.insert(Owner::Evidence, pin);
+            }
+            EntryHeader::Evidence { is_checkpoint } => {
+                if is_checkpoint {
+                    (self.version_1_evidence, self.evidence_entries) = Default::default();
+                    pins.insert(Owner::Evidence, pin);
+                }
+                self.evidence_entries.push(Bytes::copy_from_slice(body));
+            }
+            EntryHeader::Crashes => {
+                self.crashes = Reader::new(body).read_value()?;
+                pins.insert(Owner::Crashes, pin);
+            }
+            EntryHeader::Conflicts => {
+                self.conflicts = Some(Reader::new(body).read_value()?);
+                pins.insert(Owner::Conflicts, pin);
+            }
+            EntryHeader::TableDelta => {
+                if let Some(table) = &mut self.table {
+                    table.apply_delta(&TableDelta::decode_stored(body)?);
+                }
+            }
+            EntryHeader::Consensus { is_checkpoint } => {
+                if is_checkpoint {
+                    self.consensus_entries.clear();
+                    pins.insert(Owner::Consensus, pin);
+                }
+                if pins.contains_key(&Owner::Consensus) {
+                    self.consensus_entries.push(Bytes::copy_from_slice(body));
+                }
+            }
+        }
+        Ok(())
+    }
 }

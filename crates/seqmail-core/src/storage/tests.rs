@@ -1,10 +1,15 @@
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use super::*;
 use crate::config::{NodeConfig, Timeouts};
-use crate::id::{Epoch, Incarnation, NodeId};
-use crate::journal::MAX_WRITE_BYTES;
+use crate::id::{ActorId, Epoch, Incarnation, NodeId};
+use crate::image::ShardLog;
+use crate::journal::{JournalError, MAX_WRITE_BYTES, SegmentSource};
 
-fn build_storage() -> Storage {
-    let config = NodeConfig {
+fn build_config() -> NodeConfig {
+    NodeConfig {
         cluster_id: 1,
         node_id: NodeId(1),
         incarnation: Incarnation(1),
@@ -15,8 +20,11 @@ fn build_storage() -> Storage {
         limits: Limits { journal_segment_bytes: 1 << 30, ..Limits::default() },
         timeouts: Timeouts::default(),
         controller_timeouts: Default::default(),
-    };
-    Storage::recover(&config, Vec::new()).unwrap().0
+    }
+}
+
+fn build_storage() -> Storage {
+    Storage::recover(&build_config(), Vec::new()).unwrap().0
 }
 
 fn append_record(storage: &mut Storage, byte_count: usize, priority: Priority) {
@@ -69,4 +77,73 @@ fn live_bytes_are_estimated_again_once_the_journal_is_idle() {
         storage.poll_estimate_due(Instant(time))
     });
     assert_eq!(is_due, [true, true, false]);
+}
+
+/// Counts the bytes that recovery has read and still holds.
+struct CountingSource {
+    files: Vec<Bytes>,
+    /// Each buffer has one clone for each of its kibibytes.
+    token: Arc<()>,
+    max_held_kibibytes: Arc<AtomicUsize>,
+}
+
+struct CountedBuffer {
+    bytes: Bytes,
+    _tokens: Vec<Arc<()>>,
+}
+
+impl AsRef<[u8]> for CountedBuffer {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl SegmentSource for CountingSource {
+    fn list_segment_lengths(&self) -> Vec<usize> {
+        self.files.list_segment_lengths()
+    }
+
+    fn read_range(&self, segment: u32, range: Range<usize>) -> Result<Bytes, JournalError> {
+        let _tokens = vec![self.token.clone(); range.len() >> 10];
+        self.max_held_kibibytes.fetch_max(Arc::strong_count(&self.token), Ordering::Relaxed);
+        Ok(Bytes::from_owner(CountedBuffer {
+            bytes: self.files.read_range(segment, range)?,
+            _tokens,
+        }))
+    }
+}
+
+#[test]
+fn recovery_holds_only_a_few_batches_of_a_long_journal() {
+    let mut config = build_config();
+    (config.limits.journal_segment_bytes, config.limits.part_bytes) = (1 << 20, 16 << 10);
+    let (mut storage, mut log) =
+        (Storage::recover(&config, Vec::new()).unwrap().0, ShardLog::default());
+    let (shard, slot) = (ShardId(0), log.create_actor(ActorId { group: 1, key: 0 }));
+    let mut files = Vec::<Vec<u8>>::new();
+    for value in 0..100 {
+        log.record_state(slot, &vec![value; 256 << 10]);
+        storage.append_update(shard, log.seal_record(Epoch(1)), Priority::Commit);
+        storage.append_evidence(vec![vec![value].into()], value == 0);
+        // Later updates lie between the fragments of each. The last one is not finished.
+        if value == 10 || value == 99 {
+            storage.force_checkpoint(shard, &mut log);
+        }
+        let write = storage.poll_write(Instant(0)).unwrap();
+        files.resize(files.len().max(write.segment as usize + 1), vec![0; 1 << 20]);
+        write.encode_into(&mut files[write.segment as usize][write.offset as usize..]);
+        storage.handle_synced(Instant(1));
+    }
+    let max_held_kibibytes = Arc::new(AtomicUsize::new(0));
+    let source = CountingSource {
+        files: files.into_iter().map(Bytes::from).collect(),
+        token: Arc::default(),
+        max_held_kibibytes: max_held_kibibytes.clone(),
+    };
+    let (_, mut recovered) = Storage::recover(&config, source).unwrap();
+    let image = recovered.images.get_mut(&shard).unwrap();
+    let last_value = image.position.index as u8 - 1;
+    assert!(last_value > 90);
+    assert!(image.get_actor_mut(slot).load_state().unwrap() == vec![last_value; 256 << 10]);
+    assert!(max_held_kibibytes.load(Ordering::Relaxed) < 3 << 10);
 }

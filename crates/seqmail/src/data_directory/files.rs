@@ -6,8 +6,7 @@ use std::io::{self, Read};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{self, Path};
 
-use bytes::Bytes;
-use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
 
 /// Marks a file that [`write_atomically`] has not finished.
@@ -80,16 +79,4 @@ pub(super) fn allocate_file(file: &mut File, length: u64) -> io::Result<()> {
         Err(Errno::OPNOTSUPP) => io::copy(&mut io::repeat(0).take(length), file).map(drop),
         result => Ok(result?),
     }
-}
-
-/// Reads `path` from the device. After a failed fsync, Linux can keep clean pages in its cache that
-/// were never written, and recovery must not take those for durable.
-pub(super) fn read_uncached(path: &Path) -> io::Result<Bytes> {
-    let mut file = File::open(path)?;
-    fadvise(&file, 0, None, Advice::DontNeed)?;
-    let mut content = Vec::new();
-    file.read_to_end(&mut content)?;
-    // Direct writes would otherwise have to invalidate these pages on the commit path.
-    fadvise(&file, 0, None, Advice::DontNeed)?;
-    Ok(content.into())
 }

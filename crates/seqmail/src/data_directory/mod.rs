@@ -6,6 +6,7 @@ mod file_system;
 mod files;
 mod identity;
 mod lock;
+mod segment_reader;
 #[cfg(test)]
 mod tests;
 
@@ -14,24 +15,22 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use bytes::Bytes;
 use seqmail_core::format::FORMAT_VERSION;
 use seqmail_core::id::{GroupId, NodeId};
-use seqmail_core::journal::{
-    JournalError, JournalSummary, check_high_water_mark, summarize_journal,
-};
+use seqmail_core::journal::{JournalError, JournalSummary, summarize_journal};
 use seqmail_core::node::Node as Core;
 use seqmail_core::turn::VoterGroups;
 
 use self::application::ApplicationRecord;
 pub(crate) use self::code::CodeEntry;
 pub use self::file_system::{check_file_system, find_shared_file_system};
+use self::files::TEMPORARY_EXTENSION;
 pub(crate) use self::files::{
     PathContext, create_directory, sync_path, write_atomically, write_zeros,
 };
-use self::files::{TEMPORARY_EXTENSION, read_uncached};
 use self::identity::{IDENTITY_FILE, Identity};
 use self::lock::DirectoryLock;
+use self::segment_reader::SegmentReader;
 use crate::{App, Placement};
 
 /// In a journal's directory.
@@ -45,9 +44,7 @@ pub fn verify_journal(path: &Path) -> Result<JournalSummary, DataDirectoryError>
     let identity = Identity::load(path)?
         .ok_or_else(|| DataDirectoryError::MissingIdentity { path: path.into() })?;
     let directory = DataDirectory { path: path.into(), identity, _lock: lock };
-    let (files, mark) = (directory.read_files()?, directory.read_high_water_mark()?);
-    check_high_water_mark(directory.get_node_id(), &files, &mark)
-        .and_then(|()| summarize_journal(directory.get_node_id(), files))
+    summarize_journal(directory.get_node_id(), directory.open_reader()?)
         .map_err(|error| DataDirectoryError::Journal { path: directory.get_journal_path(), error })
 }
 
@@ -168,9 +165,9 @@ impl DataDirectory {
         self.identity.node_id
     }
 
-    /// Returns the content of each segment file. A missing file is empty, which recovery reports
-    /// as damage. Fsyncs first, because recovery takes all that it sees for durable.
-    pub fn read_segments(&self) -> io::Result<Vec<Bytes>> {
+    /// A missing file is empty, which recovery reports as damage. Fsyncs first, because recovery
+    /// takes all that it sees for durable.
+    pub fn open_segments(&self) -> io::Result<SegmentReader> {
         let segment_paths = (0..self.count_segments()?).map(|index| self.get_segment_path(index));
         for path in segment_paths.chain([self.get_journal_path()]) {
             match sync_path(&path) {
@@ -178,11 +175,11 @@ impl DataDirectory {
                 result => result?,
             }
         }
-        self.read_files()
+        self.open_reader()
     }
 
     /// Returns nothing if the file is missing. A cached mark is true even if it is not durable.
-    pub fn read_high_water_mark(&self) -> io::Result<Vec<u8>> {
+    fn read_high_water_mark(&self) -> io::Result<Vec<u8>> {
         let path = self.get_journal_path().join(HIGH_WATER_MARK_FILE);
         match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
@@ -247,12 +244,9 @@ impl DataDirectory {
         }
     }
 
-    fn read_files(&self) -> io::Result<Vec<Bytes>> {
-        let read_file = |path: PathBuf| match read_uncached(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Bytes::new()),
-            result => result.with_path("read", &path),
-        };
-        (0..self.count_segments()?).map(|index| read_file(self.get_segment_path(index))).collect()
+    fn open_reader(&self) -> io::Result<SegmentReader> {
+        let paths = (0..self.count_segments()?).map(|index| self.get_segment_path(index));
+        SegmentReader::open(paths, self.read_high_water_mark()?)
     }
 }
 

@@ -1,11 +1,21 @@
 use std::os::unix::fs::MetadataExt;
 
-use seqmail_core::journal::{BLOCK_BYTES, Damage};
+use bytes::Bytes;
+use seqmail_core::journal::{BLOCK_BYTES, Damage, SegmentSource};
 use tempfile::tempdir;
 
 use super::*;
 
 const CLUSTER_ID: u64 = 0xc1;
+
+fn read_segments(directory: &DataDirectory) -> Vec<Bytes> {
+    let reader = directory.open_segments().unwrap();
+    let read_segment = |(index, length)| match length {
+        0 => Bytes::new(),
+        _ => reader.read_range(index, 0..length).unwrap(),
+    };
+    (0..).zip(reader.list_segment_lengths()).map(read_segment).collect()
+}
 
 #[test]
 fn a_missing_directory_is_formatted_and_keeps_its_node_id() {
@@ -13,7 +23,7 @@ fn a_missing_directory_is_formatted_and_keeps_its_node_id() {
     let path = root.path().join("parent/data");
     let directory = DataDirectory::open(&path, CLUSTER_ID).unwrap();
     let node_id = directory.get_node_id();
-    assert!(directory.read_segments().unwrap().is_empty());
+    assert!(read_segments(&directory).is_empty());
     drop(directory);
     assert_eq!(DataDirectory::open(&path, CLUSTER_ID).unwrap().get_node_id(), node_id);
 
@@ -94,7 +104,7 @@ fn a_missing_last_segment_or_journal_is_damage() {
         assert!(
             matches!(result, Err(DataDirectoryError::Journal { error, .. }) if error == expected)
         );
-        let files = DataDirectory::open(root.path(), CLUSTER_ID).unwrap().read_segments().unwrap();
+        let files = read_segments(&DataDirectory::open(root.path(), CLUSTER_ID).unwrap());
         assert!(files[segment as usize].is_empty());
     };
     fs::remove_file(&last_path).unwrap();
@@ -109,7 +119,7 @@ fn reading_stops_at_the_first_missing_segment() {
     let identity = Identity { segment_count: 1000, ..Identity::generate(CLUSTER_ID).unwrap() };
     identity.save(root.path()).unwrap();
     let directory = DataDirectory::open(root.path(), CLUSTER_ID).unwrap();
-    assert_eq!(directory.read_segments().unwrap(), [Bytes::new()]);
+    assert_eq!(read_segments(&directory), [Bytes::new()]);
 }
 
 #[test]
@@ -122,7 +132,7 @@ fn a_segment_created_just_before_a_crash_keeps_its_size_and_is_counted_on_first_
     drop(directory);
 
     let mut directory = DataDirectory::open(root.path(), CLUSTER_ID).unwrap();
-    assert_eq!(directory.read_segments().unwrap(), [vec![0; 2 * BLOCK_BYTES]]);
+    assert_eq!(read_segments(&directory), [vec![0; 2 * BLOCK_BYTES]]);
     let path = directory.prepare_segment(0, BLOCK_BYTES).unwrap();
     assert_eq!(fs::metadata(path).unwrap().len(), 2 * BLOCK_BYTES as u64);
     assert_eq!(Identity::load(root.path()).unwrap().unwrap().segment_count, 1);
@@ -137,7 +147,7 @@ fn quarantine_keeps_the_journal_and_takes_a_new_node_id() {
     let quarantine_path = directory.quarantine().unwrap();
     let new_node_id = directory.get_node_id();
     assert_ne!(new_node_id, old_node_id);
-    assert!(directory.read_segments().unwrap().is_empty());
+    assert!(read_segments(&directory).is_empty());
 
     directory.prepare_segment(0, BLOCK_BYTES).unwrap();
     drop(directory);

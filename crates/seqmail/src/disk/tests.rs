@@ -1,7 +1,7 @@
 use std::fs;
 
 use bytes::Bytes;
-use seqmail_core::journal::{Damage, Journal, JournalError, Lsn, check_high_water_mark};
+use seqmail_core::journal::{Damage, Journal, JournalError, Lsn, summarize_journal};
 use tempfile::tempdir;
 
 use super::*;
@@ -171,7 +171,7 @@ fn the_mark_of_a_running_node_reveals_one_zeroed_batch() {
         let mut segment = fs::read(journal_path.join("segment-000000")).unwrap();
         segment[(batch_count - 1) * BLOCK_BYTES..].fill(0);
         let mark = fs::read(journal_path.join(HIGH_WATER_MARK_FILE)).unwrap();
-        let result = check_high_water_mark(node_id, &[segment.into()], &mark);
+        let result = summarize_journal(node_id, (vec![segment.into()], mark));
         assert!(matches!(result, Err(JournalError::Damaged(Damage::LostBatches { .. }))));
     }
 }
@@ -251,7 +251,7 @@ struct Fixture {
 impl Fixture {
     fn open(path: &Path, segment_bytes: usize) -> (Self, Vec<(Lsn, Bytes)>) {
         let directory = DataDirectory::open(path, CLUSTER_ID).unwrap();
-        let segments = directory.read_segments().unwrap();
+        let segments = directory.open_segments().unwrap();
         let (journal, entries) =
             Journal::recover(directory.get_node_id(), segment_bytes, segments).unwrap();
         let (sender, wakeups) = mpsc::channel();

@@ -28,7 +28,6 @@ use std::thread::{self, JoinHandle};
 use seqmail_core::config::NodeConfig;
 use seqmail_core::format::code::NodeCode;
 use seqmail_core::id::Incarnation;
-use seqmail_core::journal::check_high_water_mark;
 use seqmail_core::node::{Node as Core, RecoveryError};
 use seqmail_core::turn::Application;
 
@@ -259,13 +258,10 @@ fn recover_core(
     directory: &mut DataDirectory,
     path: PathBuf,
 ) -> Result<(Core, Clock), NodeError> {
-    let segments = directory.read_segments().map_err(DataDirectoryError::from)?;
-    let mark = directory.read_high_water_mark().map_err(DataDirectoryError::from)?;
+    let segments = directory.open_segments().map_err(DataDirectoryError::from)?;
     let clock = Clock::start();
-    let result = check_high_water_mark(config.node_id, &segments, &mark).map_err(Into::into);
-    let recover =
-        |()| Core::recover(config.clone(), application.clone(), segments, clock.get_now());
-    let result = match result.and_then(recover) {
+    let result = match Core::recover(config.clone(), application.clone(), segments, clock.get_now())
+    {
         Err(error) if error.is_damage() => {
             let kept_at = directory.quarantine()?;
             let kept_at = kept_at.display();
