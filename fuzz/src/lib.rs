@@ -75,7 +75,7 @@ pub fn fuzz_framing(input: &[u8]) {
     let Some((&read_bytes, stream)) = input.split_first() else { return };
     let (mut decoder, mut frames) = (FrameDecoder::default(), Vec::new());
     let mut reads = stream.chunks(usize::from(read_bytes) + 1);
-    let result = reads.try_for_each(|bytes| decoder.decode(bytes, &mut frames));
+    let result = reads.try_for_each(|bytes| decoder.decode_read(bytes.chunks(7), &mut frames));
     let mut remainder = stream;
     for frame in frames {
         let encoded = [&(frame.len() as u32).to_le_bytes(), &frame[..]].concat();

@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicBool;
 use seqmail_core::config::{NodeConfig, Timeouts};
 use seqmail_core::format::crash::Crash;
 use seqmail_core::id::{ActorId, Incarnation};
+use seqmail_core::io::{NetworkCommand, NetworkEvent};
 use seqmail_core::node::{Node, Output, RecoveryError};
 use seqmail_core::time::{Instant, Now, WallTime};
 use seqmail_core::turn::TurnBatch;
@@ -164,7 +165,12 @@ impl NodeProcess {
         let Environment { network, scheduler, rng, .. } = environment;
         while let Some(output) = run.node.poll_output() {
             match output {
-                Output::Network(command) => network.execute(scheduler, self.host, command),
+                Output::Network(command) => {
+                    if let NetworkCommand::Send { frame, .. } = &command {
+                        run.node.recycle_frame(frame.clone());
+                    }
+                    network.execute(scheduler, self.host, command)
+                }
                 Output::Write(write) => {
                     scheduler.add_to_digest(self.disk.submit(&write, time, rng))
                 }
@@ -264,6 +270,12 @@ impl Run {
         {
             match input {
                 Input::Connection(socket) => network.accept(socket, self.node.accept_connection()),
+                // The real transport lends some frames, and gives others a buffer of their own.
+                Input::Event(NetworkEvent::Received { connection, frame })
+                    if frame.len() % 2 == 0 =>
+                {
+                    self.node.handle_frame(connection, frame[..].into())
+                }
                 Input::Event(event) => self.node.handle_network_event(event),
             }
             count += 1;

@@ -332,12 +332,16 @@ pub(crate) struct FrameBuilder {
 
 impl Default for FrameBuilder {
     fn default() -> Self {
-        let mut writer = FrameWriter::default();
-        Self { header: writer.add_placeholder(), writer, ack_bytes: 0 }
+        Self::new(FrameWriter::default())
     }
 }
 
 impl FrameBuilder {
+    /// `writer` must be empty.
+    pub fn new(mut writer: FrameWriter) -> Self {
+        Self { header: writer.add_placeholder(), writer, ack_bytes: 0 }
+    }
+
     pub fn get_length(&self) -> usize {
         self.writer.get_length()
     }

@@ -5,5 +5,5 @@ mod outgoing;
 mod received;
 
 pub use self::outgoing::Frame;
-pub(crate) use self::outgoing::{BufferRange, FrameWriter, Placeholder};
+pub(crate) use self::outgoing::{BufferRange, FramePool, FrameWriter, Placeholder};
 pub use self::received::FrameBytes;

@@ -10,6 +10,8 @@ use crate::prefetch::prefetch;
 const PREFETCH_DISTANCE: usize = 8;
 /// Fewer bytes are copied, which costs less than a reference count and a cache miss.
 const MIN_SHARED_BYTES: usize = 1024;
+/// A round of 1,000 peers needs about 2 MiB.
+const MAX_POOL_BYTES: usize = 4 << 20;
 /// The `BufferRange::buffer` of the bytes that a frame holds itself.
 const COPIED_BUFFER: u32 = u32::MAX;
 
@@ -38,6 +40,14 @@ pub(crate) struct FrameWriter {
     open_start: usize,
 }
 
+/// The storage of sent frames, for the next ones.
+#[derive(Default)]
+pub(crate) struct FramePool {
+    /// Empty. The last one is the most likely to be in the cache.
+    frames: Vec<Frame>,
+    capacity_bytes: usize,
+}
+
 /// A position in a frame for bytes that are known only later, such as a length.
 #[must_use]
 pub(crate) struct Placeholder(usize);
@@ -59,9 +69,20 @@ impl Frame {
     }
 
     pub fn into_bytes(mut self) -> Bytes {
+        self.pop_all_bytes()
+    }
+
+    pub(crate) fn pop_all_bytes(&mut self) -> Bytes {
         let mut bytes = Vec::with_capacity(self.length);
         self.consume_bytes(self.length, |slice| bytes.extend_from_slice(slice));
         bytes.into()
+    }
+
+    fn get_capacity_bytes(&self) -> usize {
+        size_of::<Self>()
+            + self.copied.capacity()
+            + self.buffers.capacity() * size_of::<Bytes>()
+            + self.ranges.capacity() * size_of::<BufferRange>()
     }
 
     #[inline]
@@ -168,6 +189,23 @@ impl FrameWriter {
     }
 }
 
+impl FramePool {
+    pub fn take_writer(&mut self) -> FrameWriter {
+        let frame = self.frames.pop().inspect(|it| self.capacity_bytes -= it.get_capacity_bytes());
+        FrameWriter { frame: frame.unwrap_or_default(), open_start: 0 }
+    }
+
+    pub fn recycle_frame(&mut self, mut frame: Frame) {
+        if self.capacity_bytes + frame.get_capacity_bytes() <= MAX_POOL_BYTES {
+            self.capacity_bytes += frame.get_capacity_bytes();
+            frame.copied.clear();
+            frame.buffers.clear();
+            frame.ranges.clear();
+            self.frames.push(Frame { next_index: 0, length: 0, ..frame });
+        }
+    }
+}
+
 impl From<Vec<u8>> for Frame {
     fn from(bytes: Vec<u8>) -> Self {
         Self::from_iter([bytes.into()])
@@ -212,5 +250,22 @@ mod tests {
             }
             assert_eq!(frame.get_length(), 0);
         }
+    }
+
+    #[test]
+    fn pool_releases_shared_bytes_and_keeps_a_bounded_capacity() {
+        let (mut pool, shared) = (FramePool::default(), Bytes::from(vec![1; MIN_SHARED_BYTES]));
+        for _ in 0..10 {
+            let mut writer = FrameWriter::default();
+            writer.write_slice(&vec![2; MAX_POOL_BYTES / 3]);
+            writer.write_shared(&shared);
+            pool.recycle_frame(writer.finish());
+        }
+        assert!(shared.is_unique());
+        assert_eq!(pool.frames.len(), 2);
+        let mut writer = pool.take_writer();
+        writer.write_slice(b"new");
+        assert_eq!(writer.frame.copied.capacity(), MAX_POOL_BYTES / 3);
+        assert_eq!(writer.finish().into_bytes(), b"new"[..]);
     }
 }

@@ -2,26 +2,20 @@
 
 use std::time::Duration;
 
-use super::batch::FrameBatch;
 use super::progress::Progress;
 use super::{Established, Link, LinkEvent, Links, Origin};
 use crate::format::client::{RECEIVING_REPORT_INTERVAL, Response};
 use crate::format::encode_value;
 use crate::format::handshake::{HandshakeError, Hello, NodeHello};
 use crate::id::{ConnectionId, CreationId, NodeId};
-use crate::io::{CloseReason, NetworkCommand};
+use crate::io::CloseReason;
 use crate::placement::{Member, Table, get_generation};
 use crate::time::Instant;
 
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(5);
 const MAX_REDIAL_DOUBLINGS: u32 = 6;
 
-pub(super) struct Connection {
-    state: State,
-    pub backlog: usize,
-}
-
-enum State {
+pub(super) enum Connection {
     /// `address` is `None` for an inbound connection, and `peer` also for a seed address.
     Handshaking {
         since: Instant,
@@ -48,11 +42,11 @@ enum State {
 
 impl Connection {
     pub fn is_probing(&self) -> bool {
-        matches!(self.state, State::Probing { .. })
+        matches!(self, Connection::Probing { .. })
     }
 
     pub fn is_handshake_expired(&self, now: Instant, timeout: Duration) -> bool {
-        matches!(self.state, State::Handshaking { since, .. } | State::DialingControl { since, .. } | State::Probing { since, .. } if now - since > timeout)
+        matches!(self, Connection::Handshaking { since, .. } | Connection::DialingControl { since, .. } | Connection::Probing { since, .. } if now - *since > timeout)
     }
 }
 
@@ -63,13 +57,12 @@ impl Links {
 
     /// Gets a frame header, and so a table version, from whichever node is at `address`.
     pub fn contact_address(&mut self, now: Instant, address: &str) {
-        let mut links = self.links.iter_mut();
-        let is_dialing = |connection: &Connection| matches!(&connection.state, State::Handshaking { address: Some(dialed), .. } if dialed == address);
-        if let Some((peer, link)) =
-            links.find(|(_, link)| link.get_hello().is_some_and(|hello| hello.address == address))
-        {
-            link.unanswered_since.get_or_insert(now);
-            self.due.insert(*peer);
+        let is_dialing = |connection: &Connection| matches!(connection, Connection::Handshaking { address: Some(dialed), .. } if dialed == address);
+        let is_at_address = |link: &Link| link.get_hello().is_some_and(|it| it.address == address);
+        let peer = self.iter_links().find(|(_, link)| is_at_address(link)).map(|(peer, _)| peer);
+        if let Some(peer) = peer {
+            self.get_link_mut(peer).unanswered_since.get_or_insert(now);
+            self.request_frame(peer);
         } else if !self.connections.values().any(is_dialing) {
             self.open_connection(now, Some(address), None);
         }
@@ -77,26 +70,16 @@ impl Links {
 
     /// Gets a handshake from `address`, and contacts its node only if that has another generation.
     pub fn probe_generation(&mut self, now: Instant, address: &str) {
-        let state = State::Probing { since: now, address: address.to_owned() };
+        let state = Connection::Probing { since: now, address: address.to_owned() };
         self.add_connection(Some(address.to_owned()), state);
-    }
-
-    pub fn get_connection_backlog(&self, connection: ConnectionId) -> usize {
-        self.connections.get(&connection).map_or(0, |connection| connection.backlog)
-    }
-
-    pub fn handle_drained(&mut self, connection: ConnectionId, byte_count: usize) {
-        if let Some(connection) = self.connections.get_mut(&connection) {
-            connection.backlog = connection.backlog.saturating_sub(byte_count);
-        }
     }
 
     /// A long frame can be ahead of the peer's echoes, so its parts count as a sign of life. This
     /// node's own headers tell the peer about them, which is a sign of life in the other direction.
     pub fn handle_receiving(&mut self, now: Instant, connection: ConnectionId) {
-        match self.connections.get(&connection).map(|connection| &connection.state) {
-            Some(&State::Peer(peer)) => {
-                let is_partner = self.is_partner(peer);
+        match self.connections.get(&connection) {
+            Some(&Connection::Peer(peer)) => {
+                let is_partner = self.sender.is_partner(peer);
                 let link = self.get_link_mut(peer);
                 let Some(established) = &mut link.established else { return };
                 established.progress.record_arrival(0);
@@ -104,20 +87,22 @@ impl Links {
                 let has_echo = established.progress.has_echo();
                 link.record_progress(now, is_partner && has_echo);
             }
-            Some(&State::Control(peer)) => self.control.handle_arrival(peer, connection),
-            Some(State::Client { .. }) => self.report_receiving(now, connection),
+            Some(&Connection::Control(peer)) => {
+                self.sender.control.handle_arrival(peer, connection)
+            }
+            Some(Connection::Client { .. }) => self.report_receiving(now, connection),
             _ => {}
         }
     }
 
     /// A client's probe is behind its long frame, so it would take this node for silent.
     fn report_receiving(&mut self, now: Instant, connection: ConnectionId) {
-        if let Some(Connection { state: State::Client { unreported_since }, backlog: 0 }) =
-            self.connections.get_mut(&connection)
+        if let Some(Connection::Client { unreported_since }) = self.connections.get_mut(&connection)
+            && self.sender.is_drained(connection)
             && now - *unreported_since.get_or_insert(now) >= RECEIVING_REPORT_INTERVAL
         {
             *unreported_since = Some(now);
-            self.send_to_client(connection, encode_value(&Response::Receiving));
+            self.sender.send_to_client(connection, encode_value(&Response::Receiving));
         }
     }
 
@@ -129,24 +114,24 @@ impl Links {
         frame: &[u8],
         table: Option<&Table>,
     ) -> Option<Origin> {
-        let state = &mut self.connections.get_mut(&connection)?.state;
+        let state = self.connections.get_mut(&connection)?;
         let (is_dialer, dialed_peer, mut is_control) = match *state {
-            State::Peer(peer) => {
+            Connection::Peer(peer) => {
                 let established = self.get_link_mut(peer).established.as_mut()?;
                 established.progress.record_arrival(frame.len());
                 return Some(Origin::Peer(peer));
             }
-            State::Control(peer) => {
-                self.control.handle_arrival(peer, connection);
+            Connection::Control(peer) => {
+                self.sender.control.handle_arrival(peer, connection);
                 return Some(Origin::Control(peer));
             }
-            State::Client { ref mut unreported_since } => {
+            Connection::Client { ref mut unreported_since } => {
                 *unreported_since = None;
                 return Some(Origin::Client);
             }
-            State::Handshaking { ref address, peer, .. } => (address.is_some(), peer, false),
-            State::DialingControl { peer, .. } => (true, Some(peer), true),
-            State::Probing { ref address, .. } => {
+            Connection::Handshaking { ref address, peer, .. } => (address.is_some(), peer, false),
+            Connection::DialingControl { peer, .. } => (true, Some(peer), true),
+            Connection::Probing { ref address, .. } => {
                 let address = address.clone();
                 self.close_connection(connection);
                 let hello = self.hello.accept_peer(frame).ok()?;
@@ -166,7 +151,7 @@ impl Links {
             let node = Box::new(node.clone());
             self.events.push_back(LinkEvent::SeedAddressesReceived(node, seed_addresses.clone()));
         }
-        if let State::Handshaking { address: Some(address), .. } = state {
+        if let Connection::Handshaking { address: Some(address), .. } = state {
             self.events.extend(match &hello {
                 Ok(Hello { node: Some(node), .. }) => {
                     Some(LinkEvent::DialAnswered(address.clone(), Box::new(node.clone())))
@@ -193,8 +178,7 @@ impl Links {
             && let Some(member) = table.and_then(|table| table.members.get(&node.node_id))
             && member.address != node.address
         {
-            self.links.entry(node.node_id).or_default().announced_address =
-                Some(node.address.clone());
+            self.get_link_mut(node.node_id).announced_address = Some(node.address.clone());
         }
         is_control |= !is_dialer && hello.as_ref().is_ok_and(|hello| hello.is_control);
         let creation_id = hello.as_ref().ok().and_then(|hello| hello.creation_id);
@@ -203,7 +187,11 @@ impl Links {
         match hello.map(|hello| hello.node) {
             // The dialer closes it, so it must not replace a link or pass for one.
             Ok(_) if expected_node_id.is_some_and(|node_id| node_id != self.node_id) => {}
-            Ok(None) if !is_dialer => *state = State::Client { unreported_since: None },
+            Ok(None) if !is_dialer => {
+                _ = self
+                    .connections
+                    .insert(connection, Connection::Client { unreported_since: None })
+            }
             Ok(Some(hello)) if is_control => {
                 let peer = dialed_peer.unwrap_or(hello.node_id);
                 self.establish_control(now, connection, peer, &hello);
@@ -214,7 +202,7 @@ impl Links {
                 tracing::debug!(answering_node = %hello.node_id, "another node has answered a dial");
             }
             Ok(Some(hello)) if hello.node_id != self.node_id => {
-                *state = State::Peer(hello.node_id);
+                self.connections.insert(connection, Connection::Peer(hello.node_id));
                 let member = table.and_then(|table| table.members.get(&hello.node_id));
                 // A copy with a later admission than this table's has superseded the member.
                 if member.is_some_and(|member| {
@@ -240,14 +228,13 @@ impl Links {
 
     pub fn close_connection(&mut self, connection: ConnectionId) {
         if self.connections.contains_key(&connection) {
-            self.commands.push_back(NetworkCommand::Close { connection });
+            self.sender.request_close(connection);
             self.remove_connection(connection);
         }
     }
 
     pub fn close_link(&mut self, peer: NodeId) {
-        if let Some(established) = self.links.get(&peer).and_then(|link| link.established.as_ref())
-        {
+        if let Some(established) = self.get_link(peer).and_then(|link| link.established.as_ref()) {
             self.close_connection(established.connection);
         }
     }
@@ -256,7 +243,7 @@ impl Links {
         if let CloseReason::Unauthenticated(error) = reason {
             tracing::warn!(%error, "a peer does not hold the cluster key");
         }
-        if let Some(State::Handshaking { peer: Some(peer), .. }) =
+        if let Some(Connection::Handshaking { peer: Some(peer), .. }) =
             self.remove_connection(connection)
             && *reason == CloseReason::Refused
         {
@@ -265,18 +252,17 @@ impl Links {
     }
 
     pub(super) fn dial_peer(&mut self, now: Instant, peer: NodeId, table: Option<&Table>) {
-        let link = self.links.entry(peer).or_default();
+        let index = self.add_link(peer);
         let Some(member) = table.and_then(|table| table.members.get(&peer)) else {
-            link.batch = FrameBatch::default();
-            return;
+            return self.sender.reset_queue(index);
         };
+        let link = &mut self.links[index.to_index()];
         if link.dial.is_some() {
             return;
         }
         if now < link.next_dial_at {
             self.next_dial_at = self.next_dial_at.min(link.next_dial_at);
-            self.due.insert(peer);
-            return;
+            return self.sender.request_frame(index);
         }
         link.next_dial_at =
             now + MIN_REDIAL_DELAY * (1 << link.dial_count.min(MAX_REDIAL_DOUBLINGS));
@@ -289,11 +275,11 @@ impl Links {
     }
 
     pub(super) fn dial_control(&mut self, now: Instant, peer: NodeId) {
-        let hello = self.links[&peer].get_hello().expect("a control channel ends with its link");
-        let address = hello.address.clone();
+        let hello = self.get_link(peer).and_then(Link::get_hello);
+        let address = hello.expect("a control channel ends with its link").address.clone();
         let connection =
-            self.add_connection(Some(address), State::DialingControl { since: now, peer });
-        self.control.handle_dial(peer, connection);
+            self.add_connection(Some(address), Connection::DialingControl { since: now, peer });
+        self.sender.control.handle_dial(peer, connection);
     }
 
     fn open_connection(
@@ -303,25 +289,24 @@ impl Links {
         peer: Option<NodeId>,
     ) -> ConnectionId {
         let address = address.map(str::to_owned);
-        self.add_connection(address.clone(), State::Handshaking { since: now, address, peer })
+        self.add_connection(address.clone(), Connection::Handshaking { since: now, address, peer })
     }
 
-    fn add_connection(&mut self, address: Option<String>, state: State) -> ConnectionId {
+    fn add_connection(&mut self, address: Option<String>, state: Connection) -> ConnectionId {
         self.next_connection += 1;
         let connection = ConnectionId(self.next_connection);
-        self.commands
-            .extend(address.map(|address| NetworkCommand::Connect { connection, address }));
-        let is_control = matches!(state, State::DialingControl { .. });
+        self.sender.add_connection(connection, address);
+        let is_control = matches!(state, Connection::DialingControl { .. });
         let expected_node_id = match state {
-            State::Handshaking { peer, .. } => peer,
+            Connection::Handshaking { peer, .. } => peer,
             // The recipient opens no link for a dial of another node.
-            State::Probing { .. } => Some(self.node_id),
+            Connection::Probing { .. } => Some(self.node_id),
             _ => None,
         };
-        self.connections.insert(connection, Connection { state, backlog: 0 });
+        self.connections.insert(connection, state);
         let is_joined = self.join_version > 0;
         let hello = Hello { is_control, expected_node_id, is_joined, ..self.hello.clone() };
-        self.send_frame(connection, hello.encode().into());
+        self.sender.send_frame(connection, hello.encode().into());
         connection
     }
 
@@ -346,7 +331,7 @@ impl Links {
             );
         }
         link.unanswered_since.get_or_insert(now);
-        self.due.insert(hello.node_id);
+        self.request_frame(hello.node_id);
         true
     }
 
@@ -362,8 +347,8 @@ impl Links {
         if self.get_link(peer).and_then(Link::get_hello).map(get_run) != Some(get_run(hello)) {
             return self.close_connection(connection);
         }
-        self.connections.entry(connection).and_modify(|entry| entry.state = State::Control(peer));
-        if let Some(replaced) = self.control.handle_handshake(now, peer, connection) {
+        self.connections.insert(connection, Connection::Control(peer));
+        if let Some(replaced) = self.sender.control.handle_handshake(now, peer, connection) {
             self.close_connection(replaced);
         }
     }
@@ -377,10 +362,11 @@ impl Links {
         is_dialer: bool,
     ) {
         let peer = hello.node_id;
+        let index = self.add_link(peer);
         let is_preferred = |is_dialer: bool| is_dialer == (self.node_id < peer);
-        let link = self.links.entry(peer).or_default();
+        let link = &mut self.links[index.to_index()];
         link.dial.take_if(|dial| *dial == connection);
-        self.due.insert(peer);
+        self.sender.request_frame(index);
         if let Some(current) = &link.established {
             // When both ends dial at once, both keep the connection that the lower id dialed.
             if current.hello.incarnation == hello.incarnation
@@ -394,7 +380,8 @@ impl Links {
             let replaced = current.connection;
             self.close_connection(replaced);
         }
-        let link = self.get_link_mut(peer);
+        self.sender.set_connection(index, connection);
+        let link = &mut self.links[index.to_index()];
         link.has_exited = false;
         link.last_alive_at = Some(now);
         link.last_incarnation = Some(hello.incarnation);
@@ -411,30 +398,34 @@ impl Links {
         });
     }
 
-    fn remove_connection(&mut self, connection: ConnectionId) -> Option<State> {
-        let state = self.connections.remove(&connection)?.state;
+    fn remove_connection(&mut self, connection: ConnectionId) -> Option<Connection> {
+        let state = self.connections.remove(&connection)?;
+        self.sender.remove_connection(connection);
         match state {
-            State::Client { .. } => self.events.push_back(LinkEvent::ClientClosed(connection)),
-            State::Peer(peer) | State::Handshaking { peer: Some(peer), .. } => {
-                let is_partner = self.is_partner(peer);
-                let link = self.get_link_mut(peer);
+            Connection::Client { .. } => self.events.push_back(LinkEvent::ClientClosed(connection)),
+            Connection::Peer(peer) | Connection::Handshaking { peer: Some(peer), .. } => {
+                let index = self.add_link(peer);
+                let link = &mut self.links[index.to_index()];
                 let was_dial = link.dial.take_if(|dial| *dial == connection).is_some();
                 let was_link =
                     link.established.take_if(|link| link.connection == connection).is_some();
                 if was_link || (was_dial && link.established.is_none()) {
-                    link.batch = FrameBatch::default();
+                    self.sender.reset_queue(index);
                     self.events.push_back(LinkEvent::Reset(peer));
                     // An immediate dial tells a dead process from a broken connection.
-                    if is_partner {
-                        self.due.insert(peer);
+                    if self.sender.is_partner(peer) {
+                        self.sender.request_frame(index);
                     }
-                    self.control.remove_peer(peer).for_each(|other| self.close_connection(other));
+                    self.sender
+                        .control
+                        .remove_peer(peer)
+                        .for_each(|other| self.close_connection(other));
                 }
             }
-            State::DialingControl { peer, .. } | State::Control(peer) => {
-                self.control.handle_closed(peer, connection)
+            Connection::DialingControl { peer, .. } | Connection::Control(peer) => {
+                self.sender.control.handle_closed(peer, connection)
             }
-            State::Handshaking { peer: None, .. } | State::Probing { .. } => {}
+            Connection::Handshaking { peer: None, .. } | Connection::Probing { .. } => {}
         }
         Some(state)
     }

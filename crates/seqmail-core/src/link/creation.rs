@@ -32,7 +32,7 @@ impl Links {
         }
         self.probe_round = None;
         let mut connections: BTreeSet<_> = self.connections.keys().copied().collect();
-        for link in self.links.values().filter_map(|link| link.established.as_ref()) {
+        for link in self.links.iter().filter_map(|link| link.established.as_ref()) {
             if link.creation_id == Some(creation_id) {
                 connections.remove(&link.connection);
             }

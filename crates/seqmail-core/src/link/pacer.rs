@@ -5,11 +5,10 @@
 //! machine that keeps writing small frames has no time left to drain its backlog, so sweeps get
 //! rarer as the node's commits slow down. `journal/design/lab-scale.md` has the measurements.
 
-use std::collections::{BTreeSet, VecDeque};
-use std::mem;
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::id::NodeId;
+use super::peer_set::{PeerIndex, PeerSet};
 use crate::rate_limit::RateLimit;
 use crate::time::Instant;
 
@@ -26,28 +25,28 @@ const MEDIAN_STEP_DIVISOR: u32 = 8;
 const SLICE_FRAME_COUNT: usize = 32;
 
 pub(crate) struct FramePacer {
-    node_id: NodeId,
     /// The peers of the next sweep.
-    waiting: BTreeSet<NodeId>,
+    waiting: PeerSet,
     /// The rest of the current sweep.
-    sweep: VecDeque<NodeId>,
+    sweep: VecDeque<PeerIndex>,
     /// An estimate of the median, which one slow backup does not move.
     commit_latency: Duration,
     /// In microseconds, because the cost of a frame varies.
     budget: RateLimit,
 }
 
-impl FramePacer {
-    pub(super) fn new(node_id: NodeId) -> Self {
+impl Default for FramePacer {
+    fn default() -> Self {
         Self {
-            node_id,
-            waiting: BTreeSet::new(),
+            waiting: PeerSet::default(),
             sweep: VecDeque::new(),
             commit_latency: Duration::ZERO,
             budget: RateLimit::new(1_000_000, BURST),
         }
     }
+}
 
+impl FramePacer {
     pub fn record_commit(&mut self, latency: Duration) {
         let step = (self.commit_latency / MEDIAN_STEP_DIVISOR).max(MIN_FRAME_INTERVAL);
         self.commit_latency =
@@ -63,38 +62,40 @@ impl FramePacer {
         if self.sweep.is_empty() { self.budget.get_ready_at() } else { Instant::NEVER }
     }
 
-    pub(super) fn add_peers(&mut self, peers: impl IntoIterator<Item = NodeId>) {
-        self.waiting.extend(peers);
+    pub(super) fn add_peer(&mut self, peer: PeerIndex) {
+        self.waiting.insert(peer);
     }
 
     /// Call when another frame has carried what `peer` was waiting for.
-    pub(super) fn remove_peer(&mut self, peer: NodeId) {
-        self.waiting.remove(&peer);
+    pub(super) fn remove_peer(&mut self, peer: PeerIndex) {
+        self.waiting.remove(peer);
     }
 
     /// Returns when `take_due_peers` has a result.
     pub(super) fn get_deadline(&self) -> Instant {
-        match (self.sweep.is_empty(), self.waiting.is_empty()) {
+        match (self.sweep.is_empty(), self.waiting.get_members().is_empty()) {
             (false, _) => Instant(0),
             (true, false) => self.budget.get_ready_at(),
             (true, true) => Instant::NEVER,
         }
     }
 
-    /// Returns the peers to write to now, in order.
-    pub(super) fn take_due_peers(&mut self, now: Instant) -> Vec<NodeId> {
-        if now < self.get_deadline() {
-            return Vec::new();
-        } else if self.sweep.is_empty() {
-            self.start_sweep(now);
+    /// Returns the peers to write to now. A sweep has them in ascending order of `get_rank`.
+    pub(super) fn take_due_peers(
+        &mut self,
+        now: Instant,
+        get_rank: impl Fn(PeerIndex) -> u64,
+    ) -> impl Iterator<Item = PeerIndex> {
+        if self.sweep.is_empty() && now >= self.get_deadline() {
+            self.start_sweep(now, get_rank);
         }
-        self.sweep.drain(..self.sweep.len().min(SLICE_FRAME_COUNT)).collect()
+        self.sweep.drain(..self.sweep.len().min(SLICE_FRAME_COUNT))
     }
 
-    /// Each node starts at its successor, so that no receiver gets every node's frame at once.
-    fn start_sweep(&mut self, now: Instant) {
-        self.sweep.extend(mem::take(&mut self.waiting));
-        self.sweep.rotate_left(self.sweep.partition_point(|peer| *peer < self.node_id));
+    fn start_sweep(&mut self, now: Instant, get_rank: impl Fn(PeerIndex) -> u64) {
+        self.sweep.extend(self.waiting.get_members());
+        self.waiting.clear();
+        self.sweep.make_contiguous().sort_unstable_by_key(|peer| get_rank(*peer));
         let interval = (self.commit_latency / FRAMES_PER_COMMIT_LATENCY)
             .clamp(MIN_FRAME_INTERVAL, MAX_FRAME_INTERVAL);
         self.budget.charge(now, (interval * self.sweep.len() as u32).as_micros() as usize);
@@ -105,14 +106,20 @@ impl FramePacer {
 mod tests {
     use super::*;
 
+    /// The node is peer 150.
+    fn take_peers(pacer: &mut FramePacer, now: Instant) -> Vec<u32> {
+        let get_rank = |peer: PeerIndex| u64::from(peer.0).wrapping_sub(150);
+        pacer.take_due_peers(now, get_rank).map(|peer| peer.0).collect()
+    }
+
     /// Returns the order of one sweep to 200 peers.
-    fn run_sweep(pacer: &mut FramePacer) -> Vec<u64> {
-        pacer.add_peers((0..=200).filter(|id| *id != 150).map(NodeId));
+    fn run_sweep(pacer: &mut FramePacer) -> Vec<u32> {
+        (0..=200).filter(|id| *id != 150).for_each(|id| pacer.add_peer(PeerIndex(id)));
         let mut order = Vec::new();
         while pacer.get_deadline() != Instant::NEVER {
-            let peers = pacer.take_due_peers(pacer.get_deadline());
+            let peers = take_peers(pacer, pacer.get_deadline());
             assert!((1..=SLICE_FRAME_COUNT).contains(&peers.len()));
-            order.extend(peers.iter().map(|peer| peer.0));
+            order.extend(peers);
             assert_eq!(pacer.get_next_sweep() == Instant::NEVER, order.len() < 200);
         }
         order
@@ -120,7 +127,7 @@ mod tests {
 
     /// Returns the wait after one sweep.
     fn measure_wait(latencies_ms: &[u64]) -> Duration {
-        let mut pacer = FramePacer::new(NodeId(150));
+        let mut pacer = FramePacer::default();
         for latency in latencies_ms.iter().cycle().take(400) {
             pacer.record_commit(Duration::from_millis(*latency));
         }
@@ -130,7 +137,7 @@ mod tests {
 
     #[test]
     fn sweep_starts_at_the_successor_and_reaches_each_peer_once() {
-        let order = run_sweep(&mut FramePacer::new(NodeId(150)));
+        let order = run_sweep(&mut FramePacer::default());
         assert_eq!(order, Vec::from_iter((151..=200).chain(0..150)));
     }
 
@@ -144,12 +151,13 @@ mod tests {
 
     #[test]
     fn peer_waits_for_the_next_sweep_unless_another_frame_leaves_first() {
-        let mut pacer = FramePacer::new(NodeId(150));
+        let mut pacer = FramePacer::default();
         run_sweep(&mut pacer);
-        pacer.add_peers([NodeId(1), NodeId(2)]);
-        pacer.remove_peer(NodeId(1));
+        pacer.add_peer(PeerIndex(1));
+        pacer.add_peer(PeerIndex(2));
+        pacer.remove_peer(PeerIndex(1));
         let next_sweep = pacer.get_next_sweep();
-        assert_eq!(pacer.take_due_peers(Instant(next_sweep.0 - 1)), []);
-        assert_eq!(pacer.take_due_peers(next_sweep), [NodeId(2)]);
+        assert_eq!(take_peers(&mut pacer, Instant(next_sweep.0 - 1)), []);
+        assert_eq!(take_peers(&mut pacer, next_sweep), [2]);
     }
 }

@@ -1,6 +1,10 @@
+use bytes::Bytes;
+
 use super::*;
 use crate::config::{Limits, Timeouts};
-use crate::id::Incarnation;
+use crate::format::peer::{PeerMessage, decode_frame};
+use crate::frame::BufferRange;
+use crate::io::NetworkCommand;
 
 const LOCAL: NodeId = NodeId(2);
 const PEER: NodeId = NodeId(1);
@@ -60,4 +64,85 @@ pub(crate) fn build_links() -> (Links, NodeConfig) {
         controller_timeouts: Default::default(),
     };
     (Links::new(build_hello(LOCAL, None), &config), config)
+}
+
+#[test]
+fn steady_frames_allocate_nothing() {
+    let (mut links, _) = build_links();
+    let connection = accept_link(&mut links, PEER);
+    let (chunk, mut output) = (Bytes::from(vec![7; 4000]), vec![0; 1 << 16]);
+    let mut run_round = |round: u64| {
+        let now = Instant(round * 100_000);
+        links.sender.send_with_next_frame(PEER, PeerMessage::Consensus { generation: 1 });
+        links.pace_frames(|links| {
+            let data = PeerMessage::Consensus { generation: 0 };
+            links.sender.send_with_body(PEER, data, |writer| {
+                let build_range =
+                    |index: u32| BufferRange { buffer: 0, start: index * 40, length: 20 };
+                writer.write_slice(b"head");
+                writer.write_ranges([chunk.clone()], (0..100).map(build_range));
+            });
+        });
+        links.flush(now, None, false, |_| Vec::new());
+        let Some(NetworkCommand::Send { mut frame, .. }) = links.sender.poll_command() else {
+            panic!("round {round} has no frame");
+        };
+        assert!(links.sender.poll_command().is_none(), "round {round} has a second command");
+        let length = frame.pop_bytes(&mut output);
+        assert!(!links.sender.handle_drained(connection, length));
+        links.sender.recycle_frame(frame);
+
+        // The frame comes back as if the peer had sent it.
+        let origin = links.identify_frame(now, connection, &output[..length], None);
+        assert!(matches!(origin, Some(Origin::Peer(PEER))));
+        let (header, _, messages) = decode_frame(output[..length].into()).unwrap();
+        links.handle_header(now, PEER, &header);
+        assert!(messages.map(|result| result.unwrap().1.len()).eq([0, 4 + 100 * 20]));
+    };
+    (1..200).for_each(&mut run_round);
+    assert_eq!(allocation_counter::measure(|| (200..300).for_each(run_round)).count_total, 0);
+}
+
+#[test]
+fn a_drain_needs_a_flush_exactly_if_it_changes_the_reported_backlog() {
+    let (mut links, config) = build_links();
+    let connection = accept_link(&mut links, PEER);
+    links.sender.send_with_body(PEER, PeerMessage::Consensus { generation: 0 }, |writer| {
+        writer.write_slice(&vec![0; config.limits.part_bytes]);
+    });
+    links.flush(Instant(1), None, false, |_| Vec::new());
+    assert!(links.sender.get_backlog(PEER) > config.limits.part_bytes);
+    for _ in 0..20 {
+        let previous_backlog = links.sender.get_backlog(PEER);
+        let is_flush_due = links.sender.handle_drained(connection, config.limits.part_bytes / 16);
+        assert_eq!(is_flush_due, links.sender.get_backlog(PEER) != previous_backlog);
+    }
+    assert_eq!(links.sender.get_backlog(PEER), 0);
+}
+
+#[test]
+fn a_reused_index_has_nothing_of_its_previous_peer() {
+    let (mut links, _) = build_links();
+    let connection = accept_link(&mut links, REPLACED);
+    let index = links.sender.find_index(REPLACED);
+    links.sender.send_paced(REPLACED, PeerMessage::Consensus { generation: 0 });
+    links.get_link_mut(REPLACED).has_exited = true;
+    links.close_connection(connection);
+    links.handle_tick(Instant(1), None);
+    assert!(links.get_link(REPLACED).is_none());
+
+    assert!(!links.get_link_mut(PEER).has_exited);
+    assert_eq!(links.sender.find_index(PEER), index);
+    assert_eq!((links.sender.get_backlog(PEER), links.get_deadline()), (0, Instant::NEVER));
+}
+
+/// Returns the connection of a new link, whose first frames have been written.
+fn accept_link(links: &mut Links, peer: NodeId) -> ConnectionId {
+    let connection = links.accept_connection(Instant(0));
+    links.identify_frame(Instant(0), connection, &build_hello(peer, Some(LOCAL)).encode(), None);
+    links.flush(Instant(0), None, false, |_| Vec::new());
+    while let Some(NetworkCommand::Send { frame, .. }) = links.sender.poll_command() {
+        links.sender.handle_drained(connection, frame.get_length());
+    }
+    connection
 }

@@ -60,7 +60,7 @@ use crate::format::client::RequestId;
 use crate::format::code::NodeCode;
 use crate::format::handshake::{Hello, NodeHello};
 use crate::id::{ConnectionId, Epoch, NodeId, ShardId, Slot};
-use crate::io::{FrameBytes, NetworkCommand, NetworkEvent};
+use crate::io::{Frame, FrameBytes, NetworkCommand, NetworkEvent};
 use crate::journal::{JournalWrite, SegmentSource};
 use crate::link::{LinkEvent, Links, Origin};
 use crate::outbox::Outbox;
@@ -260,7 +260,7 @@ impl Node {
         let Self { now, links, .. } = self;
         match event {
             NetworkEvent::Drained { connection, byte_count } => {
-                links.handle_drained(connection, byte_count)
+                self.handle_drained(connection, byte_count);
             }
             NetworkEvent::Receiving { connection } => links.handle_receiving(*now, connection),
             NetworkEvent::Closed { connection, reason } => links.handle_closed(connection, &reason),
@@ -284,6 +284,16 @@ impl Node {
             self.reject_connection(connection, error);
         }
         self.handle_link_events();
+    }
+
+    /// Like [`NetworkEvent::Drained`]. Returns false if the node has no use for a flush.
+    pub fn handle_drained(&mut self, connection: ConnectionId, byte_count: usize) -> bool {
+        self.links.sender.handle_drained(connection, byte_count)
+    }
+
+    /// Takes back a frame that the transport has written, to reuse its storage.
+    pub fn recycle_frame(&mut self, frame: Frame) {
+        self.links.sender.recycle_frame(frame);
     }
 
     /// Reports that the outstanding [`Output::Write`] is durable.
@@ -345,7 +355,7 @@ impl Node {
 
     /// Drain after each [`Node::flush`].
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.outputs.pop_front().or_else(|| self.links.commands.pop_front().map(Output::Network))
+        self.outputs.pop_front().or_else(|| self.links.sender.poll_command().map(Output::Network))
     }
 
     /// Returns when to flush again if nothing else happens. Valid after [`Node::flush`].
@@ -378,7 +388,7 @@ impl Node {
             has_lost_commit: !self.is_joined && self.reporter.has_lost_commit(),
             table_version: self.tables.get_version(),
             journal_bytes: self.storage.get_retained_bytes(),
-            link_traffic: self.links.traffic,
+            link_traffic: self.links.sender.get_traffic(),
             retransmitted_count: self.outbox.get_retransmitted_count(),
             metrics: Box::new(self.get_metrics()),
             shards: (self.shards.iter())

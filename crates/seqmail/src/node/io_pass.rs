@@ -8,8 +8,8 @@ use bytes::Bytes;
 use seqmail_core::format::client::RequestId;
 use seqmail_core::format::{decode_value, encode_value};
 use seqmail_core::id::ConnectionId;
-use seqmail_core::io::NetworkEvent;
-use seqmail_core::node::Output;
+use seqmail_core::io::{Frame, FrameBytes, NetworkEvent};
+use seqmail_core::node::{Node as Core, Output};
 
 use super::NodeError;
 use super::creation::CreationFeed;
@@ -19,7 +19,7 @@ use crate::Usage;
 use crate::disk::Disk;
 use crate::events::TableFeed;
 use crate::query::{OUTAGE_RETENTION, Query};
-use crate::transport::Transport;
+use crate::transport::{EventSink, Transport};
 
 /// Timers are due by the wall clock, which can step during a poll.
 const MAX_POLL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -34,8 +34,21 @@ pub(super) struct Io {
     creation_feed: CreationFeed,
     storage_outage: Option<(Instant, String)>,
     outputs: Vec<Output>,
+    inputs: Inputs,
+}
+
+/// What waits for the node's lock.
+#[derive(Default)]
+struct Inputs {
     events: Vec<NetworkEvent>,
+    spent_frames: Vec<Frame>,
     answers: Vec<(ConnectionId, RequestId, Bytes)>,
+}
+
+/// Locks the core for the frames of each read, and lets other reports wait.
+struct CoreSink<'a> {
+    runtime: &'a Runtime,
+    inputs: &'a mut Inputs,
 }
 
 impl Io {
@@ -56,8 +69,7 @@ impl Io {
             creation_feed,
             storage_outage: None,
             outputs: vec![],
-            events: vec![],
-            answers: vec![],
+            inputs: Inputs::default(),
         }
     }
 
@@ -73,17 +85,17 @@ impl Io {
     ) -> Result<StateGuard<'a>, Stopped> {
         state.core.set_time(runtime.clock.get_now());
         let mut timeout = self.execute_outputs(runtime, state);
-        if !timeout.is_zero() && self.has_inputs() {
-            // Writes report their progress, which the core must see before the poll may block.
-            // Doing that here saves a poll that would find nothing.
+        // Writes report their progress, which the core must see before the poll may block.
+        if !timeout.is_zero() && !self.inputs.is_empty() {
             let mut state = runtime.lock_state()?;
-            self.deliver_inputs(&mut state);
-            timeout = self.execute_outputs(runtime, state);
+            if self.inputs.deliver_to(&mut state.core) {
+                timeout = self.execute_outputs(runtime, state);
+            }
         }
-        if self.has_inputs() {
+        if !self.inputs.is_empty() {
             timeout = Duration::ZERO;
         }
-        (self.transport.poll(Some(timeout), &mut self.events))
+        (self.transport.poll(Some(timeout), &mut CoreSink { runtime, inputs: &mut self.inputs }))
             .map_err(|error| runtime.fail(NodeError::Network(error)))?;
         let completion = (self.disk.poll_completion().transpose())
             .map_err(|error| runtime.fail(NodeError::Disk(error)))?;
@@ -91,7 +103,7 @@ impl Io {
         let mut state = runtime.lock_state()?;
         state.is_poll_blocking = false;
         state.core.set_time(runtime.clock.get_now());
-        self.deliver_inputs(&mut state);
+        self.inputs.deliver_to(&mut state.core);
         self.transport.adopt_connections(|| state.core.accept_connection());
         if completion.is_some() {
             state.core.handle_journal_synced();
@@ -129,23 +141,10 @@ impl Io {
             }
         }
         self.outputs = outputs;
-        self.transport.flush(&mut self.events);
+        self.transport.flush(&mut CoreSink { runtime, inputs: &mut self.inputs });
         deadline.map_or(Duration::ZERO, |deadline| {
             (deadline - runtime.clock.get_monotonic()).min(MAX_POLL_TIMEOUT)
         })
-    }
-
-    fn has_inputs(&self) -> bool {
-        !self.events.is_empty() || !self.answers.is_empty()
-    }
-
-    fn deliver_inputs(&mut self, state: &mut StateGuard<'_>) {
-        for event in self.events.drain(..) {
-            state.core.handle_network_event(event);
-        }
-        for (connection, request_id, body) in self.answers.drain(..) {
-            state.core.answer_query(connection, request_id, body);
-        }
     }
 
     fn measure_usage(&self) -> Usage {
@@ -158,13 +157,13 @@ impl Io {
         match decode_value(body) {
             Ok(Query::Usage) => {
                 let usage = self.measure_usage();
-                self.answers.push((connection, request_id, encode_value(&usage).into()));
+                self.inputs.answers.push((connection, request_id, encode_value(&usage).into()));
             }
             Ok(Query::UsageAndEvents(cursor)) => {
                 self.storage_outage.take_if(|(time, _)| time.elapsed() >= OUTAGE_RETENTION);
                 let outage = self.storage_outage.as_ref().map(|(_, message)| message);
                 let answer = (self.measure_usage(), self.table_feed.read_events(cursor), outage);
-                self.answers.push((connection, request_id, encode_value(&answer).into()));
+                self.inputs.answers.push((connection, request_id, encode_value(&answer).into()));
             }
             Ok(Query::Application(body)) => {
                 let query = ApplicationQuery { connection, request_id, body };
@@ -180,9 +179,56 @@ impl Io {
             }
             Ok(Query::StorageOutage(message)) => {
                 self.storage_outage = Some((Instant::now(), message));
-                self.answers.push((connection, request_id, Bytes::new()));
+                self.inputs.answers.push((connection, request_id, Bytes::new()));
             }
             Err(error) => tracing::warn!(%error, "dropped a query"),
         }
+    }
+}
+
+impl Inputs {
+    fn is_empty(&self) -> bool {
+        self.events.is_empty() && self.answers.is_empty()
+    }
+
+    /// Returns whether any input can give the core work.
+    fn deliver_to(&mut self, core: &mut Core) -> bool {
+        self.spent_frames.drain(..).for_each(|frame| core.recycle_frame(frame));
+        let mut is_flush_due = !self.answers.is_empty();
+        for event in self.events.drain(..) {
+            if let NetworkEvent::Drained { connection, byte_count } = event {
+                is_flush_due |= core.handle_drained(connection, byte_count);
+            } else {
+                core.handle_network_event(event);
+                is_flush_due = true;
+            }
+        }
+        for (connection, request_id, body) in self.answers.drain(..) {
+            core.answer_query(connection, request_id, body);
+        }
+        is_flush_due
+    }
+}
+
+impl EventSink for CoreSink<'_> {
+    fn handle_event(&mut self, event: NetworkEvent) {
+        self.inputs.events.push(event);
+    }
+
+    fn handle_frames<'a>(
+        &mut self,
+        connection: ConnectionId,
+        frames: impl Iterator<Item = FrameBytes<'a>>,
+    ) {
+        // The node is stopping, and the core gets no later input either.
+        let Ok(mut state) = self.runtime.lock_state() else { return };
+        state.is_poll_blocking = false;
+        state.core.set_time(self.runtime.clock.get_now());
+        self.inputs.deliver_to(&mut state.core);
+        frames.for_each(|frame| state.core.handle_frame(connection, frame));
+    }
+
+    fn recycle_frame(&mut self, frame: Frame) {
+        self.inputs.spent_frames.push(frame);
     }
 }

@@ -54,7 +54,7 @@ pub(super) struct Runtime {
     pub is_worker_missing: AtomicBool,
     /// A `timerfd`, because setting it wakes no thread.
     watchdog_timer: OwnedFd,
-    /// Never held during a poll, TLS or a handler.
+    /// Never held during a wait for sockets, TLS or a handler.
     state: Mutex<State>,
     /// Indexed by worker.
     unpark_signals: Box<[Condvar]>,

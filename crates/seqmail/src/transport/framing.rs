@@ -2,15 +2,19 @@
 
 use std::collections::VecDeque;
 use std::mem;
+use std::ops::Range;
 
 use bytes::Bytes;
-use seqmail_core::io::{CloseReason, Frame, MAX_FRAME_BYTES};
+use seqmail_core::io::{CloseReason, Frame, FrameBytes, MAX_FRAME_BYTES};
 
 use super::MAX_IDLE_CAPACITY;
 
 const HEADER_BYTES: usize = 4;
 /// The most address space that a header reserves. A longer frame grows as its bytes arrive.
 const MAX_RESERVATION_BYTES: usize = 1 << 20;
+/// A longer frame gets its own buffer at once. It would not stay in the cache, and is often a record,
+/// which its receiver keeps.
+const MAX_BORROWED_BYTES: usize = 128 << 10;
 
 /// The outgoing frames of one connection, consumed as a byte stream.
 #[derive(Default)]
@@ -45,7 +49,12 @@ impl FrameQueue {
 
     /// Moves the next bytes of the stream to the start of `output`, and returns their number.
     /// This is the only copy of an outgoing payload in user space: `output` is encrypted in place.
-    pub fn pop_bytes(&mut self, output: &mut [u8]) -> Result<usize, CloseReason> {
+    /// Appends the frames that this empties to `spent_frames`.
+    pub fn pop_bytes(
+        &mut self,
+        output: &mut [u8],
+        spent_frames: &mut Vec<Frame>,
+    ) -> Result<usize, CloseReason> {
         let mut offset = 0;
         while let Some(frame) = self.frames.front_mut() {
             if !self.is_started {
@@ -63,7 +72,7 @@ impl FrameQueue {
                 break;
             }
             self.is_started = false;
-            self.frames.pop_front();
+            spent_frames.extend(self.frames.pop_front());
         }
         Ok(offset)
     }
@@ -77,11 +86,51 @@ impl FrameQueue {
     }
 }
 
-/// Reassembles frames. Each gets an allocation of its exact size, so that it pins no other bytes.
+/// The frames that one read has completed. Most share one buffer, which every read reuses.
+#[derive(Default)]
+pub struct FrameList {
+    buffer: Vec<u8>,
+    frames: Vec<FrameLocation>,
+}
+
+enum FrameLocation {
+    Shared(Range<usize>),
+    /// Of the frame's exact size, so that it pins no other bytes.
+    Own(Bytes),
+}
+
+impl FrameList {
+    pub fn is_empty(&self) -> bool {
+        self.frames.is_empty()
+    }
+
+    pub fn iter_frames(&self) -> impl Iterator<Item = FrameBytes<'_>> {
+        self.frames.iter().map(|frame| match frame {
+            FrameLocation::Shared(range) => self.buffer[range.clone()].into(),
+            FrameLocation::Own(bytes) => bytes.into(),
+        })
+    }
+
+    /// Call it only after `FrameDecoder::finish_read`.
+    pub fn clear(&mut self) {
+        self.buffer.clear();
+        self.frames.clear();
+    }
+
+    /// Empties the list, and appends its frames to `frames`.
+    pub fn move_frames(&mut self, frames: &mut Vec<Bytes>) {
+        frames.extend(self.iter_frames().map(FrameBytes::to_bytes));
+        self.clear();
+    }
+}
+
+/// Reassembles the frames of one connection.
 #[derive(Default)]
 pub struct FrameDecoder {
     header: [u8; HEADER_BYTES],
     header_length: usize,
+    /// Where the incomplete frame starts in the list's buffer, unless it is in `body`.
+    shared_start: Option<usize>,
     body: Vec<u8>,
 }
 
@@ -90,8 +139,8 @@ impl FrameDecoder {
         self.header_length > 0
     }
 
-    /// Takes the next bytes of the stream, and appends the frames that they complete to `frames`.
-    pub fn decode(&mut self, mut input: &[u8], frames: &mut Vec<Bytes>) -> Result<(), CloseReason> {
+    /// Takes the next bytes of the stream, and adds the frames that they complete to `list`.
+    pub fn decode(&mut self, mut input: &[u8], list: &mut FrameList) -> Result<(), CloseReason> {
         while !input.is_empty() {
             let header_part = take_prefix(&mut input, HEADER_BYTES - self.header_length);
             self.header[self.header_length..][..header_part.len()].copy_from_slice(header_part);
@@ -99,22 +148,58 @@ impl FrameDecoder {
             if self.header_length < HEADER_BYTES {
                 break;
             }
-            let frame_bytes = u32::from_le_bytes(self.header) as usize;
+            let frame_bytes = self.get_frame_length();
             check_frame_length(frame_bytes)?;
-
-            let body_part = take_prefix(&mut input, frame_bytes - self.body.len());
-            let received_bytes = self.body.len() + body_part.len();
-            if received_bytes > self.body.capacity() {
-                let capacity = (2 * received_bytes).max(MAX_RESERVATION_BYTES).min(frame_bytes);
-                self.body.reserve_exact(capacity - self.body.len());
-            }
-            self.body.extend_from_slice(body_part);
-            if received_bytes == frame_bytes {
-                self.header_length = 0;
-                frames.push(mem::take(&mut self.body).into());
+            let frame = if frame_bytes <= MAX_BORROWED_BYTES && self.body.is_empty() {
+                let start = *self.shared_start.get_or_insert(list.buffer.len());
+                let end = start + frame_bytes;
+                list.buffer.extend_from_slice(take_prefix(&mut input, end - list.buffer.len()));
+                (list.buffer.len() == end).then_some(FrameLocation::Shared(start..end))
+            } else {
+                self.extend_body(take_prefix(&mut input, frame_bytes - self.body.len()));
+                let is_complete = self.body.len() == frame_bytes;
+                is_complete.then(|| FrameLocation::Own(mem::take(&mut self.body).into()))
+            };
+            if let Some(frame) = frame {
+                (self.header_length, self.shared_start) = (0, None);
+                list.frames.push(frame);
             }
         }
         Ok(())
+    }
+
+    /// Takes an incomplete frame out of `list`, which another connection may use next.
+    pub fn finish_read(&mut self, list: &FrameList) {
+        if let Some(start) = self.shared_start.take() {
+            self.extend_body(&list.buffer[start..]);
+        }
+    }
+
+    fn get_frame_length(&self) -> usize {
+        u32::from_le_bytes(self.header) as usize
+    }
+
+    fn extend_body(&mut self, bytes: &[u8]) {
+        let length = self.body.len() + bytes.len();
+        if length > self.body.capacity() {
+            let capacity = (2 * length).max(MAX_RESERVATION_BYTES).min(self.get_frame_length());
+            self.body.reserve_exact(capacity - self.body.len());
+        }
+        self.body.extend_from_slice(bytes);
+    }
+
+    /// Takes `parts` as the records of one read, and appends the completed frames to `frames`.
+    #[cfg(any(test, feature = "fuzzing"))]
+    pub fn decode_read<'a>(
+        &mut self,
+        parts: impl IntoIterator<Item = &'a [u8]>,
+        frames: &mut Vec<Bytes>,
+    ) -> Result<(), CloseReason> {
+        let mut list = FrameList::default();
+        let result = parts.into_iter().try_for_each(|part| self.decode(part, &mut list));
+        self.finish_read(&list);
+        list.move_frames(frames);
+        result
     }
 }
 
@@ -155,27 +240,30 @@ mod tests {
         fn decodes_what_was_queued(
             frames in vec(vec(generate_part(), 0..4), 1..6),
             read_bytes in prop_oneof![1..6usize, 1..50_000usize],
+            record_bytes in prop_oneof![1..6usize, 1..RECORD_BYTES],
         ) {
             let mut queue = FrameQueue::default();
             frames.iter().for_each(|parts| queue.push_frame(parts.iter().cloned().collect()));
             let (mut decoder, mut decoded) = (FrameDecoder::default(), Vec::new());
+            let mut spent_frames = Vec::new();
             while !queue.is_empty() {
                 let mut output = [0; RECORD_BYTES];
-                let length = queue.pop_bytes(&mut output).unwrap();
+                let length = queue.pop_bytes(&mut output, &mut spent_frames).unwrap();
                 prop_assert!(length > 0);
                 for input in output[..length].chunks(read_bytes) {
-                    decoder.decode(input, &mut decoded).unwrap();
+                    decoder.decode_read(input.chunks(record_bytes), &mut decoded).unwrap();
                 }
             }
             let expected: Vec<Vec<u8>> = frames.iter().map(|parts| parts.concat()).collect();
             prop_assert!(decoded == expected);
+            prop_assert_eq!(spent_frames.len(), frames.len());
             prop_assert_eq!(queue.take_drained_bytes(), expected.concat().len());
         }
 
         #[test]
         fn decodes_only_bytes_of_the_input(input in vec(prop_oneof![8 => Just(0), 1 => any::<u8>()], 0..400)) {
             let mut frames = Vec::new();
-            let _ = FrameDecoder::default().decode(&input, &mut frames);
+            let _ = FrameDecoder::default().decode_read([&input[..]], &mut frames);
             let encode = |frame: &Bytes| [&(frame.len() as u32).to_le_bytes(), &frame[..]].concat();
             prop_assert!(input.starts_with(&frames.iter().flat_map(encode).collect::<Vec<_>>()));
         }
@@ -185,9 +273,9 @@ mod tests {
     fn allocates_exact_size_of_each_frame() {
         for length in [1, 50, 600_000, 3 * MAX_RESERVATION_BYTES + 1] {
             let (mut decoder, mut frames) = (FrameDecoder::default(), Vec::new());
-            decoder.decode(&(length as u32).to_le_bytes(), &mut frames).unwrap();
+            decoder.decode_read([&(length as u32).to_le_bytes()[..]], &mut frames).unwrap();
             for chunk in vec![1; length].chunks(RECORD_BYTES) {
-                decoder.decode(chunk, &mut frames).unwrap();
+                decoder.decode_read([chunk], &mut frames).unwrap();
             }
             assert_eq!(Vec::from(frames.remove(0)).capacity(), length);
         }
@@ -196,9 +284,11 @@ mod tests {
     #[test]
     fn does_not_reserve_declared_length() {
         let mut decoder = FrameDecoder::default();
-        decoder.decode(&(MAX_FRAME_BYTES as u32).to_le_bytes(), &mut Vec::new()).unwrap();
+        decoder
+            .decode_read([&(MAX_FRAME_BYTES as u32).to_le_bytes()[..]], &mut Vec::new())
+            .unwrap();
         assert_eq!(decoder.body.capacity(), 0);
-        decoder.decode(&[1; 100], &mut Vec::new()).unwrap();
+        decoder.decode_read([&[1; 100][..]], &mut Vec::new()).unwrap();
         assert_eq!(decoder.body.capacity(), MAX_RESERVATION_BYTES);
     }
 }

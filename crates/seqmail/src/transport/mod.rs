@@ -8,6 +8,7 @@ mod admission;
 pub(crate) mod buffered_session;
 mod close_on_fork;
 mod dialer;
+mod event_sink;
 pub(crate) mod framing;
 mod job_pool;
 mod listener;
@@ -44,6 +45,7 @@ use slab::Slab;
 
 pub(crate) use self::close_on_fork::CloseOnFork;
 use self::dialer::Dialer;
+pub use self::event_sink::EventSink;
 use self::framing::FrameQueue;
 use self::job_pool::JobPool;
 use self::listener::Listener;
@@ -163,7 +165,7 @@ impl Transport {
     }
 
     /// Writes to every connection that has queued frames: once, and more while `TIME_SLICE` lasts.
-    pub fn flush(&mut self, events: &mut Vec<NetworkEvent>) {
+    pub fn flush(&mut self, events: &mut impl EventSink) {
         if self.write_queue.is_empty() {
             return;
         }
@@ -181,7 +183,7 @@ impl Transport {
     pub fn poll(
         &mut self,
         timeout: Option<Duration>,
-        events: &mut Vec<NetworkEvent>,
+        events: &mut impl EventSink,
     ) -> io::Result<()> {
         let timeout = timeout.into_iter().chain(self.get_max_wait()).min();
         let wait_start = (timeout != Some(Duration::ZERO)).then(Instant::now);
@@ -268,13 +270,13 @@ impl Transport {
         self.readiness_events = readiness_events;
     }
 
-    fn read_next(&mut self, now: Instant, events: &mut Vec<NetworkEvent>) {
+    fn read_next(&mut self, now: Instant, events: &mut impl EventSink) {
         let Some(index) = self.read_queue.pop_front() else { return };
         self.connections[index].is_read_queued = false;
         self.try_lend_connection(index);
         let connection = &mut self.connections[index];
         let State::Connected(stream) = &mut connection.state else { return };
-        let result = stream.read_batch(&mut self.scratch, &mut connection.incoming);
+        let result = stream.read_batch(&mut self.scratch);
         self.finish_read(index, result, now, events);
     }
 
@@ -284,15 +286,22 @@ impl Transport {
         index: usize,
         result: Result<bool, CloseReason>,
         now: Instant,
-        events: &mut Vec<NetworkEvent>,
+        events: &mut impl EventSink,
     ) {
         let connection = &mut self.connections[index];
+        let frames = &mut self.scratch.received_frames;
         if let Some(id) = connection.id {
-            let frames = connection.incoming.drain(..);
-            events.extend(frames.map(|frame| NetworkEvent::Received { connection: id, frame }));
-            connection.incoming.shrink_to(MAX_IDLE_CAPACITY);
-            events
-                .extend((result == Ok(true)).then_some(NetworkEvent::Receiving { connection: id }));
+            let earlier_frames = std::mem::take(&mut connection.incoming);
+            if !earlier_frames.is_empty() || !frames.is_empty() {
+                let earlier_frames = earlier_frames.iter().map(Into::into);
+                events.handle_frames(id, earlier_frames.chain(frames.iter_frames()));
+            }
+            frames.clear();
+            if result == Ok(true) {
+                events.handle_event(NetworkEvent::Receiving { connection: id });
+            }
+        } else {
+            frames.move_frames(&mut connection.incoming);
         }
         if let Err(reason) = result {
             return self.fail_connection(index, reason, events);
@@ -312,7 +321,7 @@ impl Transport {
         self.schedule_connection(index);
     }
 
-    fn write_next(&mut self, events: &mut Vec<NetworkEvent>) {
+    fn write_next(&mut self, events: &mut impl EventSink) {
         let Some(index) = self.write_queue.pop_front() else { return };
         self.connections[index].is_write_queued = false;
         self.try_lend_connection(index);
@@ -325,13 +334,15 @@ impl Transport {
     fn write_connection(
         &mut self,
         index: usize,
-        events: &mut Vec<NetworkEvent>,
+        events: &mut impl EventSink,
     ) -> Result<(), CloseReason> {
         let connection = &mut self.connections[index];
         if let Connection { state: State::Connected(stream), outgoing, .. } = connection
             && stream.can_write(outgoing)
         {
-            self.bytes_sent += stream.write_batch(outgoing, &mut self.scratch)? as u64;
+            let result = stream.write_batch(outgoing, &mut self.scratch);
+            self.scratch.spent_frames.drain(..).for_each(|frame| events.recycle_frame(frame));
+            self.bytes_sent += result? as u64;
             connection.report_drained(events);
         }
         Ok(())
@@ -350,6 +361,7 @@ impl Transport {
         {
             self.bytes_sent += byte_count as u64;
         }
+        self.scratch.spent_frames.clear();
         self.remove_connection(index);
     }
 
@@ -371,14 +383,9 @@ impl Transport {
         }
     }
 
-    fn fail_connection(
-        &mut self,
-        index: usize,
-        reason: CloseReason,
-        events: &mut Vec<NetworkEvent>,
-    ) {
+    fn fail_connection(&mut self, index: usize, reason: CloseReason, events: &mut impl EventSink) {
         match self.connections[index].id {
-            Some(connection) => events.push(NetworkEvent::Closed { connection, reason }),
+            Some(connection) => events.handle_event(NetworkEvent::Closed { connection, reason }),
             None => tracing::debug!(?reason, "rejected an inbound connection"),
         }
         self.remove_connection(index);
@@ -410,7 +417,7 @@ struct Connection {
     /// The last read of an accepted connection whose handshake is complete.
     inbound_read_time: Option<Instant>,
     outgoing: FrameQueue,
-    /// Frames that were received and not yet reported. They stay here only until adoption.
+    /// Frames that were received and not yet reported. They stay here until adoption, or a loan's end.
     incoming: Vec<Bytes>,
     is_read_queued: bool,
     is_write_queued: bool,
@@ -430,10 +437,10 @@ impl Connection {
         }
     }
 
-    fn report_drained(&mut self, events: &mut Vec<NetworkEvent>) {
+    fn report_drained(&mut self, events: &mut impl EventSink) {
         if let (Some(connection), byte_count @ 1..) = (self.id, self.outgoing.take_drained_bytes())
         {
-            events.push(NetworkEvent::Drained { connection, byte_count });
+            events.handle_event(NetworkEvent::Drained { connection, byte_count });
         }
     }
 }

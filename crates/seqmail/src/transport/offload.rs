@@ -8,12 +8,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rustix::time::{ClockId, clock_gettime};
-use seqmail_core::io::{CloseReason, NetworkEvent};
+use seqmail_core::io::CloseReason;
 
 use super::framing::FrameQueue;
 use super::job_pool::{Job, JobPool};
 use super::stream::{Readiness, Scratch, Stream};
-use super::{State, Transport};
+use super::{EventSink, State, Transport};
 use crate::thread_failure::report_thread_failure;
 
 /// Fewer bytes take less time than a hand-off.
@@ -42,6 +42,7 @@ impl Job for Exchange {
         if let Err(reason) = self.run_batches(scratch) {
             self.result = Some(Err(reason));
         }
+        scratch.spent_frames.clear();
         self.duration = start.elapsed();
     }
 }
@@ -53,8 +54,9 @@ impl Exchange {
                 self.bytes_sent += self.stream.write_batch(&mut self.outgoing, scratch)?;
             }
             if self.stream.can_read() {
-                let is_partial = self.stream.read_batch(scratch, &mut self.incoming)?;
-                self.result = Some(Ok(is_partial || self.result == Some(Ok(true))));
+                let result = self.stream.read_batch(scratch);
+                scratch.received_frames.move_frames(&mut self.incoming);
+                self.result = Some(Ok(result? || self.result == Some(Ok(true))));
             }
         }
         Ok(())
@@ -119,7 +121,7 @@ impl Transport {
         });
     }
 
-    pub(super) fn take_back_connections(&mut self, now: Instant, events: &mut Vec<NetworkEvent>) {
+    pub(super) fn take_back_connections(&mut self, now: Instant, events: &mut impl EventSink) {
         for exchange in self.pool.as_mut().map(JobPool::take_finished).into_iter().flatten() {
             let Exchange { index, mut stream, outgoing, incoming, result, .. } = exchange;
             self.bytes_sent += exchange.bytes_sent as u64;

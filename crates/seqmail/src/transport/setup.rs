@@ -5,12 +5,12 @@ use std::time::{Duration, Instant};
 use mio::net::TcpStream;
 use mio::{Interest, Token};
 use seqmail_core::id::ConnectionId;
-use seqmail_core::io::{CloseReason, NetworkEvent};
+use seqmail_core::io::CloseReason;
 
 use super::dialer::{DialProgress, Dialer};
 use super::resolver::Resolution;
 use super::stream::{Stream, describe_error};
-use super::{CloseOnFork, Connection, State, Transport};
+use super::{CloseOnFork, Connection, EventSink, State, Transport};
 
 pub struct Limits {
     /// For each of name resolution, the TCP connect and the TLS handshake.
@@ -78,7 +78,7 @@ impl Transport {
     pub(super) fn handle_resolution(
         &mut self,
         resolution: Resolution,
-        events: &mut Vec<NetworkEvent>,
+        events: &mut impl EventSink,
     ) {
         let waiting_indexes: Vec<usize> = (self.outbound_deadlines.iter().map(|&(_, index)| index))
             .filter(|&index| {
@@ -100,7 +100,7 @@ impl Transport {
         &mut self,
         mut socket: CloseOnFork<TcpStream>,
         now: Instant,
-        events: &mut Vec<NetworkEvent>,
+        events: &mut impl EventSink,
     ) -> Result<(), CloseReason> {
         // Evicting keeps idle peers from locking out new ones.
         if self.is_at_limit()
@@ -140,7 +140,7 @@ impl Transport {
         deadlines.extend(deadline.map(|deadline| (deadline, index)));
     }
 
-    pub(super) fn handle_timeouts(&mut self, now: Instant, events: &mut Vec<NetworkEvent>) {
+    pub(super) fn handle_timeouts(&mut self, now: Instant, events: &mut impl EventSink) {
         while let Some((deadline, index)) = self.get_first_deadline()
             && deadline <= now
         {

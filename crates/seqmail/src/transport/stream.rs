@@ -5,10 +5,10 @@ use std::io::{self, Read, Write};
 use bytes::{Buf, Bytes};
 use mio::event::Event;
 use mio::net::TcpStream;
-use seqmail_core::io::CloseReason;
+use seqmail_core::io::{CloseReason, Frame};
 
 use super::CloseOnFork;
-use super::framing::{FrameDecoder, FrameQueue};
+use super::framing::{FrameDecoder, FrameList, FrameQueue};
 use super::records::{MAX_SEALED_BYTES, RECORD_BYTES};
 use super::session::Session;
 use super::socket_options::configure_socket;
@@ -19,14 +19,21 @@ const BATCH_BYTES: usize = 640 << 10;
 /// Holds an incomplete record. Only an oversized handshake message needs more.
 const MAX_REMAINDER_BYTES: usize = 2 * RECORD_BYTES;
 
-/// The buffer that one thread's streams share. It holds nothing between calls.
+/// The buffers that one thread's streams share. The caller empties the public ones after each call.
 pub struct Scratch {
     ciphertext: Box<[u8]>,
+    pub received_frames: FrameList,
+    /// Frames whose bytes have all been encrypted.
+    pub spent_frames: Vec<Frame>,
 }
 
 impl Default for Scratch {
     fn default() -> Self {
-        Self { ciphertext: vec![0; MAX_REMAINDER_BYTES + BATCH_BYTES].into() }
+        Self {
+            ciphertext: vec![0; MAX_REMAINDER_BYTES + BATCH_BYTES].into(),
+            received_frames: FrameList::default(),
+            spent_frames: Vec::new(),
+        }
     }
 }
 
@@ -123,13 +130,9 @@ impl Stream {
         self.is_writable |= readiness.is_writable;
     }
 
-    /// Reads once, and appends the completed frames to `frames`, also ahead of an error. Returns
+    /// Reads once, and adds the completed frames to `scratch`, also ahead of an error. Returns
     /// whether it has read bytes that end inside a frame or a record.
-    pub fn read_batch(
-        &mut self,
-        scratch: &mut Scratch,
-        frames: &mut Vec<Bytes>,
-    ) -> Result<bool, CloseReason> {
+    pub fn read_batch(&mut self, scratch: &mut Scratch) -> Result<bool, CloseReason> {
         let start = self.remainder.len();
         let length = match self.socket.read(&mut scratch.ciphertext[start..]) {
             Ok(0) => return Err(CloseReason::Failed("the peer closed the connection".into())),
@@ -148,10 +151,11 @@ impl Stream {
 
         let input = &mut scratch.ciphertext[..start + length];
         input[..start].copy_from_slice(&self.remainder);
-        let mut response = Vec::new();
+        let (mut response, frames) = (Vec::new(), &mut scratch.received_frames);
         let result = self
             .session
             .decrypt(input, &mut response, |plaintext| self.decoder.decode(plaintext, frames));
+        self.decoder.finish_read(frames);
         if !response.is_empty() {
             self.backlog = [&self.backlog[..], &response].concat().into();
         }
@@ -182,7 +186,9 @@ impl Stream {
         let mut length = 0;
         while length < BATCH_BYTES && !queue.is_empty() {
             let output = &mut scratch.ciphertext[length..];
-            length += records.seal_data(output, |plaintext| queue.pop_bytes(plaintext))?;
+            length += records.seal_data(output, |plaintext| {
+                queue.pop_bytes(plaintext, &mut scratch.spent_frames)
+            })?;
         }
         let written_bytes = self.write_socket(&scratch.ciphertext[..length]);
         if written_bytes < length {

@@ -221,3 +221,48 @@ fn reports_reads_that_end_inside_a_frame() {
     pair.run_until(|_, server| server.received.len() == 2);
     assert!(pair.server.partial_read_count >= 5);
 }
+
+/// Checks each frame, and keeps none.
+struct CountingSink<'a> {
+    expected: &'a [u8],
+    received_count: usize,
+    recycled_count: usize,
+}
+
+impl EventSink for CountingSink<'_> {
+    fn handle_event(&mut self, event: NetworkEvent) {
+        assert!(matches!(event, NetworkEvent::Drained { .. }), "{event:?}");
+    }
+
+    fn handle_frames<'a>(&mut self, _: ConnectionId, frames: impl Iterator<Item = FrameBytes<'a>>) {
+        self.received_count += frames.inspect(|frame| assert!(**frame == *self.expected)).count();
+    }
+
+    fn recycle_frame(&mut self, _: Frame) {
+        self.recycled_count += 1;
+    }
+}
+
+#[test]
+fn steady_frames_allocate_nothing() {
+    let mut pair = Pair::new();
+    let (outbound, _) = pair.open_connection();
+    // Two records in one loopback packet, so that no read ends inside the frame.
+    let expected = generate_bytes(1, 17_000);
+    let mut frames = vec![Frame::from(expected.clone()); 100];
+    let mut sink = CountingSink { expected: &expected, received_count: 0, recycled_count: 0 };
+    let mut send_next = || {
+        let (expected_count, deadline) = (sink.received_count + 1, Instant::now() + TEST_TIMEOUT);
+        pair.client.send_frame(outbound, frames.pop().unwrap());
+        while sink.received_count < expected_count {
+            assert!(Instant::now() < deadline, "frame {expected_count} has not arrived");
+            for endpoint in [&mut pair.client, &mut pair.server] {
+                endpoint.freeze_saturation();
+                endpoint.transport.poll(Some(Duration::ZERO), &mut sink).unwrap();
+            }
+        }
+    };
+    (0..50).for_each(|_| send_next());
+    assert_eq!(allocation_counter::measure(|| (0..50).for_each(|_| send_next())).count_total, 0);
+    assert_eq!(sink.recycled_count, 100);
+}

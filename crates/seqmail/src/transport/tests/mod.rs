@@ -10,7 +10,7 @@ mod setup;
 use std::collections::HashMap;
 use std::net::SocketAddr;
 
-use seqmail_core::io::Frame;
+use seqmail_core::io::{Frame, FrameBytes};
 
 use super::*;
 
@@ -59,11 +59,15 @@ impl Endpoint {
         self.transport.execute(NetworkCommand::Send { connection, frame: frame.into() });
     }
 
-    fn run_step(&mut self) {
-        let mut events = Vec::new();
+    fn freeze_saturation(&mut self) {
         self.transport.saturation =
             Saturation::new(4, Instant::now() + TEST_TIMEOUT, Duration::ZERO);
         self.transport.saturation.should_offload = self.is_saturated;
+    }
+
+    fn run_step(&mut self) {
+        let mut events = Vec::new();
+        self.freeze_saturation();
         self.transport.flush(&mut events);
         self.transport.poll(Some(Duration::ZERO), &mut events).unwrap();
         for event in events {

@@ -1,0 +1,185 @@
+//! Heartbeats, echoes and the timeouts of connections.
+
+use std::mem;
+use std::time::Duration;
+
+use super::echo_delay::EchoDelay;
+use super::{Established, IDLE_TIMEOUT, Link, Links, NON_PARTNER_TIMEOUT_FACTOR};
+use crate::format::peer::FrameHeader;
+use crate::id::{Incarnation, NodeId};
+use crate::placement::Table;
+use crate::time::Instant;
+
+impl Link {
+    /// Whether the current connection has carried an echo, and none is overdue by `timeout`.
+    pub fn is_working(&self, now: Instant, timeout: Duration) -> bool {
+        self.established.as_ref().is_some_and(|established| established.progress.has_echo())
+            && !self.is_echo_overdue(now, timeout)
+    }
+
+    pub fn is_echo_overdue(&self, now: Instant, timeout: Duration) -> bool {
+        self.unanswered_since.is_some_and(|since| now - since > timeout)
+    }
+
+    /// Restarts the timeouts, because the peer has shown that it runs. With `is_measured`, the wait
+    /// counts as an echo delay. A first echo does not: it also waited for the dial and the peer's start.
+    pub(super) fn record_progress(&mut self, now: Instant, is_measured: bool) {
+        let Some(established) = &mut self.established else { return };
+        let previous_progress_at = mem::replace(&mut established.last_progress_at, now);
+        if let Some(since) = self.unanswered_since.filter(|_| is_measured) {
+            self.echo_delay.record(now - since.max(previous_progress_at));
+        }
+        // A node whose disk hangs is as useless as a silent one.
+        if established.disk_stalled_since.is_none() {
+            self.unanswered_since = self.unanswered_since.map(|_| now);
+        }
+    }
+}
+
+impl Links {
+    /// Whether a node of `machine` other than `excluded` has shown within `max_age` that it runs.
+    pub fn has_recent_progress(
+        &self,
+        now: Instant,
+        max_age: Duration,
+        machine: &str,
+        excluded: NodeId,
+    ) -> bool {
+        self.links.iter().flat_map(|link| &link.established).any(|established| {
+            let Established { hello, last_progress_at, .. } = established;
+            hello.machine == machine
+                && hello.node_id != excluded
+                && now - *last_progress_at < max_age
+        })
+    }
+
+    pub fn handle_header(&mut self, now: Instant, peer: NodeId, header: &FrameHeader) {
+        let index = self.add_link(peer);
+        let is_partner = self.sender.get_queue(index).is_partner;
+        let link = &mut self.links[index.to_index()];
+        let Some(established) = &mut link.established else { return };
+        link.table_version = link.table_version.max(header.table_version);
+        link.idle_percent = (header.idle_percent, header.table_version);
+        established.disk_stalled_since =
+            header.is_disk_stalled.then(|| established.disk_stalled_since.unwrap_or(now));
+        established.is_echo_owed |= header.is_echo_requested;
+        let had_echo = established.progress.has_echo();
+        link.last_alive_at = self.sender.confirm_bytes(index, header).or(link.last_alive_at);
+        if established.progress.handle_header(header) {
+            link.record_progress(now, is_partner && had_echo);
+            link.dial_count = 0;
+            if !header.is_disk_stalled {
+                link.unanswered_since = is_partner.then_some(now);
+            }
+        }
+    }
+
+    /// Whether a link has sent nothing for a heartbeat interval, and is owed no echo.
+    pub fn has_idle_unmonitored_link(&self, now: Instant) -> bool {
+        self.sender.iter_peers().any(|(_, index)| {
+            self.links.get(index.to_index()).is_none_or(|link| link.unanswered_since.is_none())
+                && now - self.sender.get_queue(index).last_sent_at >= self.heartbeat_interval
+        })
+    }
+
+    /// Sends `peer` heartbeats until one is echoed. Only a send reveals a half-open connection.
+    pub fn request_echo(&mut self, now: Instant, peer: NodeId) {
+        if self.sender.find_index(peer).is_some() {
+            self.get_link_mut(peer).unanswered_since.get_or_insert(now);
+        }
+    }
+
+    /// Restarts every timeout, after a time in which this node could not have noticed an answer.
+    /// One that spans the previous pause is only extended, or repeated pauses would never let it expire.
+    pub fn restart_timeouts(&mut self, now: Instant) {
+        let extension = (now - self.last_tick_at).saturating_sub(self.heartbeat_interval);
+        let resumed_at = mem::replace(&mut self.last_resumed_at, now);
+        let postpone_start = |since| if since <= resumed_at { since + extension } else { now };
+        for link in &mut self.links {
+            link.unanswered_since = link.unanswered_since.map(postpone_start);
+        }
+    }
+
+    /// Gives the peers' disks twice as long as this node's pending write has taken. Beyond
+    /// `failure_timeout`, their timeout starts only after that, because its extension is limited.
+    pub fn excuse_disk_stalls(&mut self, write_age: Duration, failure_timeout: Duration) {
+        for link in &mut self.links {
+            if let (Some(since), Some(established)) =
+                (&mut link.unanswered_since, &link.established)
+                && let Some(stalled_since) = established.disk_stalled_since
+            {
+                link.echo_delay.record(write_age);
+                if write_age > failure_timeout {
+                    let excused_until = stalled_since + write_age * 2;
+                    *since = established.last_progress_at.min(excused_until).max(*since);
+                }
+            }
+        }
+    }
+
+    /// Forgets the evidence against `peer`, which has just been admitted again. A half-open
+    /// connection to a run before `incarnation` would count as such evidence.
+    pub fn clear_suspicion(&mut self, peer: NodeId, incarnation: Incarnation) {
+        let hello = self.get_link(peer).and_then(Link::get_hello);
+        if hello.is_some_and(|hello| hello.incarnation != incarnation) {
+            self.close_link(peer);
+        }
+        if self.get_link(peer).is_some() {
+            let link = self.get_link_mut(peer);
+            (link.unanswered_since, link.has_exited) = (None, false);
+            (link.next_dial_at, link.dial_count) = (Instant(0), 0);
+            link.echo_delay = EchoDelay::default();
+            self.request_frame(peer);
+        }
+    }
+
+    /// Schedules heartbeats, and closes silent and idle connections.
+    pub fn handle_tick(&mut self, now: Instant, table: Option<&Table>) {
+        self.advance_creation_check(now);
+        let mut expired: Vec<_> = (self.connections.iter())
+            .filter(|(_, connection)| connection.is_handshake_expired(now, self.silence_timeout))
+            .map(|(id, _)| *id)
+            .collect();
+        self.last_tick_at = now;
+        let max_transit_time = self.heartbeat_interval * NON_PARTNER_TIMEOUT_FACTOR;
+        self.sender.min_transit_start =
+            Instant(now.0.saturating_sub(max_transit_time.as_micros() as u64));
+        expired.extend(self.sender.control.handle_tick(now));
+        let mut indexes = mem::take(&mut self.peer_buffer);
+        indexes.extend(self.sender.iter_peers().map(|(_, index)| index));
+        for index in indexes.drain(..) {
+            self.extend_links(index);
+            let (link, queue) = (&mut self.links[index.to_index()], self.sender.get_queue(index));
+            let is_monitored = queue.is_partner || link.unanswered_since.is_some();
+            link.echo_delay.decay();
+            let Some(established) = &link.established else {
+                let is_up = table.is_some_and(|table| table.is_up(queue.peer));
+                if queue.has_messages() || (is_monitored && is_up) {
+                    self.sender.request_frame(index);
+                } else if link.dial.is_none() && now >= link.next_dial_at {
+                    *link = Link::default();
+                    if !self.sender.is_due(index) {
+                        self.sender.remove_peer(index);
+                    }
+                }
+                continue;
+            };
+            let idle_time = now - queue.last_sent_at;
+            let is_silent = link.unanswered_since.is_some_and(|since| {
+                now - since.max(established.last_progress_at) > self.silence_timeout
+            });
+            let factor = if queue.is_partner { 1 } else { NON_PARTNER_TIMEOUT_FACTOR };
+            if is_silent || idle_time > IDLE_TIMEOUT {
+                expired.push(established.connection);
+            } else if idle_time >= self.heartbeat_interval * factor
+                && (is_monitored || queue.has_messages() || established.is_echo_owed)
+            {
+                self.sender.request_frame(index);
+            }
+        }
+        self.peer_buffer = indexes;
+        for connection in expired {
+            self.close_connection(connection);
+        }
+    }
+}
