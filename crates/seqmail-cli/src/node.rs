@@ -108,8 +108,6 @@ impl NodeArguments {
             }
             result => result?,
         };
-        #[cfg(feature = "mimalloc")]
-        crate::allocator::start_reserve(node.watch_journal_bytes())?;
         Ok(node.wait()?)
     }
 }
