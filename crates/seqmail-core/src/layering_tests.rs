@@ -16,37 +16,26 @@ const LAYERS: &[&[&str]] = &[
     &["checkpoint", "reduction", "inspection", "failure_detector"],
     &["image", "client"],
     &["storage", "outbox", "migration"],
-    &["replication", "controller"],
-    &["shard"],
+    &["replication", "gossip"],
+    &["shard", "controller"],
     &["node", "fuzzing"],
-];
-
-/// Each file and the module that it imports against `LAYERS`. The list may only shrink.
-const UPWARD_IMPORTS: &[(&str, &str)] = &[
-    ("placement/conflicts.rs", "format"),
-    ("placement/conflicts.rs", "link"),
-    ("placement/conflicts.rs", "storage"),
-    ("placement/gossip.rs", "format"),
-    ("placement/gossip.rs", "link"),
-    ("placement/gossip.rs", "storage"),
 ];
 
 #[test]
 fn modules_import_only_from_lower_layers() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("src");
-    let mut actual = BTreeSet::new();
+    let mut upward_imports = BTreeSet::new();
     for path in list_source_files(&root, "") {
         let module = path.split(['/', '.']).next().unwrap();
         let source = fs::read_to_string(root.join(&path)).unwrap();
         let layer = find_layer(module).unwrap_or_else(|| panic!("add `{module}` to `LAYERS`"));
         for imported in list_imported_modules(&source, &path) {
             if imported != module && find_layer(&imported) >= Some(layer) {
-                actual.insert((path.clone(), imported));
+                upward_imports.insert((path.clone(), imported));
             }
         }
     }
-    let expected = UPWARD_IMPORTS.iter().map(|&(path, module)| (path.into(), module.into()));
-    assert_eq!(actual, expected.collect(), "move the imported item to a lower layer of `LAYERS`");
+    assert!(upward_imports.is_empty(), "move the items of {upward_imports:?} to a lower layer");
 }
 
 #[test]

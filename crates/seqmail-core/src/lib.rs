@@ -33,6 +33,7 @@ mod crash_ledger;
 mod creation_check;
 mod encoding;
 mod failure_detector;
+mod gossip;
 mod image;
 #[cfg(test)]
 mod layering_tests;

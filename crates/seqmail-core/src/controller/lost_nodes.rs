@@ -16,9 +16,9 @@ use crate::consensus::Consensus;
 use crate::consensus::quorum::{Quorum, Support};
 use crate::format::client::Administration;
 use crate::format::handshake::NodeHello;
+use crate::gossip::TableCopy;
 use crate::id::{Incarnation, NodeId};
 use crate::link::Links;
-use crate::placement::gossip::TableCopy;
 use crate::placement::{Member, Table, get_generation};
 use crate::time::Instant;
 

@@ -8,9 +8,9 @@ use super::{Controller, recover_consensus};
 use crate::config::NodeConfig;
 use crate::consensus::Consensus;
 use crate::format::handshake::NodeHello;
+use crate::gossip::TableCopy;
 use crate::id::NodeId;
 use crate::link::Links;
-use crate::placement::gossip::TableCopy;
 use crate::placement::{Stored, Table, TableDelta, get_generation};
 use crate::time::Instant;
 

@@ -11,7 +11,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::id::{ActorId, GroupId, Incarnation, NodeId, Position, ShardId};
-use crate::placement::{GraphMap, LostRecords, RunLimits, RunPhase, RunState, Table, TableDelta};
+pub use crate::placement::ConflictReport;
+use crate::placement::{GraphMap, RunLimits, RunPhase, RunState, Table, TableDelta};
 use crate::status::NodeStatus;
 use crate::types::{SendError, VoterGroups};
 
@@ -215,19 +216,6 @@ pub enum Administration {
 pub struct NodeClock {
     pub incarnation: Incarnation,
     pub microseconds: u64,
-}
-
-/// From a node that has rejected a table, because each of the two histories lacks commits of the other.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ConflictReport {
-    pub node_id: NodeId,
-    /// That of the node's own table.
-    pub generation: u64,
-    /// If it is `generation` too, the controller starts another, so that an operator can name either.
-    pub rejected_generation: u64,
-    pub machine: String,
-    /// The node's commits that the rejected table lacks.
-    pub records: Vec<LostRecords>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

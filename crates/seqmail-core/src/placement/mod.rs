@@ -1,11 +1,10 @@
 //! Where each actor lives: the versioned placement table, and how it is planned and spread.
 
 mod comparison;
-pub(crate) mod conflicts;
+mod conflicts;
 mod controllers;
 mod failure_domains;
 mod genesis;
-pub(crate) mod gossip;
 mod graph_map;
 mod lookup;
 mod recovery;
@@ -20,7 +19,8 @@ mod tests;
 mod tolerance;
 
 pub use comparison::{Comparison, DiskPositions};
-pub use conflicts::DISCARD_REQUEST_LIFETIME;
+pub(crate) use conflicts::ConflictRecord;
+pub use conflicts::{ConflictReport, DISCARD_REQUEST_LIFETIME};
 pub use failure_domains::{FailureDomains, Separation};
 pub use genesis::{GenesisError, SHARDS_PER_NODE, build_genesis_table};
 pub use graph_map::GraphMap;

@@ -26,8 +26,7 @@ use crate::format::peer::FragmentHeader;
 use crate::id::{Position, ShardId};
 use crate::image::Update;
 use crate::journal::{Journal, JournalWrite, Lsn};
-use crate::placement::conflicts::ConflictRecord;
-use crate::placement::{Stored, Table, TableDelta};
+use crate::placement::{ConflictRecord, Stored, Table, TableDelta};
 use crate::time::Instant;
 
 /// A write costs about the same CPU time whatever its size, but one that takes long looks like a

@@ -16,8 +16,7 @@ use crate::format::crash::CrashMessage;
 use crate::id::ShardId;
 use crate::image::ShardImage;
 use crate::journal::{Journal, JournalError, Lsn, SegmentSource};
-use crate::placement::conflicts::ConflictRecord;
-use crate::placement::{Stored, Table, TableDelta};
+use crate::placement::{ConflictRecord, Stored, Table, TableDelta};
 
 #[derive(Debug, thiserror::Error)]
 pub enum RecoveryError {

@@ -6,16 +6,20 @@
 //! A higher version alone does not make a table right. A node [compares](Table::compare_with) each one
 //! that has a new fork with its own commits, and never gives one up by itself.
 
+mod conflicts;
+
 use std::collections::VecDeque;
 use std::collections::vec_deque::Iter;
 use std::time::Duration;
 
-use super::conflicts::{ConflictRecord, Conflicts};
-use super::{Comparison, DiskPositions, Table, TableDelta, get_generation};
+use self::conflicts::Conflicts;
 use crate::config::NodeConfig;
 use crate::format::peer::{PeerMessage, TableMessage};
 use crate::id::NodeId;
 use crate::link::Links;
+use crate::placement::{
+    Comparison, ConflictRecord, DiskPositions, Table, TableDelta, get_generation,
+};
 use crate::storage::Storage;
 use crate::time::Instant;
 
