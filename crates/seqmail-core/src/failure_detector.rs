@@ -20,7 +20,7 @@ pub(crate) const CONGESTION_TIMEOUT_FACTOR: u32 = 16;
 /// Iterates over the pairs of nodes that monitor each other. A pair can appear many times.
 fn iter_partner_pairs(table: &Table) -> impl Iterator<Item = (NodeId, NodeId)> {
     let replicas = table.assignments.iter().flat_map(|assignment| {
-        let nodes = assignment.iter_replicas().chain(assignment.witness);
+        let nodes = assignment.iter_replicas().chain(assignment.witnesses.iter_current());
         nodes.filter_map(|node_id| Some((assignment.primary?, node_id)))
     });
     let controllers = &table.controllers;

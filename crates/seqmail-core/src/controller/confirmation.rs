@@ -2,7 +2,7 @@
 //!
 //! Its disk may be an old copy, and no amount of silence shows that it is not. It continues once
 //! every node that is up has reported that it knows of no later commit, provided that those nodes
-//! include the shard's witness and a complete replica of every shard. Nothing that remains then
+//! include the shard's witnesses and a complete replica of every shard. Nothing that remains then
 //! depends on a commit that the replica lacks.
 //!
 //! All waiting replicas are confirmed together or not at all. An absent node that knows of a commit
@@ -53,7 +53,8 @@ pub(super) fn halt_below_floor(assignment: &mut Assignment, floor: Position) {
 
 fn decide_on_all_reports(table: &mut Table) {
     let is_every_shard_heard = table.assignments.iter().all(|entry| entry.primary.is_some());
-    let has_evidence = |entry: &Assignment| is_every_shard_heard && is_witness_heard(entry, table);
+    let has_evidence =
+        |entry: &Assignment| is_every_shard_heard && are_witnesses_heard(entry, table);
     let is_gone = |node_id: NodeId| !table.is_up(node_id) && table.is_lost(node_id);
     let (mut is_blocked, mut is_undecided) = (false, false);
     for entry in &table.assignments {
@@ -63,7 +64,10 @@ fn decide_on_all_reports(table: &mut Table) {
         if entry.primary.is_none() {
             is_blocked |= !entry.complete.into_iter().all(is_gone);
         } else if entry.unconfirmed_position.is_some() {
-            is_blocked |= !has_evidence(entry) && !entry.complete.into_iter().any(is_gone);
+            // A declaration excuses only the node that it names.
+            let is_excused = entry.complete.into_iter().any(is_gone)
+                && entry.witnesses.iter_all().all(|id| table.is_up(id) || is_gone(id));
+            is_blocked |= !has_evidence(entry) && !is_excused;
         } else {
             // The replica is known to be old, or its takeover has yet to finish or to report.
             is_blocked |= entry.is_halted;
@@ -86,14 +90,17 @@ fn decide_on_all_reports(table: &mut Table) {
     }
 }
 
-/// A disk fault may hit every node of one machine.
-fn is_witness_heard(assignment: &Assignment, table: &Table) -> bool {
-    let get_member = |node_id: Option<NodeId>| table.members.get(&node_id?);
-    let members = get_member(assignment.witness).zip(get_member(assignment.primary));
-    members.is_some_and(|(witness, primary)| {
-        (witness.is_up || planted_bug!(ConfirmationWithoutWitness))
-            && witness.machine != primary.machine
-    })
+/// Any one witness may be the only one to know of a commit. A disk fault may hit every node of one machine.
+fn are_witnesses_heard(assignment: &Assignment, table: &Table) -> bool {
+    let is_heard = |node_id| {
+        let members = table.members.get(&node_id).zip(table.members.get(&assignment.primary?));
+        members.map(|(witness, primary)| {
+            (witness.is_up || planted_bug!(ConfirmationWithoutWitness))
+                && witness.machine != primary.machine
+        })
+    };
+    let witnesses = &assignment.witnesses;
+    witnesses.is_complete && witnesses.iter_all().all(|node_id| is_heard(node_id) == Some(true))
 }
 
 #[cfg(test)]
@@ -102,7 +109,7 @@ mod tests {
     use crate::format::handshake::NodeHello;
     use crate::format::peer::FloorReport;
     use crate::id::{Incarnation, ShardId};
-    use crate::placement::build_genesis_table;
+    use crate::placement::{Witnesses, build_genesis_table};
 
     /// Five machines. The one shard's primary has restarted, and its other replica is down.
     fn build_table() -> Table {
@@ -117,7 +124,8 @@ mod tests {
         let mut table = build_genesis_table(&Vec::from_iter(hellos)).unwrap();
         table.assignments.truncate(1);
         let assignment = &mut table.assignments[0];
-        assignment.witness = assignment.standby;
+        assignment.witnesses = Witnesses::new([4, 5].map(|id| Some(NodeId(id))));
+        assert!(assignment.witnesses.iter_all().all(|id| !assignment.complete.contains(&id)));
         assignment.unconfirmed_position = Some(Position { epoch: assignment.epoch, index: 5 });
         table.members.get_mut(&assignment.backup.take().unwrap()).unwrap().is_up = false;
         table
@@ -154,10 +162,27 @@ mod tests {
 
     #[test]
     fn replica_is_not_confirmed_while_its_witness_is_down() {
+        for (node_id, is_released) in [(4, false), (5, false), (5, true)] {
+            let mut table = build_table();
+            table.members.get_mut(&NodeId(node_id)).unwrap().is_up = false;
+            if is_released {
+                table.assignments[0].witnesses.replace([Some(NodeId(4)), None], |_| false, 1);
+            }
+            let assignment = plan_assignment(&table, 5);
+            assert!(assignment.is_halted && assignment.forks.is_empty());
+        }
+    }
+
+    #[test]
+    fn declaration_of_the_peer_does_not_excuse_an_absent_witness() {
         let mut table = build_table();
-        table.members.get_mut(&table.assignments[0].witness.unwrap()).unwrap().is_up = false;
-        let assignment = plan_assignment(&table, 5);
-        assert!(assignment.is_halted && assignment.forks.is_empty());
+        let (peer, witness) = (table.assignments[0].complete[1], NodeId(4));
+        table.members.get_mut(&witness).unwrap().is_up = false;
+        table.members.get_mut(&peer).unwrap().is_lost = true;
+        table.assignments[0] = plan_assignment(&table, 5);
+        assert_eq!(table.list_awaited_nodes(), [witness].into());
+        table.members.get_mut(&witness).unwrap().is_lost = true;
+        assert_eq!(plan_assignment(&table, 5).forks[0].declared_peer, Some(peer));
     }
 
     #[test]

@@ -9,13 +9,13 @@ use super::confirmation::{confirm_replicas, halt_below_floor};
 use super::eviction::{EvictionDecision, is_admitted};
 use super::lost_nodes::is_replaced_by;
 use super::rebalance::{balance_homes, move_replicas};
-use super::witnesses::update_witness;
+use super::witnesses::update_witnesses;
 use crate::format::client::Administration;
 use crate::format::handshake::NodeHello;
 use crate::format::peer::{ControlReport, JoinRequest, ShardReport};
 use crate::id::{Epoch, NodeId, ShardId};
 use crate::placement::ring::Ring;
-use crate::placement::{Assignment, Divergence, Member, Table};
+use crate::placement::{Assignment, Divergence, Member, Table, Witnesses};
 
 /// Beyond this many diverged nodes, the table records only those with commits.
 const MAX_DIVERGED_NODE_COUNT: usize = 256;
@@ -78,8 +78,8 @@ pub(super) fn plan_table(
         let may_move = |entry: &Assignment| may_rebalance || entry.iter_replicas().any(is_draining);
         move_replicas(&mut assignments, &ring, may_move);
     }
-    for ((shard, previous), assignment) in table.iter_assignments().zip(&mut assignments) {
-        update_witness(shard, previous, assignment, &ring, &joined, table.version + 1);
+    for (previous, assignment) in table.assignments.iter().zip(&mut assignments) {
+        update_witnesses(previous, assignment, &ring, &joined, table.version + 1);
         let is_pair_up = assignment.complete.is_all_up(|node_id| ring.is_up(node_id));
         if is_pair_up || assignment.epoch != previous.epoch {
             assignment.unconfirmed_position = None;
@@ -88,7 +88,9 @@ pub(super) fn plan_table(
     let may_replace = may_rebalance && next.members == table.members && voters == table.controllers;
     let controllers = ring.choose_controllers(&next.controllers, may_replace);
     // A disk that was replaced is remembered for as long as anything refers to it.
-    let replicas = assignments.iter().flat_map(|entry| entry.iter_replicas().chain(entry.witness));
+    let replicas = assignments
+        .iter()
+        .flat_map(|entry| entry.iter_replicas().chain(entry.witnesses.iter_all()));
     let replicas = replicas.filter(|node_id| ring.get_index(*node_id).is_none());
     let retained: BTreeSet<_> = replicas
         .chain(ring.get_homes().iter().chain(&controllers).chain(voters).copied())
@@ -105,13 +107,13 @@ fn apply_shard_report(assignment: &mut Assignment, report: ShardReport) {
             assignment.complete = replicas;
             assignment.complete_epoch = assignment.epoch;
             (assignment.floor, assignment.confirmed_position) = (position, None);
-            (assignment.is_halted, assignment.witness_change_version) = (false, None);
+            assignment.is_halted = false;
         }
         (ShardReport::WitnessReleased { change_version, floor }, _)
-            if assignment.witness_change_version == Some(change_version) =>
+            if assignment.witnesses.change_version == Some(change_version) =>
         {
             assignment.floor = assignment.floor.max(floor);
-            assignment.witness_change_version = None;
+            assignment.witnesses = Witnesses::new(assignment.witnesses.current);
         }
         (ShardReport::Unconfirmed { position }, _)
             if !assignment.is_active()

@@ -1,50 +1,103 @@
-//! Chooses each shard's witness.
+//! Chooses each shard's witnesses.
+//!
+//! They are the first suitable nodes after the primary in the ring. So a node's shards share them, one
+//! request covers most of a round, and each node serves equally many primaries.
 
 use std::collections::BTreeSet;
 
-use crate::id::{NodeId, ShardId};
+use crate::id::NodeId;
 use crate::placement::ring::Ring;
-use crate::placement::{Assignment, Separation, ShardHealth};
+use crate::placement::{Assignment, ReplicaSet, Separation, Witnesses};
 
-/// The witness can change only while the table's floor covers all that it has confirmed: when a
-/// pair has just been recorded, or the primary has just released it.
-pub(super) fn update_witness(
-    shard: ShardId,
+/// Later witnesses are at most this far after the first suitable node, which bounds a plan's time.
+const SEARCH_WIDTH: usize = 16;
+
+/// `assignment` follows `previous` in table `version`, which admits the nodes in `joined`.
+pub(super) fn update_witnesses(
     previous: &Assignment,
     assignment: &mut Assignment,
     ring: &Ring,
     joined: &BTreeSet<NodeId>,
     version: u64,
 ) {
-    let domains = ring.get_domains();
-    let get_separation = |node_id: &NodeId| domains.get_separation(*node_id, assignment.complete);
-    let is_third_machine = |node_id: &NodeId| {
-        ring.is_eligible(*node_id) && get_separation(node_id) > Separation::SameMachine
+    // Nothing commits in a pair's epoch before its primary has this table.
+    if assignment.complete_epoch != previous.complete_epoch {
+        assignment.witnesses = Witnesses::new(choose_witnesses(assignment.complete, ring));
+    } else if assignment.is_active() {
+        let next = choose_witnesses(assignment.complete, ring);
+        assignment.witnesses.replace(next, |node_id| joined.contains(&node_id), version);
+    }
+}
+
+/// A confirmation needs both witnesses, so the second is as well separated from `replicas` as the
+/// first. The two may share a rack, whose loss leaves both replicas.
+fn choose_witnesses(replicas: ReplicaSet, ring: &Ring) -> [Option<NodeId>; 2] {
+    let choose = |separation| {
+        let is_suitable = |node_id: &NodeId| {
+            ring.get_domains().get_separation(*node_id, replicas) >= separation
+                && ring.is_eligible(*node_id)
+        };
+        let mut successors = ring.iter_successors(replicas[0]);
+        let first = successors.find(is_suitable)?;
+        let mut others = successors.take(SEARCH_WIDTH).filter(is_suitable);
+        Some([Some(first), others.find(|node_id| !ring.is_same_machine(*node_id, first))])
     };
-    let candidates = assignment.standby.into_iter().chain(assignment.witness);
-    let mut candidates = candidates.filter(is_third_machine);
-    let preferred = (candidates.clone().find(|id| get_separation(id) == Separation::Independent))
-        .or_else(|| {
-            let best = ring.choose_node(shard, assignment.home, &assignment.complete.map(Some))?;
-            candidates.find(|id| get_separation(id) >= get_separation(&best)).or(Some(best))
+    choose(Separation::Independent).or_else(|| choose(Separation::SameDomain)).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+    use crate::format::handshake::NodeHello;
+    use crate::id::Incarnation;
+    use crate::placement::{SHARDS_PER_NODE, build_genesis_table};
+
+    /// Returns each shard's witnesses, after checking that they are independent of its replicas.
+    fn choose_all(machine_count: u64, rack_count: Option<u64>) -> Vec<[Option<NodeId>; 2]> {
+        let hellos = (1..=machine_count).map(|id| NodeHello {
+            node_id: NodeId(id),
+            incarnation: Incarnation(0),
+            address: format!("host{id}:1"),
+            machine: format!("machine{id}"),
+            rack: rack_count.map(|count| (id % count).to_string()),
+            table_version: 0,
         });
-    let is_covered = assignment.complete_epoch != previous.complete_epoch
-        || assignment.witness_change_version != previous.witness_change_version;
-    // A witness that has restarted may have forgotten what it confirmed.
-    let is_unfit = assignment.witness.map_or(preferred.is_some(), |node_id| {
-        !is_third_machine(&node_id) || joined.contains(&node_id)
-    });
-    // Only a standby that is filled takes over, so this follows the pace of the moves.
-    let is_improvable = assignment.get_health() == ShardHealth::Redundant
-        && preferred == assignment.standby
-        && assignment.witness.zip(preferred).is_some_and(|(witness, standby)| {
-            witness != standby
-                && (get_separation(&witness) < get_separation(&standby)
-                    || domains.get_separation(witness, [standby]) < Separation::Independent)
-        });
-    if is_covered {
-        assignment.witness = preferred;
-    } else if (is_unfit || is_improvable) && assignment.is_active() {
-        assignment.witness_change_version.get_or_insert(version);
+        let table = build_genesis_table(&Vec::from_iter(hellos)).unwrap();
+        let ring = Ring::new(&table);
+        let choose = |entry: &Assignment| {
+            let witnesses = choose_witnesses(entry.complete, &ring);
+            for node_id in witnesses.into_iter().flatten() {
+                let separation = ring.get_domains().get_separation(node_id, entry.complete);
+                assert_eq!(separation, Separation::Independent);
+            }
+            witnesses
+        };
+        table.assignments.iter().map(choose).collect()
+    }
+
+    #[test]
+    fn shards_of_a_node_prefer_two_witnesses_and_each_witness_serves_few_nodes() {
+        for (machine_count, rack_count) in [(4, None), (60, Some(3)), (200, Some(10)), (200, None)]
+        {
+            let witnesses = choose_all(machine_count, rack_count);
+            assert!(witnesses.iter().flatten().all(Option::is_some));
+            let mut primary_counts = BTreeMap::<_, usize>::new();
+            for shards in witnesses.chunks(SHARDS_PER_NODE) {
+                let preferred: BTreeSet<_> = shards.iter().map(|entry| entry[0]).collect();
+                assert!(preferred.len() <= 2, "{preferred:?} of {machine_count} machines");
+                preferred.into_iter().for_each(|id| *primary_counts.entry(id).or_default() += 1);
+            }
+            assert!(primary_counts.values().all(|count| *count <= 3), "{primary_counts:?}");
+        }
+    }
+
+    #[test]
+    fn small_clusters_have_as_many_witnesses_as_further_machines() {
+        for (machine_count, expected_count) in [(2, 0), (3, 1), (4, 2)] {
+            let witnesses = choose_all(machine_count, None);
+            assert!(witnesses.iter().all(|it| it.iter().flatten().count() == expected_count));
+        }
     }
 }

@@ -172,7 +172,7 @@ impl Listing {
                 min_machine_count: 0,
                 sequence: 2,
             }),
-            PeerMessage::Evidence(EvidenceMessage::StoreFloor { shard, position: END }),
+            PeerMessage::Evidence(EvidenceMessage::StoreFloors(vec![(shard, END)])),
             PeerMessage::Clock(ClockMessage::Request { sent_at: 1 }),
             PeerMessage::Crashes(CrashMessage {
                 code_id: "c".into(),
@@ -259,8 +259,8 @@ impl Listing {
         ]);
         let mark = DiskMark { table_version: 1, durable_end: Lsn(2) };
         self.add_enum(&[
-            EvidenceMessage::StoreFloor { shard, position: END },
-            EvidenceMessage::FloorStored { shard, position: END },
+            EvidenceMessage::StoreFloors(vec![(shard, END)]),
+            EvidenceMessage::FloorsStored(vec![(shard, END)]),
             EvidenceMessage::Synced(mark),
             EvidenceMessage::Observed(mark),
         ]);
@@ -518,6 +518,7 @@ fn build_delta() -> TableDelta {
         base_version: 1,
         members: vec![(NODE, members.remove(&NODE)), (OTHER_NODE, None)],
         controllers: Some(vec![NODE]),
+        witnesses: vec![(SHARD, END, assignments[0].witnesses.clone())],
         assignments: vec![(SHARD, assignments.remove(0))],
         graphs: vec![(2, build_graph())],
         run: Some(run),
@@ -543,8 +544,12 @@ fn build_table() -> Table {
         join_version: 2,
     };
     let assignment = Assignment {
-        witness: Some(OTHER_NODE),
-        witness_change_version: Some(5),
+        witnesses: crate::placement::Witnesses {
+            current: [Some(OTHER_NODE), None],
+            released: vec![NODE],
+            is_complete: true,
+            change_version: Some(5),
+        },
         unconfirmed_position: Some(END),
         forks: vec![Fork { position: BASE, epoch: EPOCH, declared_peer: Some(NODE) }],
         epoch: Epoch(3),

@@ -106,15 +106,10 @@ impl PeerMessage {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum EvidenceMessage {
-    /// Asks the shard's witness to sync a position that both replicas have synced.
-    StoreFloor {
-        shard: ShardId,
-        position: Position,
-    },
-    FloorStored {
-        shard: ShardId,
-        position: Position,
-    },
+    /// Asks a witness of each shard to sync a position that both replicas have synced.
+    StoreFloors(Vec<(ShardId, Position)>),
+    /// One for each request, in order.
+    FloorsStored(Vec<(ShardId, Position)>),
     /// The sender's disk has reached this mark.
     Synced(DiskMark),
     /// The last mark that an earlier run of the recipient announced to the sender.
@@ -306,7 +301,7 @@ pub enum ShardReport {
     Unconfirmed {
         position: Position,
     },
-    /// Clients have seen nothing beyond `floor`, and will not until the table has changed.
+    /// Each commit beyond `floor` has a witness that is current in table `change_version`, or later.
     WitnessReleased {
         change_version: u64,
         floor: Position,

@@ -297,5 +297,5 @@ impl TableCopy {
 }
 
 fn count_entries(deltas: Iter<'_, TableDelta>) -> usize {
-    deltas.map(|delta| delta.assignments.len()).sum()
+    deltas.map(|delta| delta.assignments.len() + delta.witnesses.len()).sum()
 }

@@ -42,11 +42,11 @@ impl Node {
             );
             self.apply_table();
             self.answer_probes();
-            self.evidence.answer_witness_requests(&self.storage, &mut self.links);
             self.record_chunk_changes();
             self.update_clock_offsets();
             self.handle_deferred_acks();
             self.flush_shards();
+            self.flush_witnesses();
             self.answer_committed_imports();
             self.handle_link_events();
             let has_transmitted = self.transmit_data();

@@ -28,6 +28,7 @@ mod table;
 mod timer_admission;
 mod turn_summary;
 mod voter_groups;
+mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 // `lendable` gets its locks from here, so that a model checker can replace them.
@@ -67,7 +68,7 @@ use crate::link::{LinkEvent, Links, Origin};
 use crate::outbox::Outbox;
 use crate::placement::{RunState, Table};
 use crate::rate_limit::RateLimit;
-use crate::replication::{Evidence, Replica};
+use crate::replication::{Evidence, Replica, WitnessRequests};
 use crate::shard::WindowBudget;
 use crate::status::NodeStatus;
 use crate::storage::Storage;
@@ -95,6 +96,7 @@ pub struct Node {
     links: Links,
     storage: Storage,
     evidence: Evidence,
+    witness_requests: WitnessRequests,
     repair_limit: RateLimit,
     meter: Meter,
     clocks: PeerClocks,
@@ -189,6 +191,7 @@ impl Node {
             links: Links::new(hello, &config),
             storage,
             evidence,
+            witness_requests: WitnessRequests::default(),
             repair_limit: RateLimit::new(
                 config.limits.repair_bytes_per_second,
                 Duration::from_millis(100),
@@ -427,6 +430,7 @@ impl Node {
                     self.fenced_peers.remove(&peer);
                     self.outbox.handle_link_reset(peer);
                     self.evidence.handle_link_reset(peer);
+                    self.witness_requests.handle_link_reset(peer);
                     self.clocks.discard_sample(peer);
                     self.deferred_acks.retain(|ack| ack.peer != peer);
                     self.probes.retain(|_, (_, prober, _)| *prober != peer);

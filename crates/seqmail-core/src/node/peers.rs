@@ -14,6 +14,7 @@ use crate::format::peer::{
 use crate::frame::FrameBytes;
 use crate::id::{Epoch, NodeId, ShardId};
 use crate::placement::get_generation;
+use crate::replication::Transmit;
 
 impl Node {
     pub(super) fn handle_peer_frame(
@@ -212,14 +213,10 @@ impl Node {
     fn handle_evidence(&mut self, peer: NodeId, message: EvidenceMessage) {
         let Self { evidence, storage, links, .. } = self;
         match message {
-            EvidenceMessage::StoreFloor { shard, position } => {
-                evidence.handle_witness_request(peer, shard, position, storage)
+            EvidenceMessage::StoreFloors(floors) => {
+                evidence.handle_witness_request(self.now, peer, floors, storage)
             }
-            EvidenceMessage::FloorStored { shard, position } => {
-                if let Some(local) = self.shards.get_mut(shard) {
-                    local.replica.handle_floor_stored(peer, position);
-                }
-            }
+            EvidenceMessage::FloorsStored(floors) => self.handle_floors_stored(peer, floors),
             EvidenceMessage::Synced(mark) => evidence.handle_mark(peer, mark, links),
             EvidenceMessage::Observed(mark) => evidence.handle_observed_mark(peer, mark),
         }
@@ -229,13 +226,24 @@ impl Node {
     pub(super) fn answer_probes(&mut self) {
         let is_ready = self.is_joined && self.storage.is_table_durable();
         let Some(table) = self.tables.table.as_ref().filter(|_| is_ready) else { return };
-        let mut due_probes = Vec::new();
+        let (mut due_probes, mut witness_replies) = (Vec::new(), Vec::new());
         self.probes.retain(|&shard, &mut (epoch, peer, nonce)| {
             let Some(assignment) = table.get_assignment(shard) else { return false };
             match self.shards.get_mut(shard) {
                 Some(_) if assignment.epoch == epoch => {
                     self.crashes.send_shard_entries(peer, shard, table, &mut self.links);
                     due_probes.push((shard, peer, nonce));
+                    false
+                }
+                // A later table may make this node the standby, which the probe is then meant for.
+                None if assignment.epoch == epoch
+                    && self
+                        .links
+                        .get_link(peer)
+                        .is_some_and(|it| it.table_version <= table.version)
+                    && assignment.witnesses.iter_all().any(|id| id == self.config.node_id) =>
+                {
+                    witness_replies.push((shard, Transmit::for_witness_probe(peer, epoch, nonce)));
                     false
                 }
                 // A standby is added without a new epoch, so the same epoch may still be news.
@@ -245,6 +253,7 @@ impl Node {
         for (shard, peer, nonce) in due_probes {
             self.update_replica(shard, |replica| replica.answer_probe(peer, nonce));
         }
+        witness_replies.into_iter().for_each(|(shard, reply)| self.send_transmit(shard, reply));
     }
 
     fn receive_data(
@@ -273,6 +282,8 @@ pub(super) fn depends_on_shards(message: &PeerMessage) -> bool {
         message,
         PeerMessage::Lane(_)
             | PeerMessage::Replication { .. }
-            | PeerMessage::Evidence(EvidenceMessage::StoreFloor { .. })
+            | PeerMessage::Evidence(
+                EvidenceMessage::StoreFloors(_) | EvidenceMessage::FloorsStored(_)
+            )
     )
 }

@@ -1,10 +1,11 @@
 //! Executes the effects of the node's replicas on its journal, links and floors.
 
 use super::Node;
-use crate::format::peer::{EvidenceMessage, PeerMessage};
+use crate::format::peer::PeerMessage;
 use crate::frame::FrameWriter;
-use crate::id::ShardId;
+use crate::id::{Position, ShardId};
 use crate::image::ShardLog;
+use crate::placement::Assignment;
 use crate::replication::{Effect, Replica, Transmit};
 use crate::storage::{Owner, Storage};
 
@@ -51,11 +52,10 @@ impl Node {
                     }
                 }
                 Effect::DiscardCopyFragments => self.storage.discard_received_copy(shard),
-                Effect::StoreFloor { witness, position } => {
-                    let message = EvidenceMessage::StoreFloor { shard, position };
-                    self.links.send(witness, PeerMessage::Evidence(message));
+                Effect::RequestWitness { position, replication_time } => {
+                    self.witness_requests.add_position(self.now, shard, position, replication_time)
                 }
-                Effect::Committed(position) => self.evidence.floors.record_commit(shard, position),
+                Effect::Committed(position) => self.record_commit(shard, position),
                 Effect::CommitLatency(times) => {
                     self.meter.counters.commit_latency.record(times.total, 1);
                     self.links.pacer.record_commit(times.total);
@@ -102,7 +102,18 @@ impl Node {
         }
     }
 
-    fn send_transmit(&mut self, shard: ShardId, transmit: Transmit) {
+    fn record_commit(&mut self, shard: ShardId, position: Position) {
+        self.witness_requests.handle_commit(shard, position);
+        let (floors, copy) = (&mut self.evidence.floors, &self.shards[shard].replica.copy);
+        let Assignment { witnesses, backup, standby, .. } = copy.get_assignment();
+        if !witnesses.is_exempt() {
+            floors.record_witnessed_commit(shard, position, backup.iter().chain(standby).copied());
+        } else {
+            floors.record_unwitnessed_commit(shard, position);
+        }
+    }
+
+    pub(super) fn send_transmit(&mut self, shard: ShardId, transmit: Transmit) {
         let Transmit { peer, epoch, message, body, is_background } = transmit;
         self.evidence.attach_floors(peer, &message);
         let message = PeerMessage::Replication { shard, epoch, message };

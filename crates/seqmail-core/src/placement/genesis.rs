@@ -95,8 +95,7 @@ fn build_assignment(ring: &Ring, shard: ShardId) -> Assignment {
         is_halted: false,
         home,
         load_home: None,
-        witness: None,
-        witness_change_version: None,
+        witnesses: Default::default(),
         unconfirmed_position: None,
         forks: Vec::new(),
     }

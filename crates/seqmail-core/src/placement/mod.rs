@@ -17,6 +17,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 mod tolerance;
+mod witnesses;
 
 pub use comparison::{Comparison, DiskPositions};
 pub(crate) use conflicts::ConflictRecord;
@@ -34,3 +35,4 @@ pub use run_state::{RunPhase, RunState};
 pub(crate) use stored::Stored;
 pub use table::{Assignment, Member, ShardHealth, ShardMap, Table, TableDelta};
 pub use tolerance::FailureTolerance;
+pub use witnesses::Witnesses;

@@ -153,8 +153,11 @@ impl Table {
     /// Returns the nodes that stopped shards wait for: each must return or be declared lost.
     pub fn list_awaited_nodes(&self) -> BTreeSet<NodeId> {
         let is_stopped = |entry: &&Assignment| entry.primary.is_none() || entry.is_halted;
-        let replicas = self.assignments.iter().filter(is_stopped).flat_map(|entry| entry.complete);
-        replicas.filter(|node_id| !self.is_up(*node_id) && !self.is_lost(*node_id)).collect()
+        let stopped = self.assignments.iter().filter(is_stopped);
+        let unconfirmed = stopped.clone().filter(|entry| entry.unconfirmed_position.is_some());
+        let witnesses = unconfirmed.flat_map(|entry| entry.witnesses.iter_all());
+        let node_ids = stopped.flat_map(|entry| entry.complete).chain(witnesses);
+        node_ids.filter(|node_id| !self.is_up(*node_id) && !self.is_lost(*node_id)).collect()
     }
 }
 

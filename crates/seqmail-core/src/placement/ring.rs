@@ -87,6 +87,12 @@ impl Ring {
         self.members.get(&node_id)?.index
     }
 
+    /// Iterates over the other nodes in ring order.
+    pub fn iter_successors(&self, node_id: NodeId) -> impl Iterator<Item = NodeId> {
+        let (before, from) = self.nodes.split_at(self.get_index(node_id).unwrap_or_default());
+        from.iter().chain(before).skip(1).copied()
+    }
+
     pub fn is_up(&self, node_id: NodeId) -> bool {
         self.members.get(&node_id).is_some_and(|member| member.is_up)
     }

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Fork, GraphMap, RecoveryState, ReplicaSet, RunState, ShardLookup, VersionedRunLimits};
+use super::{
+    Fork, GraphMap, RecoveryState, ReplicaSet, RunState, ShardLookup, VersionedRunLimits, Witnesses,
+};
 use crate::encoding::DecodeError;
 use crate::id::{ActorId, CreationId, Epoch, GroupId, Incarnation, NodeId, Position, ShardId};
 use crate::types::{NodeHello, VoterGroups};
@@ -72,11 +74,7 @@ pub struct Assignment {
     pub home: NodeId,
     /// The node to which an overloaded primary last gave the shard. Preferred while it is eligible.
     pub load_home: Option<NodeId>,
-    /// A node on a third machine, which has synced the floor of everything beyond `floor` that a
-    /// client has seen. Normally the standby.
-    pub witness: Option<NodeId>,
-    /// The table version that asked the primary to stop relying on `witness`, until it has.
-    pub witness_change_version: Option<u64>,
+    pub witnesses: Witnesses,
     /// The end of the primary's copy, while that has restarted and waits to be confirmed.
     pub unconfirmed_position: Option<Position>,
     /// Oldest first.
@@ -87,7 +85,7 @@ pub struct Assignment {
 pub enum ShardHealth {
     /// Commits, and has a ready standby if the cluster has a machine for one.
     Redundant,
-    /// Commits on two machines while a standby is being filled, or its witness is replaced.
+    /// Commits on two machines while a standby is being filled, or a witness is replaced.
     Repairing,
     /// Waits for a takeover, or for a second machine.
     Recovering,
@@ -113,6 +111,8 @@ pub struct TableDelta {
     pub members: Vec<(NodeId, Option<Member>)>,
     pub controllers: Option<Vec<NodeId>>,
     pub assignments: Vec<(ShardId, Assignment)>,
+    /// The floor and the witnesses of each shard in which nothing else changes. A failure causes many.
+    pub witnesses: Vec<(ShardId, Position, Witnesses)>,
     pub graphs: Vec<(GroupId, GraphMap)>,
     pub run: Option<RunState>,
     pub limits: Option<VersionedRunLimits>,
@@ -146,7 +146,7 @@ impl Table {
             |standby| assignment.complete.map(get_machine).contains(&get_machine(standby));
         match assignment.get_health() {
             ShardHealth::Redundant
-                if assignment.witness.is_some()
+                if assignment.witnesses.has_current()
                     && assignment.standby.is_some_and(shares_machine) =>
             {
                 ShardHealth::Repairing
@@ -202,6 +202,7 @@ impl Table {
             || !(self.version.saturating_add(1)..=u64::MAX / 2).contains(&version)
             || delta.controllers.as_deref().is_some_and(|list| !is_valid_controller_list(list))
             || delta.assignments.iter().any(|(shard, _)| self.get_assignment(*shard).is_none())
+            || delta.witnesses.iter().any(|(shard, ..)| self.get_assignment(*shard).is_none())
             || !delta.graphs.iter().all(|(_, graph)| self.shard_map.is_valid_graph(graph))
         {
             return false;
@@ -218,6 +219,10 @@ impl Table {
         }
         for (shard, assignment) in &delta.assignments {
             self.assignments[shard.to_index()] = assignment.clone();
+        }
+        for (shard, floor, witnesses) in &delta.witnesses {
+            let assignment = &mut self.assignments[shard.to_index()];
+            (assignment.floor, assignment.witnesses) = (*floor, witnesses.clone());
         }
         self.shard_map.graphs.extend(delta.graphs.iter().cloned());
         self.run = delta.run.unwrap_or(self.run);
@@ -237,6 +242,17 @@ impl Table {
     pub(crate) fn compute_delta(&self, next: &Table) -> Option<TableDelta> {
         let removed = self.members.keys().filter(|node_id| !next.members.contains_key(node_id));
         let changed = next.members.iter().filter(|(id, new)| self.members.get(id) != Some(new));
+        let (mut assignments, mut witnesses) = (Vec::new(), Vec::new());
+        for ((shard, new), old) in next.iter_assignments().zip(&self.assignments) {
+            if new == old {
+                continue;
+            }
+            let (floor, new_witnesses) = (new.floor, new.witnesses.clone());
+            match (Assignment { floor, witnesses: new_witnesses, ..old.clone() }) {
+                patched if patched == *new => witnesses.push((shard, floor, patched.witnesses)),
+                _ => assignments.push((shard, new.clone())),
+            }
+        }
         let delta = TableDelta {
             base_version: self.version,
             is_new_generation: next.get_generation() > self.get_generation(),
@@ -244,10 +260,8 @@ impl Table {
                 .chain(changed.map(|(node_id, member)| (*node_id, Some(member.clone()))))
                 .collect(),
             controllers: (self.controllers != next.controllers).then(|| next.controllers.clone()),
-            assignments: (next.iter_assignments())
-                .filter(|(shard, new)| self.assignments[shard.to_index()] != **new)
-                .map(|(shard, new)| (shard, new.clone()))
-                .collect(),
+            assignments,
+            witnesses,
             graphs: (next.shard_map.graphs.iter())
                 .filter(|(group, _)| !self.shard_map.graphs.contains_key(group))
                 .map(|(group, graph)| (*group, graph.clone()))
@@ -301,7 +315,7 @@ impl Assignment {
         } else if !self.is_active() {
             ShardHealth::Recovering
         } else if (self.standby.is_some() && !self.is_standby_ready)
-            || self.witness_change_version.is_some()
+            || self.witnesses.change_version.is_some()
         {
             ShardHealth::Repairing
         } else {
@@ -370,7 +384,7 @@ mod tests {
                 complete_epoch: table.assignments[0].epoch,
                 standby: Some(NodeId(standby)),
                 is_standby_ready: true,
-                witness: Some(NodeId(4)),
+                witnesses: Witnesses::new([Some(NodeId(4)), None]),
                 ..table.assignments[0].clone()
             };
             assert_eq!(table.get_shard_health(&assignment), expected);

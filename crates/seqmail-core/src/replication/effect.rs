@@ -1,5 +1,7 @@
 //! What a replica asks of its node.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
 use super::CommitTimes;
@@ -23,10 +25,10 @@ pub(crate) enum Effect {
     },
     /// The remaining fragments of a full copy will not come.
     DiscardCopyFragments,
-    /// Ask `witness` to sync `position` as the shard's floor.
-    StoreFloor {
-        witness: NodeId,
+    /// `position` has reached both disks, `replication_time` after its seal. Have a witness sync it.
+    RequestWitness {
         position: Position,
+        replication_time: Duration,
     },
     /// The commit position has risen.
     Committed(Position),
@@ -42,4 +44,13 @@ pub(crate) struct Transmit {
     pub body: Vec<Bytes>,
     /// No commit or takeover waits for it.
     pub is_background: bool,
+}
+
+impl Transmit {
+    /// The reply of a witness that has no copy. It only carries the witness's floors.
+    pub fn for_witness_probe(peer: NodeId, epoch: Epoch, nonce: u64) -> Self {
+        let (applied, durable, next_fragment) = Default::default();
+        let message = ReplicationMessage::ProbeReply { nonce, applied, durable, next_fragment };
+        Self { peer, epoch, message, body: Vec::new(), is_background: false }
+    }
 }

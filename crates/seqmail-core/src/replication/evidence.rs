@@ -1,11 +1,13 @@
 //! What a node keeps about other nodes' commits, so that a restarted replica can be shown to be
 //! current or old. `controller/confirmation.rs` has the decision.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::disk_marks::{DiskMarks, PartnerMarks};
 use super::floors::{Floors, Scope};
+use super::witness_answers::WitnessAnswers;
+use super::witness_requests::FloorList;
 use crate::format::codec::Reader;
 use crate::format::peer::{
     DiskMark, EvidenceMessage, FloorReport, PeerMessage, ReplicationMessage,
@@ -29,8 +31,7 @@ pub(crate) struct Evidence {
     /// The last journal entry with floors.
     stored_lsn: Option<Lsn>,
     next_store_at: Instant,
-    /// The floors that this node confirms as a witness, each once its entry is durable.
-    unsynced_requests: VecDeque<(Lsn, NodeId, ShardId, Position)>,
+    answers: WitnessAnswers,
 }
 
 impl Evidence {
@@ -85,31 +86,38 @@ impl Evidence {
         self.append_to_journal(true, true, storage);
     }
 
-    /// Stores `position` as the witness of `shard`, and then tells `primary`.
+    /// Stores `floors` as their witness, and then tells `primary`.
     pub fn handle_witness_request(
         &mut self,
+        now: Instant,
         primary: NodeId,
-        shard: ShardId,
-        position: Position,
+        floors: FloorList,
         storage: &mut Storage,
     ) {
-        self.floors.raise_floor(shard, position);
+        floors.iter().for_each(|&(shard, position)| self.floors.raise_floor(shard, position));
         self.store_floors(storage);
-        let Some(lsn) = self.stored_lsn else { return };
-        if !storage.is_durable(lsn) {
-            storage.hasten_write(Priority::Commit);
-        }
-        self.unsynced_requests.push_back((lsn, primary, shard, position));
+        // Without an entry, the request has raised no floor.
+        self.answers.add_request(now, self.stored_lsn.unwrap_or_default(), primary, floors);
     }
 
-    pub fn answer_witness_requests(&mut self, storage: &Storage, links: &mut Links) {
-        while let Some(&(lsn, primary, shard, position)) = self.unsynced_requests.front()
-            && storage.is_durable(lsn)
-        {
-            let message = EvidenceMessage::FloorStored { shard, position };
+    /// Returns when to call again. With `may_wait`, the requests of several primaries share a write.
+    pub fn answer_witness_requests(
+        &mut self,
+        now: Instant,
+        may_wait: bool,
+        storage: &mut Storage,
+        links: &mut Links,
+    ) -> Instant {
+        while let Some((primary, floors)) = self.answers.poll_answer(storage.get_durable_end()) {
+            let message = EvidenceMessage::FloorsStored(floors);
             links.send(primary, PeerMessage::Evidence(message));
-            self.unsynced_requests.pop_front();
         }
+        let write_at = self.answers.poll_write_time(now, may_wait);
+        if write_at > now {
+            return write_at;
+        }
+        storage.hasten_write(Priority::Commit);
+        Instant::NEVER
     }
 
     pub fn handle_mark(&mut self, peer: NodeId, mark: DiskMark, links: &mut Links) {
@@ -123,7 +131,7 @@ impl Evidence {
     pub fn handle_link_reset(&mut self, peer: NodeId) {
         self.floors.handle_link_reset(peer);
         self.disk_marks.handle_link_reset(peer);
-        self.unsynced_requests.retain(|(_, primary, ..)| *primary != peer);
+        self.answers.handle_link_reset(peer);
     }
 
     /// Call with each table that lists this node as admitted.

@@ -17,6 +17,8 @@ mod takeover;
 mod uncommitted;
 mod update_queue;
 mod witness;
+mod witness_answers;
+mod witness_requests;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -28,6 +30,7 @@ pub(crate) use self::commit_index::CommitIndex;
 pub(crate) use self::effect::{Effect, Transmit};
 pub(crate) use self::evidence::Evidence;
 pub(crate) use self::uncommitted::CommitTimes;
+pub(crate) use self::witness_requests::{FloorList, WitnessRequests};
 
 use self::primary::Primary;
 use self::takeover::Takeover;
@@ -161,6 +164,14 @@ impl Replica {
         }
     }
 
+    /// Returns when the oldest record that a replica has yet to sync was sealed.
+    pub fn get_unreplicated_since(&self) -> Option<Instant> {
+        match &self.role {
+            Role::Primary(primary) => primary.uncommitted.get_unreplicated_since(),
+            _ => None,
+        }
+    }
+
     pub fn get_standby_lag(&self, now: Instant) -> Duration {
         match &self.role {
             Role::Primary(primary) => primary.get_standby_lag(now),
@@ -200,7 +211,7 @@ impl Replica {
                 primary.handle_assignment(now, &mut self.copy);
             }
             (Some((own, table)), role) => {
-                let peers = takeover::list_peers(own, table);
+                let peers = takeover::list_peers(own, table, self.copy.may_be_old);
                 if is_new_epoch
                     || !matches!(role, Role::Candidate(takeover) if takeover.has_peers(&peers))
                 {
@@ -344,7 +355,7 @@ impl LocalCopy {
         })
     }
 
-    fn get_assignment(&self) -> &Assignment {
+    pub fn get_assignment(&self) -> &Assignment {
         self.assignment.as_ref().expect("only an admitted node acts for a shard")
     }
 

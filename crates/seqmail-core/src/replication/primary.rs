@@ -1,5 +1,5 @@
 //! The commit rule: a record is committed once it is durable on the primary and on the backup, in
-//! an epoch whose pair the controller has recorded as complete, and the witness has its position.
+//! an epoch whose pair the controller has recorded as complete, and a witness has its position.
 
 use std::mem;
 use std::time::Duration;
@@ -117,7 +117,6 @@ impl Primary {
     pub fn handle_link_reset(&mut self, peer: NodeId) {
         let feeds = self.backup.iter_mut().chain(&mut self.standby);
         feeds.filter(|feed| feed.peer == peer).for_each(Feed::reset);
-        self.witnessing.handle_link_reset(peer);
     }
 
     pub fn handle_floor_stored(&mut self, peer: NodeId, position: Position, copy: &LocalCopy) {
@@ -135,9 +134,10 @@ impl Primary {
             self.replicated = self.replicated.max(position);
         }
         let position = self.witnessing.advance(copy.get_assignment(), self.replicated);
-        if let Some(witness) = self.witnessing.poll_request(copy.get_assignment(), self.replicated)
-        {
-            copy.effects.push_back(Effect::StoreFloor { witness, position: self.replicated });
+        if self.witnessing.poll_request(self.replicated) {
+            let position = self.replicated;
+            let replication_time = self.uncommitted.get_age(now, position.get_record_index());
+            copy.effects.push_back(Effect::RequestWitness { position, replication_time });
         }
         // The floor of an earlier epoch comes from another node, and may not be in this history.
         let is_in_history =
@@ -188,7 +188,7 @@ impl Primary {
             let position = self.epoch_start;
             return self.get_replicated_position(copy).map(|_| ShardReport::Complete { position });
         }
-        if let Some(report) = self.witnessing.get_report(assignment) {
+        if let Some(report) = self.witnessing.get_report() {
             return Some(report);
         }
         let standby = self.standby.as_ref().filter(|_| !assignment.is_standby_ready)?;

@@ -33,9 +33,18 @@ enum State {
 }
 
 /// Returns the other replicas that are up. One that is not makes a new table, and a new list.
-pub(super) fn list_peers(assignment: &Assignment, table: &Table) -> BTreeSet<NodeId> {
+///
+/// If this copy `may_be_old`, so may the other, which only the witnesses' floors would show. Without
+/// the other, the controller asks them.
+pub(super) fn list_peers(
+    assignment: &Assignment,
+    table: &Table,
+    may_be_old: bool,
+) -> BTreeSet<NodeId> {
+    let needs_witnesses = may_be_old && assignment.complete.is_all_up(|id| table.is_up(id));
+    let witnesses = assignment.witnesses.iter_all().filter(|_| needs_witnesses);
     let is_peer = |node_id: &NodeId| Some(*node_id) != assignment.primary && table.is_up(*node_id);
-    assignment.iter_replicas().filter(is_peer).collect()
+    assignment.iter_replicas().chain(witnesses).filter(is_peer).collect()
 }
 
 impl Takeover {

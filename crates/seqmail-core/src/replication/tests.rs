@@ -10,7 +10,7 @@ use crate::format::handshake::NodeHello;
 use crate::format::peer::{ReplicationMessage, ShardReport};
 use crate::id::{Epoch, Incarnation, NodeId, Position, RecordIndex, ShardId};
 use crate::image::{ChunkId, ShardImage};
-use crate::placement::{Table, build_genesis_table};
+use crate::placement::{Table, Witnesses, build_genesis_table};
 use crate::rate_limit::RateLimit;
 use crate::storage::Storage;
 use crate::time::Instant;
@@ -282,7 +282,7 @@ fn durable_report_of_another_epoch_commits_nothing() {
 fn floor_beyond_the_history_commits_nothing() {
     let mut fixture = Fixture::start();
     let witness = fixture.table.assignments[0].standby.unwrap();
-    fixture.table.assignments[0].witness = Some(witness);
+    fixture.table.assignments[0].witnesses = Witnesses::new([Some(witness), None]);
     fixture.apply_table();
     fixture.flush();
     let position = fixture.replica.copy.log.image.position;

@@ -42,6 +42,18 @@ impl UncommittedRecords {
         self.records.front().map(|record| record.sealed_at)
     }
 
+    /// Returns the seal time of the oldest record that a replica has yet to sync.
+    pub fn get_unreplicated_since(&self) -> Option<Instant> {
+        let index = self.records.partition_point(|record| !record.synced_at.contains(&None));
+        self.records.get(index).map(|record| record.sealed_at)
+    }
+
+    /// Returns the time since the seal of record `index`, or zero if it is not here.
+    pub fn get_age(&self, now: Instant, index: RecordIndex) -> Duration {
+        let found = self.records.binary_search_by_key(&index, |record| record.index);
+        found.map_or(Duration::ZERO, |offset| now - self.records[offset].sealed_at)
+    }
+
     pub fn push(&mut self, now: Instant, index: RecordIndex, byte_count: usize) {
         self.byte_count += byte_count;
         self.records.push_back(Record { index, byte_count, sealed_at: now, synced_at: [None; 2] });

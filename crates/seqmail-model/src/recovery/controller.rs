@@ -7,7 +7,7 @@ use seqmail_core::rules::find_lost_records;
 
 use super::state::{CompactPosition, RECIPIENT, SENDER, State, build_hello};
 use super::tables::SharedTable;
-use super::{Defect, RecoveryModel};
+use super::{CommitRule, Defect, RecoveryModel};
 
 impl RecoveryModel {
     pub(super) fn report_shard(
@@ -20,7 +20,7 @@ impl RecoveryModel {
         let shards =
             vec![(ShardId(shard as u16), state.get_assignment(node, shard)?.epoch, report)];
         let report = ControlReport { shards, ..build_empty_report(&state, node) };
-        let table = state.table.plan_next(&[report], None)?;
+        let table = self.plan_table(&state.table, &[report], None)?;
         Some(self.install_table(state, table))
     }
 
@@ -31,7 +31,7 @@ impl RecoveryModel {
         if !is_silent || !state.table.is_up(node_id) {
             return None;
         }
-        let table = state.table.plan_next(&[], Some(node_id))?;
+        let table = self.plan_table(&state.table, &[], Some(node_id))?;
         Some(self.install_table(state.clone(), table))
     }
 
@@ -39,7 +39,7 @@ impl RecoveryModel {
     pub(super) fn admit_nodes(&self, state: &State, nodes: &[usize]) -> Option<State> {
         let reports = nodes.iter().filter_map(|node| self.build_join_report(state, *node));
         let reports: Vec<_> = Some(reports.collect()).filter(|list: &Vec<_>| !list.is_empty())?;
-        let table = state.table.plan_next(&reports, None)?;
+        let table = self.plan_table(&state.table, &reports, None)?;
         let mut state = state.clone();
         // A node that never learned of its admission could be evicted and admitted without end.
         for node in &mut state.nodes {
@@ -89,22 +89,39 @@ impl RecoveryModel {
         let table = if self.has_defect(Defect::ShardsConfirmedSeparately) {
             let mut table = Table::clone(&state.table);
             let others = table.assignments.split_off(1);
-            let mut table = Table::clone(&*SharedTable::new(table).plan_next(&reports, None)?);
+            let mut table =
+                Table::clone(&*self.plan_table(&SharedTable::new(table), &reports, None)?);
             table.assignments.extend(others);
             SharedTable::new(table)
         } else if self.has_defect(Defect::ConfirmationWithoutWitness) {
-            SharedTable::new(replace_absent_witnesses(&state.table)).plan_next(&reports, None)?
+            SharedTable::new(replace_absent_witnesses(&state.table, false))
+                .plan_next(&reports, None)?
+        } else if self.has_defect(Defect::ConfirmationWithOneWitness) {
+            SharedTable::new(replace_absent_witnesses(&state.table, true))
+                .plan_next(&reports, None)?
         } else if self.has_defect(Defect::ForkRaisesFloor) {
-            let mut table = Table::clone(&*state.table.plan_next(&reports, None)?);
+            let mut table = Table::clone(&*self.plan_table(&state.table, &reports, None)?);
             for entry in &mut table.assignments {
                 entry.floor =
                     entry.forks.iter().map(|fork| fork.position).fold(entry.floor, Ord::max);
             }
             SharedTable::new(table)
         } else {
-            state.table.plan_next(&reports, None)?
+            self.plan_table(&state.table, &reports, None)?
         };
         Some(self.install_table(state.clone(), table))
+    }
+
+    fn plan_table(
+        &self,
+        table: &SharedTable,
+        reports: &[ControlReport],
+        evicted: Option<NodeId>,
+    ) -> Option<SharedTable> {
+        match self.commit_rule {
+            CommitRule::Witnessed => table.plan_next(reports, evicted),
+            _ => table.plan_with_one_witness(reports, evicted),
+        }
     }
 
     fn build_join_report(&self, state: &State, index: usize) -> Option<ControlReport> {
@@ -156,13 +173,18 @@ fn build_empty_report(state: &State, node: usize) -> ControlReport {
     }
 }
 
-/// Returns `table` with another node that is up in the place of each witness that is down.
-fn replace_absent_witnesses(table: &Table) -> Table {
+/// Returns `table` with another node that is up in the place of the witnesses, or with `is_one_needed`
+/// without those that are down.
+fn replace_absent_witnesses(table: &Table, is_one_needed: bool) -> Table {
     let mut next = table.clone();
     for assignment in &mut next.assignments {
         let is_fit = |id: &NodeId| table.is_up(*id) && !assignment.complete.contains(id);
-        let mut candidates = assignment.witness.into_iter().chain(table.members.keys().copied());
-        assignment.witness = candidates.find(is_fit).or(assignment.witness);
+        let others = table.members.keys().copied().filter(|_| !is_one_needed);
+        let found = assignment.witnesses.iter_current().chain(others).find(is_fit);
+        if found.is_some() {
+            assignment.witnesses.current = [found, None];
+            assignment.witnesses.released.retain(|_| is_one_needed);
+        }
     }
     next
 }

@@ -14,7 +14,8 @@ pub(crate) mod tables;
 mod tests;
 
 use seqmail_core::id::{Epoch, NodeId};
-use seqmail_core::placement::{Assignment, build_genesis_table};
+use seqmail_core::placement::{Assignment, Witnesses, build_genesis_table};
+use seqmail_core::rules::compute_next_table;
 use stateright::{Model, Property};
 
 use self::state::{CompactPosition, Data, DiskFault, Node, Primary, ShardCopy, State, build_hello};
@@ -33,11 +34,12 @@ pub const FORK_COMMITS: &str = "a shard commits its record after a fork";
 pub struct RecoveryModel {
     /// Each node has a machine of its own.
     pub node_count: u8,
+    pub commit_rule: CommitRule,
     /// The nodes that may crash once, besides a power loss and the disk fault.
     pub crashing_indexes: Vec<usize>,
     /// The nodes that may stop learning tables once.
     pub delayed_indexes: Vec<usize>,
-    /// The indexes of the recipient's primary, backup and witness. The sender's are 0, 1 and 2.
+    /// The indexes of the recipient's primary, backup and standby. The sender's are 0, 1 and 2.
     pub recipient: Option<[usize; 3]>,
     /// Whether a client reads each shard's record.
     pub has_clients: [bool; 2],
@@ -52,6 +54,17 @@ pub struct RecoveryModel {
     /// The actions with which every run starts. They need not be among those allowed above.
     pub prefix: Vec<Action>,
     pub defects: Vec<Defect>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum CommitRule {
+    /// Messages and responses wait for any one witness, and carry no floor.
+    #[default]
+    Witnessed,
+    /// Messages wait for no witness, and carry their floor, as on two machines.
+    FloorsInFrames,
+    /// `FloorsInFrames` until the power loss, which is an upgrade from an earlier release.
+    Upgrade,
 }
 
 /// A departure from the production rules, which the check must find.
@@ -81,6 +94,12 @@ pub enum Defect {
     /// A floor report still counts after the members or the waiting replicas have changed.
     ReportsOutlastTheirQuery,
     ConfirmationWithoutWitness,
+    /// The controller confirms once it has heard one of the witnesses.
+    ConfirmationWithOneWitness,
+    /// The primary asks the witness as it appends, in parallel with both disks.
+    WitnessAskedInParallel,
+    /// The backup asks the witness once it has synced the record, whatever the primary's disk has.
+    BackupAsksWitness,
     /// The sender's replica is confirmed whatever the state of the recipient's shard.
     ShardsConfirmedSeparately,
     /// The table names a new witness without taking over the floor of the previous one.
@@ -129,9 +148,14 @@ pub enum Action {
         node: usize,
         shard: usize,
     },
+    /// `witness` indexes the shard's current witnesses.
     Respond {
         node: usize,
         shard: usize,
+        witness: usize,
+    },
+    AskWitnessEarly {
+        node: usize,
     },
     SendHeartbeat {
         node: usize,
@@ -166,13 +190,11 @@ impl Model for RecoveryModel {
         let copy = ShardCopy { position, has_record: false };
         table.assignments.clear();
         for (shard, indexes) in [[0, 1, 2]].into_iter().chain(self.recipient).enumerate() {
-            let [primary, backup, witness] = indexes.map(|index| NodeId(index as u64 + 1));
-            let witness = Some(witness).filter(|node_id| table.is_up(*node_id));
+            let [primary, backup, standby] = indexes.map(|index| NodeId(index as u64 + 1));
             table.assignments.push(Assignment {
                 primary: Some(primary),
                 backup: Some(backup),
-                standby: witness,
-                witness,
+                standby: Some(standby).filter(|node_id| table.is_up(*node_id)),
                 complete: [primary, backup].into(),
                 complete_epoch: Epoch(1),
                 floor: position.into(),
@@ -190,6 +212,13 @@ impl Model for RecoveryModel {
                 nodes[index].memory.copies[shard] = copy;
                 nodes[index].sync_disk();
             }
+        }
+        let planned = compute_next_table(&table, &[], None).unwrap_or_else(|| table.clone());
+        for (entry, planned) in table.assignments.iter_mut().zip(planned.assignments) {
+            entry.witnesses = Witnesses::new(match self.commit_rule {
+                CommitRule::Witnessed => planned.witnesses.current,
+                _ => [entry.standby, None],
+            });
         }
         let state = State {
             table: SharedTable::new(table),
@@ -211,9 +240,11 @@ impl Model for RecoveryModel {
         actions.extend(can_lose_power.then_some(Action::LosePower { synced_node: None }));
         for (node, entry) in state.nodes.iter().enumerate() {
             for shard in 0..state.table.assignments.len() {
-                actions.extend([Action::Append { node, shard }, Action::Respond { node, shard }]);
+                actions.push(Action::Append { node, shard });
+                actions.extend([0, 1].map(|witness| Action::Respond { node, shard, witness }));
             }
             actions.extend([Action::Evict { node }, Action::SendHeartbeat { node }]);
+            actions.push(Action::AskWitnessEarly { node });
             let is_unsynced = entry.memory != entry.disk;
             if can_lose_power && is_unsynced {
                 actions.push(Action::LosePower { synced_node: Some(node) });
@@ -250,7 +281,8 @@ impl Model for RecoveryModel {
             Action::Confirm => self.confirm_replicas(state),
             Action::Evict { node } => self.evict_node(state, node),
             Action::Append { node, shard } => self.append_record(state, node, shard),
-            Action::Respond { node, shard } => self.respond(state, node, shard),
+            Action::Respond { node, shard, witness } => self.respond(state, node, shard, witness),
+            Action::AskWitnessEarly { node } => self.ask_witness_early(state, node),
             Action::SendHeartbeat { node } => {
                 self.send_heartbeat(state, node, self.heartbeat_index?)
             }
@@ -321,6 +353,14 @@ impl Model for RecoveryModel {
 impl RecoveryModel {
     fn has_defect(&self, defect: Defect) -> bool {
         self.defects.contains(&defect)
+    }
+
+    fn has_floors_in_frames(&self, state: &State) -> bool {
+        match self.commit_rule {
+            CommitRule::Witnessed => false,
+            CommitRule::FloorsInFrames => true,
+            CommitRule::Upgrade => !state.has_lost_power,
+        }
     }
 
     fn is_gone(&self, state: &State, node: usize) -> bool {

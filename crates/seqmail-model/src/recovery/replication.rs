@@ -77,7 +77,7 @@ impl RecoveryModel {
         let mut state = previous.clone();
         let memory = &mut state.nodes[node].memory;
         if let Some(frame) = frame {
-            if !self.has_defect(Defect::LazyFloors) {
+            if frame.floor != CompactPosition::default() && !self.has_defect(Defect::LazyFloors) {
                 self.raise_floor(memory, SENDER, frame.floor);
             }
             state.frame = None;
@@ -100,7 +100,11 @@ impl RecoveryModel {
         let mut state = previous.clone();
         let has_floors = match primary.acknowledged {
             None => !self.has_defect(Defect::NoFloorsWithInheritedCopy),
-            Some(_) => shard == RECIPIENT && !self.has_defect(Defect::NoFloorsWithUpdate),
+            Some(_) => {
+                shard == RECIPIENT
+                    && self.has_floors_in_frames(previous)
+                    && !self.has_defect(Defect::NoFloorsWithUpdate)
+            }
         };
         let memory = &mut state.nodes[backup].memory;
         if has_floors {
@@ -113,7 +117,7 @@ impl RecoveryModel {
         Some(state)
     }
 
-    /// Syncs the primary's disk, and reports a new pair or commits the record.
+    /// Syncs the primary's disk, and reports a new pair or notes that both disks have the record.
     pub(super) fn commit(&self, previous: &State, node: usize, shard: usize) -> Option<State> {
         let primary = previous.nodes[node].replicas[shard].primary?;
         let is_active = previous.get_assignment(node, shard)?.is_active();
@@ -127,40 +131,97 @@ impl RecoveryModel {
             let position = primary.epoch_start.into();
             return self.report_shard(state, node, shard, ShardReport::Complete { position });
         }
-        self.raise_floor(&mut state.nodes[node].memory, shard, copy.position);
         state.nodes[node].replicas[shard].primary.as_mut()?.committed = copy;
-        if shard == SENDER && self.recipient.is_some() && !state.is_appended[RECIPIENT] {
-            let (sender, join_version) = (state.nodes[node].id, state.get_join_version(node));
-            state.frame.get_or_insert(Frame { sender, join_version, floor: copy.position });
+        if self.has_floors_in_frames(previous) {
+            self.publish_message(&mut state, node, shard, copy.position, true);
         }
         Some(state)
     }
 
-    /// A client sees the record, once the table's floor or the witness covers it.
-    pub(super) fn respond(&self, previous: &State, node: usize, shard: usize) -> Option<State> {
-        let committed = previous.nodes[node].replicas[shard].primary?.committed;
-        let assignment = previous.get_assignment(node, shard)?;
-        if !committed.has_record || previous.is_seen_by_client[shard] || !self.has_clients[shard] {
+    /// The record's outputs leave, once the table's floor or a witness covers it.
+    pub(super) fn respond(
+        &self,
+        previous: &State,
+        node: usize,
+        shard: usize,
+        witness_index: usize,
+    ) -> Option<State> {
+        let primary = previous.nodes[node].replicas[shard].primary?;
+        let (assignment, position) =
+            (previous.get_assignment(node, shard)?, primary.committed.position);
+        let has_output = match self.has_floors_in_frames(previous) {
+            true => self.has_clients[shard] && !previous.is_seen_by_client[shard],
+            false => primary.witnessed == CompactPosition::default(),
+        };
+        if !primary.committed.has_record || !has_output {
             return None;
         }
         let mut state = previous.clone();
-        let is_released = assignment.witness_change_version.is_some()
-            && !self.has_defect(Defect::ReleasedWitnessUsed);
-        let is_exempt = assignment.witness.is_none() && !is_released;
-        if assignment.floor < committed.position.into()
-            && !is_exempt
+        let witnesses = &assignment.witnesses;
+        if assignment.floor < position.into()
+            && !witnesses.is_exempt()
             && !self.has_defect(Defect::ResponseBeforeWitness)
         {
-            let witness = previous.find_node(assignment.witness.filter(|_| !is_released)?)?;
-            if self.is_peer_fenced(previous, witness, node) || self.is_gone(previous, witness) {
-                return None;
-            }
-            self.raise_floor(&mut state.nodes[witness].memory, shard, committed.position);
-            state.nodes[witness].sync_disk();
+            let released = witnesses.released.get(witness_index).copied();
+            let witness_id = (released.filter(|_| self.has_defect(Defect::ReleasedWitnessUsed)))
+                .or(witnesses.current[witness_index])?;
+            self.store_at_witness(&mut state, node, witness_id, shard, position)?;
         }
-        state.nodes[node].replicas[shard].primary.as_mut()?.witnessed = committed.position;
-        state.is_seen_by_client[shard] = true;
+        state.nodes[node].replicas[shard].primary.as_mut()?.witnessed = position;
+        state.is_seen_by_client[shard] |= self.has_clients[shard];
+        if !self.has_floors_in_frames(previous) {
+            self.publish_message(&mut state, node, shard, position, witnesses.is_exempt());
+        }
         Some(state)
+    }
+
+    /// The first witness gets the position of the sender's record before both disks have it.
+    pub(super) fn ask_witness_early(&self, previous: &State, node: usize) -> Option<State> {
+        let primary = previous.nodes[node].replicas[SENDER].primary?;
+        let copy = if self.has_defect(Defect::WitnessAskedInParallel) {
+            previous.nodes[node].memory.copies[SENDER]
+        } else {
+            primary.acknowledged.filter(|_| self.has_defect(Defect::BackupAsksWitness))?
+        };
+        let assignment = previous.get_assignment(node, SENDER).filter(|it| it.is_active())?;
+        let mut state = previous.clone();
+        let witness_id = assignment.witnesses.current[0].filter(|_| copy.has_record)?;
+        self.store_at_witness(&mut state, node, witness_id, SENDER, copy.position)?;
+        Some(state)
+    }
+
+    fn store_at_witness(
+        &self,
+        state: &mut State,
+        node: usize,
+        witness_id: NodeId,
+        shard: usize,
+        position: CompactPosition,
+    ) -> Option<()> {
+        let witness = state.find_node(witness_id)?;
+        if self.is_peer_fenced(state, witness, node) || self.is_gone(state, witness) {
+            return None;
+        }
+        self.raise_floor(&mut state.nodes[witness].memory, shard, position);
+        state.nodes[witness].sync_disk();
+        Some(())
+    }
+
+    /// The primary notes its commit, and the sender's message leaves.
+    fn publish_message(
+        &self,
+        state: &mut State,
+        node: usize,
+        shard: usize,
+        position: CompactPosition,
+        has_floor: bool,
+    ) {
+        self.raise_floor(&mut state.nodes[node].memory, shard, position);
+        if shard == SENDER && self.recipient.is_some() && !state.is_appended[RECIPIENT] {
+            let (sender, join_version) = (state.nodes[node].id, state.get_join_version(node));
+            let floor = if has_floor { position } else { CompactPosition::default() };
+            state.frame.get_or_insert(Frame { sender, join_version, floor });
+        }
     }
 
     pub(super) fn release_witness(
@@ -171,7 +232,7 @@ impl RecoveryModel {
     ) -> Option<State> {
         let mut floor = state.nodes[node].replicas[shard].primary?.witnessed;
         let assignment = state.get_assignment(node, shard).filter(|entry| entry.is_active())?;
-        let change_version = assignment.witness_change_version?;
+        let change_version = assignment.witnesses.change_version?;
         if self.has_defect(Defect::WitnessChangeWithoutFloor) {
             floor = CompactPosition::default();
         }
@@ -190,6 +251,7 @@ impl RecoveryModel {
         let is_active = previous.get_assignment(node, SENDER)?.is_active();
         let floor = primary.committed.position.max(primary.epoch_start);
         if !is_active
+            || !self.has_floors_in_frames(previous)
             || floor <= previous.nodes[peer].memory.get_floor(SENDER)
             || floor.epoch == 1 && !primary.committed.has_record
             || self.is_peer_fenced(previous, peer, node)

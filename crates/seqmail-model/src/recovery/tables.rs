@@ -43,6 +43,29 @@ impl SharedTable {
         })
     }
 
+    /// Like `plan_next`, for an earlier release, in which a shard keeps one witness while that is fit.
+    pub fn plan_with_one_witness(
+        &self,
+        reports: &[ControlReport],
+        evicted: Option<NodeId>,
+    ) -> Option<Self> {
+        self.derive_table(encode_value(&("one witness", reports, evicted)), || {
+            let mut next = compute_next_table(self, &Vec::from_iter(reports), evicted)?;
+            for (entry, previous) in next.assignments.iter_mut().zip(&self.assignments) {
+                let is_fit = |id: NodeId| {
+                    next.members.get(&id) == self.members.get(&id) && !entry.complete.contains(&id)
+                };
+                if previous.witnesses.change_version.is_none()
+                    && previous.witnesses.current[0].is_some_and(|id| is_fit(id) && self.is_up(id))
+                {
+                    entry.witnesses = previous.witnesses.clone();
+                }
+                entry.witnesses.current[1] = None;
+            }
+            (Table { version: self.version, ..next.clone() } != **self).then_some(next)
+        })
+    }
+
     fn renumber_versions(&mut self, versions: &[u64]) {
         let renumbered = self.derive_table(encode_value(&("renumber", versions)), || {
             let mut table = Table::clone(self);
@@ -50,7 +73,7 @@ impl SharedTable {
             let fields = [version, &mut recovery.query_version, &mut recovery.fork_version];
             (fields.into_iter())
                 .chain(members.values_mut().map(|member| &mut member.join_version))
-                .chain(assignments.iter_mut().flat_map(|entry| &mut entry.witness_change_version))
+                .chain(assignments.iter_mut().flat_map(|entry| &mut entry.witnesses.change_version))
                 .for_each(|version| *version = renumber_version(*version, versions));
             Some(table)
         });

@@ -20,9 +20,25 @@ fn build_client_model() -> RecoveryModel {
     }
 }
 
-/// The same faults, but only another shard depends on the record.
+/// All disks are intact, and one machine does not return from the power loss.
+fn build_power_loss_model(gone_index: usize) -> RecoveryModel {
+    RecoveryModel {
+        delayed_indexes: vec![],
+        faulty_index: None,
+        has_power_loss: true,
+        gone_index: Some(gone_index),
+        ..build_client_model()
+    }
+}
+
+/// The same faults, but only another shard depends on the record, which no witness has.
 fn build_dependency_model() -> RecoveryModel {
-    RecoveryModel { recipient: Some([2, 3, 1]), has_clients: [false; 2], ..build_client_model() }
+    RecoveryModel {
+        commit_rule: CommitRule::FloorsInFrames,
+        recipient: Some([2, 3, 1]),
+        has_clients: [false; 2],
+        ..build_client_model()
+    }
 }
 
 /// The sender has committed, the actions `before_rollback` follow, and then its primary is evicted
@@ -101,7 +117,8 @@ fn faults_of_the_first_release_are_found() {
     ];
     // Its heartbeats could carry the evidence, but nothing waited for them.
     let heartbeat_index = Some(WITNESS);
-    let model = RecoveryModel { heartbeat_index, ..build_client_model() };
+    let commit_rule = CommitRule::FloorsInFrames;
+    let model = RecoveryModel { heartbeat_index, commit_rule, ..build_client_model() };
     assert_violation(&model, &defects, CLIENT_RESULTS_SURVIVE);
     // The intact primary returns, and gives up the last copy.
     assert_violation(&model, &defects, CLIENT_RESULTS_ARE_STORED);
@@ -125,10 +142,74 @@ fn witness_may_be_away_and_replaced() {
     let model = RecoveryModel { delayed_indexes: vec![PRIMARY, WITNESS], ..build_client_model() };
     let defects = [
         Defect::ConfirmationWithoutWitness,
+        Defect::ConfirmationWithOneWitness,
         Defect::WitnessChangeWithoutFloor,
         Defect::ReleasedWitnessUsed,
     ];
     assert_rules_needed(&model, &defects, CLIENT_RESULTS_SURVIVE);
+}
+
+#[test]
+fn witness_is_replaced_by_a_further_machine_while_commits_continue() {
+    let model = RecoveryModel {
+        node_count: 5,
+        delayed_indexes: vec![PRIMARY, WITNESS],
+        ..build_client_model()
+    };
+    assert_rules_needed(&model, &[Defect::WitnessChangeWithoutFloor], CLIENT_RESULTS_SURVIVE);
+}
+
+#[test]
+fn commits_on_two_machines_are_covered_once_a_third_returns() {
+    let delayed_indexes = vec![PRIMARY, WITNESS];
+    assert_correct(&RecoveryModel { node_count: 3, delayed_indexes, ..build_client_model() });
+}
+
+/// A witness that is ahead of the surviving replica looks exactly like an old disk.
+#[test]
+fn witness_that_is_asked_early_stops_the_shard_after_a_power_loss() {
+    for (defect, gone_index) in
+        [(Defect::WitnessAskedInParallel, PRIMARY), (Defect::BackupAsksWitness, BACKUP)]
+    {
+        assert_violation(&build_power_loss_model(gone_index), &[defect], SHARDS_CONTINUE);
+    }
+}
+
+#[test]
+fn witnessed_commit_needs_no_floor_in_any_frame() {
+    let model = RecoveryModel {
+        commit_rule: CommitRule::Witnessed,
+        defects: vec![Defect::NoFloorsWithInheritedCopy],
+        ..build_dependency_model()
+    };
+    assert_rules_needed(&model, &[Defect::ResponseBeforeWitness], DEPENDENCIES_SURVIVE);
+}
+
+/// The upgrade is the only time at which the witnesses lack a commit that has had an effect.
+#[test]
+fn commit_of_an_earlier_release_needs_floors_only_with_inherited_copies() {
+    let (node, shard) = (PRIMARY, SENDER);
+    let prefix = vec![
+        Action::CopyDisk,
+        Action::Append { node, shard },
+        Action::Replicate { node, shard },
+        Action::Commit { node, shard },
+        handle_message(2),
+        Action::Replicate { node: 2, shard: RECIPIENT },
+        Action::LosePower { synced_node: None },
+        Action::RestoreDisk,
+        Action::Admit { node: 1 },
+        Action::Admit { node: 2 },
+        Action::Admit { node: 3 },
+        Action::Evict { node: PRIMARY },
+    ];
+    let model = RecoveryModel {
+        commit_rule: CommitRule::Upgrade,
+        delayed_indexes: vec![3],
+        prefix,
+        ..build_dependency_model()
+    };
+    assert_rules_needed(&model, &[Defect::NoFloorsWithInheritedCopy], DEPENDENCIES_SURVIVE);
 }
 
 #[test]
@@ -165,13 +246,7 @@ fn two_and_three_machines_recover_from_a_power_loss_and_a_disk_fault() {
 #[test]
 fn four_machines_recover_from_a_power_loss_with_one_gone() {
     for gone_index in [PRIMARY, BACKUP, WITNESS] {
-        let has_fork = assert_correct(&RecoveryModel {
-            delayed_indexes: vec![],
-            faulty_index: None,
-            has_power_loss: true,
-            gone_index: Some(gone_index),
-            ..build_client_model()
-        });
+        let has_fork = assert_correct(&build_power_loss_model(gone_index));
         assert_eq!(has_fork, gone_index != WITNESS);
     }
 }
@@ -188,7 +263,7 @@ fn faulty_disk_may_hold_replicas_of_both_shards() {
     let commit =
         [handle_message(node), Action::Replicate { node, shard }, Action::Commit { node, shard }];
     let before_rollback =
-        [&commit[..], &[Action::Respond { node, shard }], &evict_node(3)].concat();
+        [&commit[..], &[Action::Respond { node, shard, witness: 0 }], &evict_node(3)].concat();
     let model = build_rollback_model([BACKUP, 3, WITNESS], &before_rollback);
     let model = RecoveryModel { has_clients: [false, true], ..model };
     assert_rules_needed(&model, &[Defect::ShardsConfirmedSeparately], SHARDS_CONTINUE);

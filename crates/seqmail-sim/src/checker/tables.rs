@@ -81,7 +81,9 @@ impl TableChecker {
             let [first, second] = entry.complete.map(Some);
             let is_valid = self.is_apart(first, second)
                 && self.is_apart(entry.primary, entry.backup)
-                && [first, second].iter().all(|replica| self.is_apart(*replica, entry.witness))
+                && entry.witnesses.iter_current().all(|witness| {
+                    [first, second].iter().all(|replica| self.is_apart(*replica, Some(witness)))
+                })
                 && entry.primary.is_none_or(|primary| entry.complete.contains(&primary))
                 && entry.primary_epoch.max(entry.complete_epoch) <= entry.epoch
                 // A pair is recorded on the evidence of a record of its own epoch.
@@ -157,13 +159,13 @@ pub(crate) fn describe_nodes(node_ids: &[NodeId]) -> String {
 }
 
 pub(crate) fn describe_assignment(entry: &Assignment) -> String {
-    let [primary, backup, standby, witness] =
-        [entry.primary, entry.backup, entry.standby, entry.witness]
-            .map(|id| id.map_or("none".into(), describe_node));
+    let [primary, backup, standby] = [entry.primary, entry.backup, entry.standby]
+        .map(|id| id.map_or("none".into(), describe_node));
+    let witnesses = describe_nodes(&Vec::from_iter(entry.witnesses.iter_all()));
     let Assignment { epoch, primary_epoch, complete_epoch, floor, .. } = entry;
     format!(
         "{:?} in epoch {}, primary {primary} since {}, backup {backup}, standby {standby}, \
-         witness {witness}, complete {} since {}, floor {}.{}{}{}",
+         witnesses {witnesses}, complete {} since {}, floor {}.{}{}{}",
         entry.get_health(),
         epoch.0,
         primary_epoch.0,

@@ -80,7 +80,7 @@ impl World {
             if assignment.get_health() != ShardHealth::Redundant
                 || assignment.iter_replicas().any(|node_id| self.find_node(node_id).is_none())
                 || (assignment.standby.is_none() && eligible_machines.len() > 2)
-                || assignment.witness.is_some_and(|node_id| self.find_node(node_id).is_none())
+                || assignment.witnesses.iter_all().any(|node_id| self.find_node(node_id).is_none())
             {
                 return Some(format!(
                     "shard {shard} is not redundant: {}",

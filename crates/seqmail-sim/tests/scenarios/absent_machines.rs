@@ -395,8 +395,9 @@ fn replica_with_commits_beyond_a_fork_of_its_own_generation_stops_the_run() {
             world.create_cluster()?;
             let subject = add_subject_beside_client(world);
             world.run_for(seconds(1))?;
-            let copies = [subject.primary, subject.standby].map(|it| (it, world.copy_disk(it)));
-            let replicas = subject.list_replicas();
+            let witness = world.list_witnesses(subject.shard)[0];
+            let copies = [subject.primary, witness].map(|it| (it, world.copy_disk(it)));
+            let replicas = [subject.primary, subject.backup, witness];
             let others: Vec<_> =
                 list_machines(world).filter(|node| !replicas.contains(node)).collect();
             world.inject_all(others.iter().copied().map(Fault::PowerLoss))?;

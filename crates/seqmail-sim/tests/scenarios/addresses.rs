@@ -84,7 +84,7 @@ fn restart_original(world: &mut World) -> Outcome {
 }
 
 fn is_confirmed_voter(world: &World, node: usize) -> bool {
-    world.get_status(node).is_some_and(|status| !status.controller_voters.is_empty())
+    world.get_status(node).is_some_and(|it| it.controller_voters.contains(&it.node_id))
 }
 
 fn assert_joined_copy_supersedes_original(is_same_address: bool) {

@@ -1,6 +1,7 @@
 //! Disks that are corrupt, full, old or empty, power loss, and truncation.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 
 use seqmail_core::id::ShardId;
 use seqmail_sim::{
@@ -38,12 +39,12 @@ fn bit_flip_at_the_start_middle_or_end_of_a_journal_is_repaired_from_the_other_r
         let undetected_count = Cell::new(0);
         assert_scenario(build_five_machines, |world| {
             world.create_cluster()?;
-            // The replicas of the client's shard write after the subject's last record.
+            // The replicas and the witness of the client's shard write after the subject's last record.
             let client_shard = world.get_table().shard_map.get_shard(world.get_client_actor(0));
-            let client_nodes = world.get_replicas(client_shard);
-            let subject = world.add_subject(|nodes| {
-                !nodes[..2].iter().any(|node| client_nodes.contains(&Some(*node)))
-            });
+            let [primary, backup] = world.list_client_nodes();
+            let client_nodes = [primary, backup, world.list_witnesses(client_shard)[0]];
+            let subject = world
+                .add_subject(|nodes| !nodes[..2].iter().any(|node| client_nodes.contains(node)));
             let node = subject.list_replicas()[role];
             let node_id = world.get_node_id(node);
             let mut patterns = Vec::new();
@@ -355,7 +356,7 @@ fn journal_at_its_target_still_drains_full_queues() {
     });
 }
 
-/// Old disks for all three replicas are beyond the guarantee, and no takeover detects them.
+/// Old disks for all three replicas and both witnesses are beyond the guarantee, and no takeover detects them.
 #[test]
 fn pair_that_has_lost_a_message_halts_and_is_reported() {
     // The copies know nothing of the pair, or have its first message.
@@ -371,13 +372,18 @@ fn pair_that_has_lost_a_message_halts_and_is_reported() {
             let leader = world.find_leader().unwrap();
             let mut excluded = list_partners(world, leader);
             excluded.extend(client_nodes);
-            let recipient = world.add_subject_apart(&excluded);
+            let list_holders = |world: &World, shard| {
+                let replicas = world.get_replicas(shard).into_iter().flatten();
+                BTreeSet::from_iter(replicas.chain(world.list_witnesses(shard)))
+            };
+            let recipient = world.add_subject_where(|world, shard| {
+                list_holders(world, shard).iter().all(|node| !excluded.contains(node))
+            });
+            let replicas = Vec::from_iter(list_holders(world, recipient.shard));
             let mut copies = Vec::new();
             for count in 0..2 {
                 if count == copied_count {
-                    copies.extend(
-                        recipient.list_replicas().map(|node| (node, world.copy_disk(node))),
-                    );
+                    copies.extend(replicas.iter().map(|&node| (node, world.copy_disk(node))));
                 }
                 world.send_and_wait(0, &[sender.actor, recipient.actor])?;
                 world.run_for(seconds(2))?;
@@ -386,8 +392,7 @@ fn pair_that_has_lost_a_message_halts_and_is_reported() {
                 world.inject(Fault::PowerLoss(node))?;
                 world.restore_disk(node, copy);
             }
-            // Any of their partners would show that all three replicas are old.
-            let replicas = recipient.list_replicas();
+            // Any of their partners would show that all these disks are old.
             let others = (0..40).filter(|node| *node != leader && !replicas.contains(node));
             let epoch = world.get_assignment(recipient.shard).epoch;
             world.inject(world.build_block(&others.collect::<Vec<_>>(), &replicas))?;

@@ -32,3 +32,4 @@ mod standbys;
 mod steps;
 mod support;
 mod timer_throttle;
+mod witnesses;

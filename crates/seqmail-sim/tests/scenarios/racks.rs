@@ -93,7 +93,9 @@ fn are_roles_separated(table: &Table) -> bool {
         entry.get_health() == ShardHealth::Redundant
             && domains.get_separation(entry.complete[0], [entry.complete[1]])
                 == Separation::Independent
-            && [entry.standby, entry.witness].iter().all(|role| role.is_some_and(is_independent))
+            && entry.standby.is_some_and(is_independent)
+            && entry.witnesses.has_current()
+            && entry.witnesses.iter_all().all(is_independent)
     })
 }
 
@@ -117,8 +119,8 @@ fn cluster_converges_to_new_labels_without_giving_up_a_copy() {
                     return false;
                 }
                 for entry in &table.assignments {
-                    let mut holders = entry.complete.into_iter().chain(entry.witness);
-                    assert!(entry.witness.is_some() && holders.all(|id| table.is_up(id)));
+                    let mut holders = entry.complete.into_iter().chain(entry.witnesses.iter_all());
+                    assert!(entry.witnesses.has_current() && holders.all(|id| table.is_up(id)));
                 }
                 are_roles_separated(table)
                     && table.compute_failure_tolerance().critical_racks.is_empty()

@@ -50,6 +50,10 @@ impl Subject {
 pub trait Script {
     /// Adds an actor to the first shard whose (primary, backup, standby) `is_suitable`.
     fn add_subject(&mut self, is_suitable: impl Fn([usize; 3]) -> bool) -> Subject;
+    /// Adds an actor to the first shard that `is_suitable`.
+    fn add_subject_where(&mut self, is_suitable: impl Fn(&World, ShardId) -> bool) -> Subject;
+    /// Returns the shard's current witnesses, the preferred one first.
+    fn list_witnesses(&self, shard: ShardId) -> Vec<usize>;
     /// Adds an actor whose replicas avoid `excluded`.
     fn add_subject_apart(&mut self, excluded: &[usize]) -> Subject;
     /// Adds an actor whose primary and backup take no part in the commits of client 0's sends.
@@ -83,12 +87,21 @@ pub trait Script {
 
 impl Script for World {
     fn add_subject(&mut self, is_suitable: impl Fn([usize; 3]) -> bool) -> Subject {
-        let shards = self.get_table().iter_assignments().map(|(shard, _)| shard);
-        let mut placed = shards.map(|shard| (shard, self.get_replicas(shard).map(Option::unwrap)));
-        let (shard, [primary, backup, standby]) =
-            placed.find(|(_, nodes)| is_suitable(*nodes)).expect("a shard is suitable");
-        drop(placed);
+        self.add_subject_where(|world, shard| {
+            is_suitable(world.get_replicas(shard).map(Option::unwrap))
+        })
+    }
+
+    fn add_subject_where(&mut self, is_suitable: impl Fn(&World, ShardId) -> bool) -> Subject {
+        let mut shards = (0..self.get_table().shard_map.shard_count).map(ShardId);
+        let shard = shards.find(|shard| is_suitable(self, *shard)).expect("a shard is suitable");
+        let [primary, backup, standby] = self.get_replicas(shard).map(Option::unwrap);
         Subject { actor: self.add_actor(shard), shard, primary, backup, standby }
+    }
+
+    fn list_witnesses(&self, shard: ShardId) -> Vec<usize> {
+        let node_ids = self.get_assignment(shard).witnesses.iter_current();
+        node_ids.filter_map(|node_id| self.find_node(node_id)).collect()
     }
 
     fn add_subject_apart(&mut self, excluded: &[usize]) -> Subject {

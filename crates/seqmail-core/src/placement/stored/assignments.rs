@@ -4,7 +4,7 @@ use serde::Deserialize;
 
 use super::recovery::ForkVersion3;
 use crate::id::{Epoch, NodeId, Position};
-use crate::placement::Assignment;
+use crate::placement::{Assignment, Witnesses};
 
 #[derive(Deserialize)]
 pub(super) struct AssignmentVersion3 {
@@ -59,8 +59,10 @@ impl From<AssignmentVersion3> for Assignment {
             is_halted: entry.is_halted,
             home: entry.home,
             load_home: entry.load_home,
-            witness: entry.witness,
-            witness_change_version: entry.witness_change_version,
+            witnesses: Witnesses {
+                change_version: entry.witness_change_version,
+                ..Witnesses::new([entry.witness, None])
+            },
             unconfirmed_position: entry.unconfirmed_position,
             forks: entry.forks.into_iter().map(Into::into).collect(),
         }

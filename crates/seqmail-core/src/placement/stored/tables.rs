@@ -103,6 +103,7 @@ impl From<DeltaVersion3> for TableDelta {
             members: convert_member_changes(delta.members),
             controllers: delta.controllers,
             assignments: convert_entries(delta.assignments),
+            witnesses: Vec::new(),
             graphs: delta.graphs,
             run: delta.run.map(Into::into),
             limits: None,

@@ -1,0 +1,32 @@
+//! Connects both sides of the witness protocol to the node's replicas, journal and links.
+
+use super::Node;
+use crate::format::peer::{EvidenceMessage, PeerMessage};
+use crate::id::NodeId;
+use crate::replication::FloorList;
+
+impl Node {
+    /// Call after the shards have advanced.
+    pub(super) fn flush_witnesses(&mut self) {
+        let Self { now, evidence, witness_requests, storage, links, .. } = self;
+        let may_wait = self.schedule.is_batching();
+        let write_at = evidence.answer_witness_requests(*now, may_wait, storage, links);
+        self.deadline = self.deadline.min(write_at);
+        let table = self.tables.table.as_ref().filter(|_| self.is_joined);
+        let Some(table) = table.filter(|_| !witness_requests.is_idle()) else { return };
+        let unreplicated = (self.shards.iter_present().filter(|_| may_wait))
+            .filter_map(|local| Some((local.id, local.replica.get_unreplicated_since()?)));
+        let release_at = witness_requests.release_positions(*now, unreplicated);
+        for (witness, floors) in witness_requests.poll_requests(*now, table) {
+            links.send(witness, PeerMessage::Evidence(EvidenceMessage::StoreFloors(floors)));
+        }
+        self.deadline = self.deadline.min(release_at).min(witness_requests.get_deadline(*now));
+    }
+
+    pub(super) fn handle_floors_stored(&mut self, witness: NodeId, floors: FloorList) {
+        self.witness_requests.handle_answer(self.now, witness, &floors);
+        for (shard, position) in floors {
+            self.update_replica(shard, |replica| replica.handle_floor_stored(witness, position));
+        }
+    }
+}
