@@ -108,8 +108,9 @@ class Ticker:
         self.duration = 0.0
         self.start_times: list[float] = []
 
-    def handle(self, context: Context, sender: Any, duration: float) -> None:
-        self.duration = duration
+    def handle(self, context: Context, sender: Any, durations: tuple[float, float]) -> None:
+        sleep_duration, self.duration = durations
+        time.sleep(sleep_duration)
         context.set_timer(0, 0.01)
 
     def handle_timer(self, context: Context, timer: int) -> None:
@@ -119,18 +120,23 @@ class Ticker:
         context.set_timer(0, 0.01)
 
 
-def test_wait_for_the_lock_does_not_queue_a_quick_actor_behind_the_slow_ones(node: Node) -> None:
+# After a sleep, each slow actor has a thread of its own, on which it waits for the lock.
+@pytest.mark.parametrize("sleep_duration", [0.0, 0.5])
+def test_wait_for_the_lock_does_not_queue_a_quick_actor_behind_the_slow_ones(
+    node: Node, sleep_duration: float
+) -> None:
     client, slow_count, slow_duration = node.cluster.connect(), 20, 0.05
     queue_duration, keys = slow_count * slow_duration, [node.find_key(Ticker)]
     while len(keys) <= slow_count:
         keys.append(node.find_key(Ticker, keys[-1] + 1))
     quick_key, *slow_keys = keys
-    for send in [client.start_send(Address(Ticker, key), slow_duration) for key in slow_keys]:
+    durations = (sleep_duration, slow_duration)
+    for send in [client.start_send(Address(Ticker, key), durations) for key in slow_keys]:
         send.wait()
     node.cluster.wait_until(
         lambda: all(ticker and ticker.start_times for ticker in client.read_many(Ticker, slow_keys))
     )
-    client.send(Address(Ticker, quick_key), 0.0)
+    client.send(Address(Ticker, quick_key), (0.0, 0.0))
 
     def has_bypassed_whole_queue() -> bool:
         ticker = client.read(Address(Ticker, quick_key))

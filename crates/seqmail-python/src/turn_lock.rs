@@ -156,6 +156,7 @@ fn acquire_lock(worker: &Arc<Worker>, may_overtake: bool) {
     let start_time = Instant::now();
     state.waiters.push_back((worker.clone(), start_time));
     drop(state);
+    seqmail::begin_lock_wait();
     wait_for_lock(worker);
     seqmail::record_lock_wait(start_time.elapsed());
 }

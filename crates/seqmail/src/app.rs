@@ -191,7 +191,8 @@ impl App {
 
     /// Declares that handlers share one lock while they compute, such as Python's. A node then runs
     /// turns on as few threads as it can, and never on the thread that does its I/O. Report each wait for
-    /// the lock with [`crate::record_lock_wait`], or the waiting actor counts as slow.
+    /// the lock with [`crate::begin_lock_wait`] and [`crate::record_lock_wait`], or the waiting actor
+    /// counts as slow.
     #[must_use]
     pub fn declare_global_lock(mut self) -> Self {
         self.has_global_lock = true;

@@ -75,7 +75,7 @@ pub use data_directory::{
 pub use dynamic::{ActorLoader, DynamicActor, DynamicTurn};
 pub use export::{ExportedTable, TableKind};
 pub use group::{AddressError, GroupInfo};
-pub use node::lock_wait::record_lock_wait;
+pub use node::lock_wait::{begin_lock_wait, record_lock_wait};
 pub use node::{Node, NodeError, NodeOptions, TurnCheck};
 pub use query::{DiskSpace, Usage};
 pub use random::Random;

@@ -47,6 +47,8 @@ pub(super) struct WorkerMonitor {
     /// Odd during a slice or a slow turn. Changes only while the state is locked.
     slice_number: AtomicU64,
     should_yield: AtomicBool,
+    /// Set only in turns outside the loop.
+    pub is_waiting_for_lock: Arc<AtomicBool>,
     /// Of the thread that has the index now.
     stat_path: Mutex<PathBuf>,
 }
@@ -157,6 +159,12 @@ fn check_worker(runtime: &Arc<Runtime>, index: usize, sample: &mut Sample) -> Re
         return Ok(());
     }
     if slice_number.is_multiple_of(2) || sample.period_count == OVERDUE_PERIOD_COUNT {
+        return Ok(());
+    }
+    // The wait would pass for blocking. Blocked turns all get threads, and would then keep each other
+    // waiting for good. So the turn is sampled a whole period after it has got the lock.
+    if sample.period_count == 0 && monitor.is_waiting_for_lock.load(Relaxed) {
+        *sample = Sample::default();
         return Ok(());
     }
     sample.period_count += 1;

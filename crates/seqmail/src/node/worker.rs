@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use seqmail_core::id::ActorId;
 use seqmail_core::turn::TurnBatch;
 
-use super::lock_wait::get_total_lock_wait;
+use super::lock_wait::{get_total_lock_wait, publish_lock_waits};
 use super::runtime::{Runtime, StateGuard, Stopped};
 use super::scheduler::{SLICE_DURATION, Task};
 use super::turn_markers::{Marker, SignalScope};
@@ -221,7 +221,7 @@ impl<'a> Worker<'a> {
         self.monitor.begin_slice(self.runtime, &mut state);
         drop(state);
         let (start_time, earlier_lock_wait) = (Instant::now(), get_total_lock_wait());
-        self.run_batch(&mut batch);
+        publish_lock_waits(&self.monitor.is_waiting_for_lock, || self.run_batch(&mut batch));
         let duration = start_time.elapsed();
         let own_duration = duration.saturating_sub(get_total_lock_wait() - earlier_lock_wait);
         state = self.runtime.lock_state()?;
