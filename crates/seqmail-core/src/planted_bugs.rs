@@ -100,6 +100,8 @@ pub enum PlantedBug {
     RestartedReplicaContinuesAlone,
     /// A pair that is used again repeats the numbers of its earlier life.
     ReusedPairStartsAtOne,
+    /// A spill puts a step actor's later votes before its earlier ones.
+    SpillReversesPlanes,
     /// A vote that arrives after its step is not discarded.
     StaleVoteTaken,
     /// A standby gets a delta before its end has committed.
@@ -108,6 +110,8 @@ pub enum PlantedBug {
     StepSurvivesFreeze,
     /// A standby's delta or a journal checkpoint omits an outbox chunk that is not released.
     TransferOmitsUnreleasedChunk,
+    /// A vote without a position goes to the mailbox, before its pair's votes in the planes.
+    VoteOvertakesPlanes,
     /// No cycle of waits makes a queue of votes grow.
     VotesAheadDeadlock,
     /// A step's votes are in the order of set_voters.

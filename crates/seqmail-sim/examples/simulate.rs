@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use rayon::prelude::*;
+use seqmail_core::metrics::Work;
 use seqmail_sim::{
     SeedReport, Totals, run_checkpoint_seed, run_history_seed, run_long_form_seed, run_rack_seed,
     run_seed, run_step_model_seed, run_step_seed,
@@ -123,13 +124,15 @@ fn print_summary(reports: &[SeedReport]) {
     let digest = reports.iter().fold(0, |digest, report| digest ^ report.totals.digest);
     println!(
         "{} of {} seeds passed: {} simulated seconds, {} faults, {} tables, {} deliveries, \
-         {} checkpoints, digest {digest:016x}",
+         {} in rows, {} steps from planes, {} checkpoints, digest {digest:016x}",
         reports.iter().filter(|report| report.result.is_ok()).count(),
         reports.len(),
         sum(|totals| totals.simulated_time.as_millis() as u64) / 1000,
         sum(|totals| totals.fault_count as u64),
         sum(|totals| totals.table_version),
         sum(|totals| totals.delivery_count as u64),
+        sum(|totals| totals.work_counts[Work::RowDelivery]),
+        sum(|totals| totals.work_counts[Work::PlaneStep]),
         sum(|totals| totals.checkpoint_count as u64),
     );
 }

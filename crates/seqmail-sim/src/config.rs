@@ -49,6 +49,8 @@ pub struct ProcessConfig {
     pub max_turn_time: Duration,
     /// The share of the turns that a node tries to start under a loan of their shard.
     pub loan_probability: f64,
+    /// The share of a node's polls in which it spills every actor's inputs.
+    pub spill_probability: f64,
 }
 
 #[derive(Clone, Debug)]
@@ -107,6 +109,7 @@ impl WorldConfig {
                 worker_count: 2,
                 max_turn_time: micros(100),
                 loan_probability: 0.0,
+                spill_probability: 0.0,
             },
             workload: WorkloadConfig {
                 actor_count: 24,
@@ -163,6 +166,7 @@ impl WorldConfig {
                     rng.draw_duration(micros(10), millis(10))
                 },
                 loan_probability: [0.0, 0.0, 0.3, 1.0][rng.usize(..4)],
+                spill_probability: [0.0, 0.0, 0.005, 0.1][seed as usize % 4],
             },
             workload: WorkloadConfig {
                 actor_count: rng.draw_scaled(2, 100) as u64,

@@ -6,6 +6,7 @@ use seqmail_core::config::{NodeConfig, Timeouts};
 use seqmail_core::format::crash::Crash;
 use seqmail_core::id::{ActorId, Incarnation};
 use seqmail_core::io::{NetworkCommand, NetworkEvent};
+use seqmail_core::metrics::WorkCounts;
 use seqmail_core::node::{Node, Output, RecoveryError};
 use seqmail_core::time::{Instant, Now, WallTime};
 use seqmail_core::turn::TurnBatch;
@@ -44,6 +45,7 @@ pub(crate) struct NodeProcess {
     pub handler_crash_count: usize,
     /// What the real driver keeps in its turn markers.
     stored_crashes: Vec<Crash>,
+    ended_work_counts: WorkCounts,
     run: Option<Run>,
 }
 
@@ -93,6 +95,7 @@ impl NodeProcess {
             crashing_actor: None,
             handler_crash_count: 0,
             stored_crashes: Vec::new(),
+            ended_work_counts: WorkCounts::default(),
             run: None,
         }
     }
@@ -104,6 +107,13 @@ impl NodeProcess {
     /// A node of an earlier creation counts as down, as it does for a client.
     pub fn get_node(&self) -> Option<&Node> {
         self.run.as_ref().filter(|run| !run.is_leftover).map(|run| &run.node)
+    }
+
+    /// Returns the totals of all its runs.
+    pub fn get_work_counts(&self) -> WorkCounts {
+        let mut counts = self.ended_work_counts;
+        self.run.iter().for_each(|run| counts += run.node.get_work_counts());
+        counts
     }
 
     /// Starts or crashes the process, unless it is in `state` already.
@@ -119,6 +129,7 @@ impl NodeProcess {
         let _span = self.enter_span(scheduler.get_time());
         tracing::info!("is now {state:?}");
         network.set_host_state(scheduler, self.host, state);
+        self.ended_work_counts = self.get_work_counts();
         self.run = None;
         workload.lock().history.record_disk_content(self.machine_index, self.disk.crash(rng));
         if state == HostState::Running { self.start(environment) } else { Ok(()) }
@@ -157,6 +168,10 @@ impl NodeProcess {
             self.handler_crash_count += 1;
             self.set_state(HostState::Stopped, environment)?;
             return self.set_state(HostState::Running, environment);
+        }
+        let spill_probability = environment.config.process.spill_probability;
+        if spill_probability > 0.0 && environment.rng.draw_bool(spill_probability) {
+            run.node.spill_inputs();
         }
         run.node.flush();
         let cleared_crashes = run.node.take_cleared_crashes();

@@ -1,6 +1,7 @@
 //! Random faults, and exact replay.
 
 use rayon::prelude::*;
+use seqmail_core::metrics::{Work, WorkCounts};
 use seqmail_sim::{
     Fault, Property, SeedReport, Violation, World, WorldConfig, run_history_seed,
     run_long_form_seed, run_rack_seed, run_scenario, run_seed, run_step_model_seed, run_step_seed,
@@ -8,7 +9,8 @@ use seqmail_sim::{
 
 #[test]
 fn a_thousand_seeds_keep_every_promise() {
-    assert_seeds_pass(1000, run_seed);
+    let counts = assert_seeds_pass(1000, run_seed);
+    assert!(counts[Work::RowDelivery] > 100_000, "{counts:?}");
 }
 
 #[test]
@@ -18,7 +20,8 @@ fn step_actors_that_return_early_votes_keep_every_promise() {
 
 #[test]
 fn step_models_finish_with_the_values_of_their_reference() {
-    assert_seeds_pass(600, run_step_model_seed);
+    let counts = assert_seeds_pass(600, run_step_model_seed);
+    assert!(counts[Work::PlaneStep] > 1000, "{counts:?}");
 }
 
 #[test]
@@ -62,10 +65,15 @@ fn a_panic_is_reported_with_its_seed() {
     assert!(report.to_string().ends_with("Panic: an invariant is broken"), "{report}");
 }
 
-fn assert_seeds_pass(seed_count: u64, run: fn(u64) -> SeedReport) {
-    let failures = (0..seed_count).par_bridge().map(run).filter(|report| report.result.is_err());
+/// Returns the work of all seeds.
+fn assert_seeds_pass(seed_count: u64, run: fn(u64) -> SeedReport) -> WorkCounts {
+    let reports: Vec<_> = (0..seed_count).par_bridge().map(run).collect();
+    let failures = reports.iter().filter(|report| report.result.is_err());
     let failures: Vec<_> = failures.map(|report| report.to_string()).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+    let mut counts = WorkCounts::default();
+    reports.iter().for_each(|report| counts += report.totals.work_counts);
+    counts
 }
 
 /// No protocol survives this, so the checkers must report it.

@@ -166,11 +166,7 @@ impl SectionLayout {
     }
 }
 
-impl<'a> MessageOffsets<'a> {
-    pub fn as_slice(self) -> &'a [[u8; OFFSET_BYTES]] {
-        self.offsets
-    }
-
+impl MessageOffsets<'_> {
     /// Returns the message's offset in the body. No message is at the offset of an unknown index.
     #[inline(always)]
     pub fn get_offset(self, index: u32) -> u32 {

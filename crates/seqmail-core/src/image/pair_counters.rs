@@ -340,16 +340,14 @@ impl InboundPairs {
     }
 
     /// If `sequence` is `sender`'s next one, counts it as pending, and returns the pair's index and
-    /// its pending count. Any `hint` is correct, and the pair's index is fast.
+    /// its pending count.
     #[inline(always)]
     pub fn accept_if_next(
         &mut self,
-        hint: u32,
         sender: ActorId,
         sequence: SequenceNumber,
     ) -> Option<(u32, u32)> {
-        let hint = hint as usize;
-        let index = if self.has_peer_at(hint, sender) { hint } else { self.find_index(sender)? };
+        let index = self.find_index(sender)?;
         let pending_count = self.get_pending_count(index);
         (self.classify_arrival(index, sequence) == Arrival::Next)
             .then(|| (index as u32, pending_count + 1))

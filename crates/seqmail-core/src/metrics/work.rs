@@ -43,6 +43,10 @@ define_work! {
     SentDelivery: "sent_deliveries",
     /// A sent delivery that its frame names through an installed route, and does not list.
     RoutedDelivery: "routed_deliveries",
+    /// A received delivery whose message was copied to its recipient's row of the input table.
+    RowDelivery: "row_deliveries",
+    /// A step whose votes were in a plane, so that it did not search a mailbox.
+    PlaneStep: "plane_steps",
     ReceivedFrame: "received_frames",
     ReceivedFloorByte: "received_floor_bytes",
     ReceivedLaneAck: "received_lane_acks",

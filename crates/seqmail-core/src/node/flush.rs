@@ -219,6 +219,7 @@ impl Node {
             Box::new(host)
         });
         host.set_window_budget(self.window_budget);
+        self.meter.work_counts += mem::take(&mut host.work_counts);
         let (outbox, links) = (&mut self.outbox, &mut self.links);
         host.publish_committed_output(now, commit_index, log, &table.shard_map, outbox, links);
     }

@@ -13,6 +13,7 @@ use super::turn_summary::TurnSummary;
 use crate::config::Limits;
 use crate::format::peer::{PeerMessage, ReplicationMessage};
 use crate::id::{ActorId, Epoch, NodeId, Position, ShardId};
+use crate::shard::ShardHost;
 use crate::time::Now;
 use crate::turn::{Admission, TurnBatch};
 
@@ -108,6 +109,11 @@ impl Node {
         for (actor, duration) in loan.durations {
             self.record_turn_duration(actor, duration);
         }
+    }
+
+    /// Returns every actor to the general path for a while, which changes no result. For tests.
+    pub fn spill_inputs(&mut self) {
+        self.shards.update_hosts(ShardHost::spill_inputs);
     }
 
     /// Recalls every shard, so that a handler that runs long delays no other actor.

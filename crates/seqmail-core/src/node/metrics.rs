@@ -72,6 +72,13 @@ impl Node {
         }
     }
 
+    pub fn get_work_counts(&self) -> WorkCounts {
+        let mut work_counts = self.meter.work_counts;
+        work_counts += self.schedule.counts;
+        work_counts += self.outbox.get_work_counts();
+        work_counts
+    }
+
     /// Visits every actor.
     pub(super) fn get_metrics(&self) -> NodeMetrics {
         let (meter, now) = (&self.meter, self.now);
@@ -84,9 +91,7 @@ impl Node {
         });
         let counters = meter.counters.clone();
         let (uptime, delays) = (now - meter.started_at, self.list_delays());
-        let mut work_counts = meter.work_counts;
-        work_counts += self.schedule.counts;
-        work_counts += self.outbox.get_work_counts();
+        let work_counts = self.get_work_counts();
         NodeMetrics { uptime, counters, work_counts, slow_turns, missing_votes, delays }
     }
 }

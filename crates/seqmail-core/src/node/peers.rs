@@ -264,15 +264,30 @@ impl Node {
     ) -> Result<(), DecodeError> {
         let now = self.now;
         self.schedule.handle_data(now, peer);
-        let data = data.to_bytes();
+        let mut retained = None;
         visit_sections(&data, |section| {
             self.received_count += u64::from(section.delivery_count);
-            let body = data.clone();
-            self.shards.update_host(section.shard, move |host, _| {
-                if host.is_lane_open(peer, section.lane_id) {
-                    host.receive_section(now, peer, table_version, section, body);
-                }
-            });
+            let mut retain = || retained.get_or_insert_with(|| data.to_bytes()).clone();
+            if self.shards.is_lent(section.shard) {
+                let body = retain();
+                self.shards.update_host(section.shard, move |host, log| {
+                    if host.is_lane_open(peer, section.lane_id) {
+                        host.receive_section(
+                            now,
+                            peer,
+                            table_version,
+                            section,
+                            &body,
+                            || body.clone(),
+                            log,
+                        );
+                    }
+                });
+            } else if let Some((host, log)) = self.shards.get_host(section.shard)
+                && host.is_lane_open(peer, section.lane_id)
+            {
+                host.receive_section(now, peer, table_version, section, &data, retain, log);
+            }
         })
     }
 }

@@ -1,15 +1,15 @@
-//! Received sections. They are set aside unread, and decoded just before the shard's turns, so each
-//! actor is loaded into the cache once for many frames.
+//! Received sections. Each is decoded and staged at once, and accepted just before the shard's turns.
 
 use std::mem;
 
 use bytes::Bytes;
 
 use super::ShardHost;
-use super::delivery_batch::{DeliveryBatch, StagedDelivery};
+use super::delivery::MAX_PASS_COST;
 use super::inbox::{LaneSection, Origin, Section};
 use super::mailbox::SectionKey;
 use super::routes::{InstalledRoutes, Target};
+use super::staging::Delivery;
 use crate::format::DecodeError;
 use crate::format::codec::Reader;
 use crate::format::data::{DataSection, RunForm, RunHeader, SectionLayout, read_delivery};
@@ -17,33 +17,29 @@ use crate::format::message::Message;
 use crate::format::tag::{DeliveryKind, TagCodec};
 use crate::id::NodeId;
 use crate::image::ShardLog;
-use crate::prefetch::{prefetch, prefetch_all};
+use crate::prefetch::prefetch_all;
 use crate::time::Instant;
 
-/// A pass takes no further section after this many deliveries, since the node sends no heartbeat meanwhile.
-const MAX_PASS_COST: usize = 1 << 17;
 /// Creating an actor takes about as long as this many deliveries.
 const NEW_ACTOR_COST: usize = 16;
 
 /// Sections whose deliveries are not in a mailbox yet.
 #[derive(Default)]
 pub(super) struct Arrivals {
-    sections: Vec<ArrivedSection>,
+    /// Sections that wait unread, because they or earlier ones create actors, which only a pass does.
+    sections: Vec<(ArrivedSection, Bytes)>,
     /// The node has stopped waiting for more.
     pub is_released: bool,
     /// A pass has left released sections for after the next flush.
     is_interrupted: bool,
-    batch: DeliveryBatch,
+    deliveries: Vec<Delivery>,
     routes: InstalledRoutes,
 }
 
-pub(super) struct ArrivedSection {
-    /// Holds one reference until it is delivered.
-    pub key: SectionKey,
-    /// The references that its deliveries have added, and that the inbox does not count yet.
-    pub added_count: u32,
-    pub body: Bytes,
-    pub lane: LaneSection,
+struct ArrivedSection {
+    /// Holds one reference until it is accepted.
+    key: SectionKey,
+    lane: LaneSection,
     table_version: u64,
     layout: SectionLayout,
     delivery_count: u32,
@@ -53,6 +49,7 @@ enum SectionError {
     Malformed(DecodeError),
     /// The sender must send the section again: its table is old, or its route is forgotten.
     Outdated,
+    NewActor,
 }
 
 impl From<DecodeError> for SectionError {
@@ -63,7 +60,7 @@ impl From<DecodeError> for SectionError {
 
 impl Arrivals {
     pub fn get_length(&self) -> usize {
-        self.sections.iter().map(|section| section.delivery_count as usize).sum()
+        self.sections.iter().map(|(section, _)| section.delivery_count as usize).sum()
     }
 
     pub fn remove_unused_routes(&mut self) {
@@ -72,33 +69,33 @@ impl Arrivals {
 }
 
 impl ShardHost {
-    /// Takes a section of an open lane from a peer whose table has `table_version`.
+    /// Takes a section of an open lane from a peer whose table has `table_version`. `retain` returns `body`.
+    #[expect(clippy::too_many_arguments)]
     pub fn receive_section(
         &mut self,
         now: Instant,
         peer: NodeId,
         table_version: u64,
         section: DataSection,
-        body: Bytes,
+        body: &[u8],
+        mut retain: impl FnMut() -> Bytes,
+        log: &mut ShardLog,
     ) {
         let DataSection { delivery_count, cost, layout, .. } = section;
         let lane = self.inbox.extend_lane(peer, cost as usize);
-        // The body moves there after the delivery.
         let (bytes, origin) = (Bytes::new(), Origin::Lane(lane));
         let section = Section { bytes, reference_count: 1, origin, received_at: now };
-        self.arrivals.sections.push(ArrivedSection {
-            key: self.inbox.sections.insert(section) as SectionKey,
-            added_count: 0,
-            body,
-            lane,
-            table_version,
-            layout,
-            delivery_count,
-        });
+        let key = self.inbox.sections.insert(section) as SectionKey;
+        let section = ArrivedSection { key, lane, table_version, layout, delivery_count };
+        if !self.arrivals.sections.is_empty()
+            || !self.stage_section(&section, body, &mut retain, false, log)
+        {
+            self.arrivals.sections.push((section, retain()));
+        }
     }
 
     pub fn release_arrivals(&mut self) {
-        self.arrivals.is_released = !self.arrivals.sections.is_empty();
+        self.arrivals.is_released = !self.arrivals.sections.is_empty() || !self.staging.is_empty();
         if self.inbox.is_congested() {
             self.scheduler.wake_unrecorded(Instant::NEVER, &mut self.runtimes);
         }
@@ -120,43 +117,52 @@ impl ShardHost {
 
     #[inline(never)]
     fn deliver_sections(&mut self, pass_cost: &mut usize, log: &mut ShardLog) {
-        let queued_count = self.scheduler.get_ready_count();
-        let mut arrivals = mem::take(&mut self.arrivals);
-        let Arrivals { sections, batch, routes, .. } = &mut arrivals;
-        let mut index = 0;
-        while index < sections.len() && *pass_cost < MAX_PASS_COST {
-            if let Some(ArrivedSection { layout, body, .. }) = sections.get(index + 2) {
-                prefetch(layout.get_runs(body));
-                prefetch(layout.get_offsets(body).as_slice());
-            }
-            let (lane, actor_count) = (sections[index].lane, self.runtimes.len());
-            // A lane that has closed sends its sections again, and may have lost an earlier one.
-            if self.inbox.is_awaiting_ack(lane) {
-                match self.stage_section(&sections[index], index as u32, batch, routes, log) {
-                    Ok(()) => {}
-                    Err(SectionError::Outdated) => self.rewind_lane(lane.peer, Vec::new()),
-                    Err(SectionError::Malformed(error)) => self.reject_lane(lane.peer, error),
-                }
-            }
-            *pass_cost += sections[index].delivery_count as usize
+        let mut sections = mem::take(&mut self.arrivals.sections);
+        let (mut index, mut staging_cost) = (0, *pass_cost);
+        while let Some((section, body)) = sections.get(index)
+            && staging_cost < MAX_PASS_COST
+        {
+            let actor_count = self.runtimes.len();
+            self.stage_section(section, body, || body.clone(), true, log);
+            staging_cost += section.delivery_count as usize
                 + NEW_ACTOR_COST * (self.runtimes.len() - actor_count);
             index += 1;
-            if batch.is_full() || index == sections.len() || *pass_cost >= MAX_PASS_COST {
-                self.deliver_batch(batch.sort(self.runtimes.len()), sections, log);
-                batch.clear();
-            }
         }
-        for section in sections.drain(..index) {
-            let stored = &mut self.inbox.sections[section.key as usize];
-            stored.bytes = section.body;
-            stored.reference_count += section.added_count;
-            self.inbox.release_section(section.key);
+        sections.drain(..index);
+        let has_staged = self.accept_staged_deliveries(pass_cost, log);
+        *pass_cost = staging_cost.max(*pass_cost);
+        self.arrivals.is_interrupted = has_staged || !sections.is_empty();
+        (self.arrivals.sections, self.arrivals.is_released) = (sections, false);
+    }
+
+    /// Returns false, and stages nothing, if the section has a new actor and `may_create` is not set.
+    fn stage_section(
+        &mut self,
+        section: &ArrivedSection,
+        body: &[u8],
+        retain: impl FnOnce() -> Bytes,
+        may_create: bool,
+        log: &mut ShardLog,
+    ) -> bool {
+        let (lane, mut arrivals) = (section.lane, mem::take(&mut self.arrivals));
+        arrivals.deliveries.clear();
+        let mut result = match self.inbox.is_awaiting_ack(lane) {
+            true => self.decode_section(section, body, &mut arrivals, may_create, log),
+            false => Ok(()),
+        };
+        if !matches!(result, Err(SectionError::NewActor)) {
+            let scattered =
+                self.scatter_messages(section.key, lane, &arrivals.deliveries, body, retain);
+            result = result.and(scattered.map_err(SectionError::Malformed));
         }
-        let is_interrupted = !sections.is_empty();
-        self.arrivals = Arrivals { is_released: false, is_interrupted, ..arrivals };
-        self.renumber_parked_messages(log);
-        self.retire_sections(log);
-        self.scheduler.sort_ready_actors(queued_count);
+        self.arrivals = arrivals;
+        match result {
+            Ok(()) => {}
+            Err(SectionError::NewActor) => return false,
+            Err(SectionError::Outdated) => self.rewind_lane(lane.peer, Vec::new()),
+            Err(SectionError::Malformed(error)) => self.reject_lane(lane.peer, error),
+        }
+        true
     }
 
     pub(super) fn reject_lane(&mut self, peer: NodeId, error: DecodeError) {
@@ -165,13 +171,13 @@ impl ShardHost {
         }
     }
 
-    /// Adds the deliveries of the pass's section `index` to `batch`, up to the first error.
-    fn stage_section(
+    /// Adds the section's deliveries to `deliveries`, up to the first error.
+    fn decode_section(
         &mut self,
-        ArrivedSection { lane, table_version, body, layout, .. }: &ArrivedSection,
-        index: u32,
-        batch: &mut DeliveryBatch,
-        routes: &mut InstalledRoutes,
+        ArrivedSection { lane, table_version, layout, .. }: &ArrivedSection,
+        body: &[u8],
+        Arrivals { deliveries, routes, .. }: &mut Arrivals,
+        may_create: bool,
         log: &mut ShardLog,
     ) -> Result<(), SectionError> {
         if *table_version < self.reclamation.min_table_version {
@@ -180,41 +186,45 @@ impl ShardHost {
         let (mut reader, offsets) = (Reader::new(layout.get_runs(body)), layout.get_offsets(body));
         while !reader.is_empty() {
             let RunHeader { form, first_message, shift } = RunHeader::read(&mut reader)?;
+            let get_offset = |target: Target| {
+                offsets.get_offset(first_message.wrapping_add(target.message_index))
+            };
             let stage = |target: Target| {
-                let offset = offsets.get_offset(first_message.wrapping_add(target.message_index));
-                StagedDelivery { target: target.resolve(offset, shift), section: index }
+                let tag = target.tag.shift_sequence(shift);
+                Delivery::new(target.slot, get_offset(target), tag.get_sequence(), tag.get_kind())
             };
-            let read_message = |target| {
-                let offset = stage(target).target.message_index;
-                Message::read(&mut Reader::with_offset(body, offset as usize))
-            };
+            let read_message =
+                |target| Message::read(&mut Reader::with_offset(body, get_offset(target) as usize));
             let mut tags = TagCodec::default();
             let name = match form {
                 RunForm::Remainder | RunForm::Listed(_) => {
                     let mut count = if let RunForm::Listed(count) = form { count } else { !0 };
                     while count > 0 && !reader.is_empty() {
-                        let target = self.read_target(&mut reader, &mut tags, read_message, log)?;
-                        batch.extend([stage(target)]);
+                        let target = self.read_target(
+                            &mut reader,
+                            &mut tags,
+                            read_message,
+                            may_create,
+                            log,
+                        )?;
+                        deliveries.push(stage(target));
                         count -= 1;
                     }
                     continue;
                 }
                 RunForm::Installed(count, name) => {
-                    let targets = (0..count)
-                        .map(|_| self.read_target(&mut reader, &mut tags, read_message, log));
+                    let targets = (0..count).map(|_| {
+                        self.read_target(&mut reader, &mut tags, read_message, may_create, log)
+                    });
                     routes.install_route(lane.peer, name, targets.collect::<Result<_, _>>()?);
                     name
                 }
                 RunForm::Repeated(name) => name,
             };
-            let find_pair = |target: Target| {
-                let sender = read_message(target).ok()?.actor;
-                log.image.get_actor(target.slot).inbound.find_index(sender)
-            };
-            let targets = routes.use_route(lane.peer, name, find_pair);
+            let targets = routes.use_route(lane.peer, name);
             let targets = targets.ok_or(SectionError::Outdated)?;
             prefetch_all(targets);
-            batch.extend(targets.iter().copied().map(stage));
+            deliveries.extend(targets.iter().copied().map(stage));
         }
         Ok(())
     }
@@ -225,11 +235,15 @@ impl ShardHost {
         reader: &mut Reader<'_>,
         tags: &mut TagCodec,
         read_message: impl Fn(Target) -> Result<Message<'a>, DecodeError>,
+        may_create: bool,
         log: &mut ShardLog,
-    ) -> Result<Target, DecodeError> {
+    ) -> Result<Target, SectionError> {
         let (tag, message_index) = read_delivery(reader, tags)?;
-        let slot = self.find_or_create_actor(tag.get_recipient(), log);
-        let target = Target::new(slot, message_index, tag);
+        let slot = match may_create {
+            true => self.find_or_create_actor(tag.get_recipient(), log),
+            false => *self.slots.get(&tag.get_recipient()).ok_or(SectionError::NewActor)?,
+        };
+        let target = Target { slot, message_index, tag };
         if tag.get_kind() == DeliveryKind::Close {
             self.reclamation.fence_senders(read_message(target)?.payload);
         }

@@ -137,6 +137,8 @@ impl ShardHost {
         let step = runtime.step.as_deref().filter(|step| is_paced_by_votes(step, actor))?;
         let (inputs, overdue_time) = (&runtime.inputs, get_overdue_time(step, actor));
         let get_age = |arrival: InputArrival| context.now.monotonic - arrival.received_at;
+        let oldest = inputs.find_oldest_arrival(inputs.get_counts().handled_count, &self.inbox);
+        oldest.filter(|arrival| get_age(*arrival) > overdue_time)?;
         let mut backlog = (inputs.iter_arrivals(inputs.get_counts().handled_count, &self.inbox))
             .take_while(|arrival| get_age(*arrival) > overdue_time)
             .filter(|arrival| {
@@ -175,12 +177,12 @@ impl ShardHost {
     ) -> Option<Instant> {
         let has_late_votes =
             |step: &StepState| is_paced_by_votes(step, actor) && step.backlog_trend.is_growing(now);
-        let mut unhandled =
-            runtime.inputs.iter_arrivals(runtime.inputs.get_counts().handled_count, &self.inbox);
+        let first_index = runtime.inputs.get_counts().handled_count;
         let arrival = match runtime.step.as_deref().filter(|step| !has_late_votes(step)) {
             Some(step) if !step.has_ordinary_message() => None,
-            Some(step) => unhandled.find(|arrival| !step.is_vote(arrival.pair_index, actor)),
-            None => unhandled.next(),
+            Some(step) => (runtime.inputs.iter_arrivals(first_index, &self.inbox))
+                .find(|arrival| !step.is_vote(arrival.pair_index, actor)),
+            None => runtime.inputs.find_oldest_arrival(first_index, &self.inbox),
         };
         Some(arrival?.received_at)
     }

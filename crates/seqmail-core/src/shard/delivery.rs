@@ -1,140 +1,206 @@
-//! Pair order: takes each received delivery into its recipient's mailbox exactly once.
+//! Pair order: takes each staged delivery into its recipient's inputs exactly once.
+//!
+//! This is the second pass over received deliveries. It takes a whole round's at once, so that each
+//! recipient is loaded into the cache once for all of its messages.
 
-use super::arrivals::ArrivedSection;
-use super::delivery_batch::{SortedBatch, StagedDelivery};
+use std::mem;
+
+use super::ShardHost;
 use super::mailbox::{Envelope, SectionKey};
 use super::reclamation::PairClose;
-use super::{ActorRuntime, ShardHost};
-use crate::format::codec::Reader;
+use super::staging::{StagedDelivery, StagedSection};
 use crate::format::message::Message;
-use crate::format::tag::{DeliveryKind, DeliveryTag};
+use crate::format::tag::DeliveryKind;
 use crate::id::{ActorId, CLIENT_GROUP, SequenceNumber, Slot};
 use crate::image::{Arrival, ShardLog};
-
-use crate::prefetch::{prefetch, prefetch_line};
+use crate::prefetch::prefetch;
 use crate::status::ActorFault;
+use crate::turn::{Vote, VoteStep};
 
-/// How many deliveries ahead their messages are loaded.
-const MESSAGE_PREFETCH_DISTANCE: usize = 32;
-/// What is read of most messages: the sender, the length and a vote's step.
-const MAX_HEADER_BYTES: usize = 12;
-/// How many recipients ahead each of the three levels of an actor's pointers is followed.
-const ACTOR_PREFETCH_DISTANCE: usize = 3;
+/// A pass takes no further section after this many deliveries, since the node sends no heartbeat meanwhile.
+pub(super) const MAX_PASS_COST: usize = 1 << 17;
+/// The recipients that are loaded together. More would not stay in the cache.
+const MAX_LOADED_COUNT: usize = 512;
+
+/// The recipients of the deliveries that are being accepted. It is empty between passes.
+#[derive(Default)]
+pub(super) struct Recipients {
+    slots: Vec<Slot>,
+    /// By slot.
+    is_listed: Vec<bool>,
+}
 
 enum Outcome {
-    /// The section gained a reference, which delays its acknowledgement.
-    Referenced,
-    Done,
-    /// The delivery is not the next of its pair, which expects this number.
-    Gap(SequenceNumber),
+    Accepted,
+    /// The message is not needed, but its section must not be acknowledged yet.
+    Held,
+    Dropped,
 }
 
 impl ShardHost {
-    pub(super) fn deliver_batch(
+    /// Accepts the staged deliveries and wakes their recipients. Returns true if it has left some,
+    /// because `pass_cost` has reached its limit.
+    pub(super) fn accept_staged_deliveries(
         &mut self,
-        batch: SortedBatch<'_>,
-        sections: &mut [ArrivedSection],
+        pass_cost: &mut usize,
         log: &mut ShardLog,
-    ) {
-        for position in 0..MESSAGE_PREFETCH_DISTANCE.min(batch.order.len()) {
-            prefetch_header(batch, position, sections);
+    ) -> bool {
+        let (mut staging, queued_count) =
+            (mem::take(&mut self.staging), self.scheduler.get_ready_count());
+        let (mut section_count, mut delivery_count) = (0, 0);
+        while *pass_cost < MAX_PASS_COST
+            && let Some(section) = staging.get_sections().get(section_count)
+        {
+            *pass_cost += section.delivery_count as usize;
+            delivery_count += section.delivery_count as usize;
+            section_count += 1;
         }
-        for distance in (1..=2 * ACTOR_PREFETCH_DISTANCE).rev() {
-            self.prefetch_recipients(batch.recipients, distance.wrapping_neg(), log);
-        }
-        let mut position = 0;
-        for (rank, &slot) in batch.recipients.iter().enumerate() {
-            self.prefetch_recipients(batch.recipients, rank, log);
-            let end = batch.get_end(slot);
-            while position < end {
-                position = self.accept_deliveries(slot, batch, position..end, sections, log);
-                if position < end {
-                    let delivery = batch.deliveries[batch.order[position] as usize];
-                    self.deliver_irregular(delivery, &mut sections[delivery.section as usize], log);
-                    position += 1;
+        let deliveries = &staging.get_deliveries()[..delivery_count];
+        let (mut index, mut loaded_end) = (0, 0);
+        for section in &staging.get_sections()[..section_count] {
+            let section_end = index + section.delivery_count as usize;
+            while index < section_end {
+                if index == loaded_end {
+                    self.wake_recipients(log);
+                    loaded_end += self.load_recipients(&deliveries[index..], log);
                 }
+                let end = section_end.min(loaded_end);
+                self.accept_deliveries(section, &deliveries[index..end], log);
+                index = end;
             }
+            self.inbox.release_section(section.key);
         }
+        self.wake_recipients(log);
+        staging.remove_front(section_count, delivery_count);
+        self.staging = staging;
+        self.renumber_parked_messages(log);
+        self.retire_sections(log);
+        self.scheduler.sort_ready_actors(queued_count);
+        !self.staging.is_empty()
     }
 
-    /// Loads the recipients after `rank`, which wraps around before the first one.
-    #[inline(always)]
-    fn prefetch_recipients(&self, slots: &[Slot], rank: usize, log: &ShardLog) {
-        let find_actor = |level: usize| {
-            let slot = *slots.get(rank.wrapping_add(level * ACTOR_PREFETCH_DISTANCE))?;
-            Some((&self.runtimes[slot], log.image.get_actor(slot)))
+    /// Lists and loads the recipients of the first `deliveries`, and returns how many those are. Each
+    /// loop follows the pointers that the one before has loaded, so that all their misses overlap.
+    fn load_recipients(&mut self, deliveries: &[StagedDelivery], log: &ShardLog) -> usize {
+        let Recipients { slots, is_listed } = &mut self.recipients;
+        is_listed.resize(self.runtimes.len(), false);
+        let is_within_limit = |delivery: &&StagedDelivery| {
+            if is_listed[delivery.slot] {
+                return true;
+            } else if slots.len() == MAX_LOADED_COUNT {
+                return false;
+            }
+            is_listed[delivery.slot] = true;
+            slots.push(delivery.slot);
+            true
         };
-        if let Some((runtime, actor)) = find_actor(2) {
+        let delivery_count = deliveries.iter().take_while(is_within_limit).count();
+        slots.sort_unstable();
+        let actors = slots.iter().map(|slot| (&self.runtimes[*slot], log.image.get_actor(*slot)));
+        for (runtime, actor) in actors.clone() {
             prefetch(runtime);
             prefetch(&actor.inbound);
         }
-        if let Some((runtime, actor)) = find_actor(1) {
+        for (runtime, actor) in actors.clone() {
             actor.inbound.prefetch();
-            runtime.inputs.prefetch_tail();
-            if let Some(step) = runtime.step.as_deref() {
-                prefetch(step);
-                prefetch(actor);
+            match runtime.step.as_deref() {
+                None => runtime.inputs.prefetch_tail(),
+                Some(step) => {
+                    runtime.inputs.prefetch_planes();
+                    prefetch(step);
+                    prefetch(actor);
+                }
             }
         }
-        if let Some(slot) = slots.get(rank.wrapping_add(1))
-            && self.runtimes[*slot].step.is_some()
-        {
-            log.image.get_actor(*slot).prefetch_voters();
+        for (runtime, actor) in actors.filter(|(runtime, _)| runtime.step.is_some()) {
+            runtime.inputs.prefetch_tail();
+            actor.prefetch_voters();
         }
+        delivery_count
     }
 
-    /// Takes the actor's deliveries at `positions` for as long as each is the next message of a known
-    /// pair. Returns the position of the first other one.
-    #[inline(always)]
+    fn wake_recipients(&mut self, log: &ShardLog) {
+        let mut slots = mem::take(&mut self.recipients.slots);
+        for slot in slots.drain(..) {
+            self.recipients.is_listed[slot] = false;
+            if self.runtimes[slot].schedule.id.group != CLIENT_GROUP {
+                self.wake_runnable_actor(slot, log);
+            }
+        }
+        self.recipients.slots = slots;
+    }
+
+    #[inline(never)]
     fn accept_deliveries(
         &mut self,
-        slot: Slot,
-        batch: SortedBatch<'_>,
-        positions: std::ops::Range<usize>,
-        sections: &mut [ArrivedSection],
+        section: &StagedSection,
+        deliveries: &[StagedDelivery],
         log: &mut ShardLog,
-    ) -> usize {
-        let (runtime, mut actor) = (&mut self.runtimes[slot], log.image.get_actor_mut(slot));
-        if runtime.schedule.id.group == CLIENT_GROUP {
-            return positions.start;
-        }
-        let ActorRuntime { inputs, step, .. } = runtime;
-        let mailbox = inputs.open_mailbox();
-        let mut step = step.as_deref_mut().map(|step| (step, actor.get_next_step()));
-        let mut position = positions.start;
-        while position < positions.end {
-            prefetch_header(batch, position + MESSAGE_PREFETCH_DISTANCE, sections);
-            let StagedDelivery { target, section } =
-                batch.deliveries[batch.order[position] as usize];
-            let (section, offset) = (&mut sections[section as usize], target.message_index);
-            let mut reader = Reader::with_offset(&section.body, offset as usize);
-            let (Ok(message), (sequence, DeliveryKind::Next)) =
-                (Message::read(&mut reader), target.get_sequence())
-            else {
-                break;
-            };
-            let Some((pair_index, pending_count)) = actor.get_inbound_mut().accept_if_next(
-                target.get_pair_hint(),
-                message.actor,
-                sequence,
-            ) else {
-                break;
-            };
-            mailbox.push_envelope(Envelope { section: section.key, offset, pair_index });
-            if let Some((step, next_step)) = &mut step {
-                step.count_arrival(message, sequence, pending_count, *next_step, &actor);
+    ) {
+        // A lane that has closed sends its sections again, and may have lost an earlier one.
+        let is_open = self.inbox.is_awaiting_ack(section.lane);
+        for delivery in deliveries {
+            let &StagedDelivery { slot, location, sender_tag: tag, .. } = delivery;
+            if is_open
+                && tag.get_kind() == DeliveryKind::Next
+                && let Some((pair_index, pending_count)) = (log.image.get_actor_mut(slot))
+                    .get_inbound_mut()
+                    .accept_if_next(delivery.get_sender(), tag.get_sequence())
+            {
+                let envelope = Envelope { section: section.key, location, pair_index };
+                self.push_envelope(delivery, envelope, pending_count, log);
+                continue;
             }
-            section.added_count += 1;
-            position += 1;
+            match if is_open {
+                self.deliver_irregular(section.key, delivery, log)
+            } else {
+                Outcome::Dropped
+            } {
+                Outcome::Accepted => {}
+                Outcome::Held => self.input_table.free_message(location),
+                Outcome::Dropped => Envelope { section: section.key, location, pair_index: 0 }
+                    .release_message(&mut self.inbox, &mut self.input_table),
+            }
         }
-        if position > positions.start {
-            self.wake_runnable_actor(slot, log);
-        }
-        position
     }
 
-    /// Adds the last pending message of its pair to the mailbox.
-    pub(super) fn push_envelope(
+    /// Adds the last of its pair's `pending_count` messages to its recipient's inputs.
+    #[inline(always)]
+    fn push_envelope(
+        &mut self,
+        delivery: &StagedDelivery,
+        envelope: Envelope,
+        pending_count: u32,
+        log: &ShardLog,
+    ) {
+        let &StagedDelivery { slot, sender_tag: tag, vote_step, .. } = delivery;
+        let runtime = &mut self.runtimes[slot];
+        let Some(step) = &mut runtime.step else {
+            if runtime.schedule.id.group == CLIENT_GROUP {
+                self.unparked_clients.insert(slot);
+            }
+            return runtime.inputs.push_message(envelope);
+        };
+        let sender = delivery.get_sender();
+        if !step.is_voter_group(sender.group) {
+            step.ordinary_count += 1;
+            return runtime.inputs.push_message(envelope);
+        }
+        let vote_step = vote_step.unpack().or_else(|| {
+            read_vote_step(envelope.read_message(&self.inbox, &self.input_table).payload)
+        });
+        step.check_vote(
+            sender,
+            vote_step,
+            tag.get_sequence(),
+            pending_count,
+            log.image.get_actor(slot),
+        );
+        runtime.inputs.push_vote(envelope, pending_count);
+    }
+
+    /// Adds a parked message, which is the last pending one of its pair, to the mailbox of a new primary.
+    pub(super) fn push_parked_message(
         &mut self,
         slot: Slot,
         envelope: Envelope,
@@ -142,14 +208,25 @@ impl ShardHost {
         log: &ShardLog,
     ) {
         let (runtime, actor) = (&mut self.runtimes[slot], log.image.get_actor(slot));
-        runtime.inputs.open_mailbox().push_envelope(envelope);
+        runtime.inputs.open_mailbox().push_parked(envelope, message.get_cost());
         if runtime.schedule.id.group == CLIENT_GROUP {
             self.unparked_clients.insert(slot);
             return;
-        } else if let Some(step) = &mut runtime.step {
-            let pending_count = actor.inbound.get_pending_count(envelope.pair_index as usize);
-            let sequence = actor.inbound.get_last_received(envelope.pair_index as usize);
-            step.count_arrival(message, sequence, pending_count, actor.get_next_step(), actor);
+        }
+        match &mut runtime.step {
+            Some(step) if step.is_voter_group(message.actor.group) => {
+                let pending_count = actor.inbound.get_pending_count(envelope.pair_index as usize);
+                let sequence = actor.inbound.get_last_received(envelope.pair_index as usize);
+                step.check_vote(
+                    message.actor,
+                    read_vote_step(message.payload),
+                    sequence,
+                    pending_count,
+                    actor,
+                );
+            }
+            Some(step) => step.ordinary_count += 1,
+            None => {}
         }
         if runtime.has_runnable_message(actor) {
             self.scheduler.wake_actor(slot, &mut runtime.schedule);
@@ -159,124 +236,85 @@ impl ShardHost {
     #[inline(never)]
     fn deliver_irregular(
         &mut self,
-        StagedDelivery { target, .. }: StagedDelivery,
-        section: &mut ArrivedSection,
-        log: &mut ShardLog,
-    ) {
-        let (slot, offset, (sequence, kind)) =
-            (target.slot, target.message_index, target.get_sequence());
-        let tag = DeliveryTag::new(self.runtimes[slot].schedule.id, sequence, kind);
-        let message = match Message::read(&mut Reader::with_offset(&section.body, offset as usize))
-        {
-            Ok(message) => message,
-            Err(error) => return self.reject_lane(section.lane.peer, error),
-        };
-        match self.deliver(slot, tag, message, (section.key, offset), log) {
-            Outcome::Referenced => section.added_count += 1,
-            // The reference is never released, and so the sender keeps what it has.
-            Outcome::Gap(expected) if self.inbox.is_awaiting_ack(section.lane) => {
-                section.added_count += 1;
-                self.report_gap(message.actor, tag, expected);
-            }
-            // The lane has been rejected at the missing delivery.
-            Outcome::Gap(_) | Outcome::Done => {}
-        }
-    }
-
-    fn deliver(
-        &mut self,
-        slot: Slot,
-        tag: DeliveryTag,
-        message: Message<'_>,
-        (section, offset): (SectionKey, u32),
+        section: SectionKey,
+        delivery: &StagedDelivery,
         log: &mut ShardLog,
     ) -> Outcome {
-        let known_index = log.image.get_actor(slot).inbound.find_index(message.actor);
-        let pair_index = match known_index {
-            Some(pair_index) if tag.get_kind() == DeliveryKind::Next => pair_index,
-            _ => match self.open_or_close_pair(slot, known_index, tag, message, log) {
-                Ok(pair_index) => pair_index,
-                Err(outcome) => return outcome,
-            },
+        let &StagedDelivery { slot, location, sender_tag: tag, .. } = delivery;
+        let (sender, sequence) = (delivery.get_sender(), tag.get_sequence());
+        if tag.get_kind() == DeliveryKind::Close {
+            let envelope = Envelope { section, location, pair_index: 0 };
+            let notice = envelope.read_message(&self.inbox, &self.input_table).payload;
+            if let Some(close) = PairClose::new(slot, sender, sequence, notice) {
+                self.close_pair(close, log);
+            }
+            return Outcome::Dropped;
+        }
+        let known_index = log.image.get_actor(slot).inbound.find_index(sender);
+        let pair_index = match (tag.get_kind(), known_index) {
+            (DeliveryKind::Next, Some(pair_index)) => pair_index,
+            (DeliveryKind::Next, None) => return self.report_gap(delivery, SequenceNumber::FIRST),
+            _ => self.open_pair(slot, known_index, sender, sequence.get_previous(), log),
         };
-        match log
-            .image
-            .get_actor_mut(slot)
-            .get_inbound_mut()
-            .classify_arrival(pair_index, tag.get_sequence())
-        {
+        let mut actor = log.image.get_actor_mut(slot);
+        match actor.get_inbound_mut().classify_arrival(pair_index, sequence) {
             Arrival::Next => {
-                let envelope = Envelope { section, offset, pair_index: pair_index as u32 };
-                self.push_envelope(slot, envelope, message, log);
-                Outcome::Referenced
+                let pending_count = actor.inbound.get_pending_count(pair_index);
+                let envelope = Envelope { section, location, pair_index: pair_index as u32 };
+                self.push_envelope(delivery, envelope, pending_count, log);
+                Outcome::Accepted
             }
             Arrival::InMailbox
                 if self.runtimes[slot].inputs.open_mailbox().hold_duplicate(section) =>
             {
-                Outcome::Referenced
+                Outcome::Held
             }
-            Arrival::InMailbox | Arrival::Recorded => Outcome::Done,
-            Arrival::Ahead { expected } => Outcome::Gap(expected),
+            Arrival::InMailbox | Arrival::Recorded => Outcome::Dropped,
+            Arrival::Ahead { expected } => self.report_gap(delivery, expected),
         }
     }
 
-    /// Returns the pair's index, or the outcome of a delivery that needs nothing more.
+    /// Returns the index of the pair whose first message follows number `previous`.
     #[cold]
-    fn open_or_close_pair(
+    fn open_pair(
         &mut self,
         slot: Slot,
         known_index: Option<usize>,
-        tag: DeliveryTag,
-        message: Message<'_>,
+        sender: ActorId,
+        previous: SequenceNumber,
         log: &mut ShardLog,
-    ) -> Result<usize, Outcome> {
-        let (sender, previous) = (message.actor, tag.get_sequence().get_previous());
-        match (tag.get_kind(), known_index) {
-            (DeliveryKind::Close, _) => {
-                if let Some(close) =
-                    PairClose::new(slot, sender, tag.get_sequence(), message.payload)
-                {
-                    self.close_pair(close, log);
-                }
-                Err(Outcome::Done)
-            }
-            (DeliveryKind::First, None) => {
-                self.record_base_count(slot, sender, previous, log);
-                Ok(log.add_sender(slot, sender, previous))
-            }
-            (DeliveryKind::Next, None) => Err(Outcome::Gap(SequenceNumber::FIRST)),
-            (_, Some(index)) => {
-                let received = log.image.get_actor(slot).inbound.get_last_received(index);
-                if previous >= received {
-                    self.record_base_count(slot, sender, previous, log);
-                }
-                // The pair is a voter's, or the close of its previous life was deferred.
-                if previous > received {
-                    self.restart_pair(slot, index, previous, log);
-                }
-                Ok(index)
-            }
+    ) -> usize {
+        let Some(index) = known_index else {
+            self.record_base_count(slot, sender, previous, log);
+            return log.add_sender(slot, sender, previous);
+        };
+        let received = log.image.get_actor(slot).inbound.get_last_received(index);
+        if previous >= received {
+            self.record_base_count(slot, sender, previous, log);
         }
+        // The pair is a voter's, or the close of its previous life was deferred.
+        if previous > received {
+            self.restart_pair(slot, index, previous, log);
+        }
+        index
     }
 
-    /// A lane always starts at its first unacknowledged delivery, so no sender can fill a gap.
+    /// A lane always starts at its first unacknowledged delivery, so no sender can fill a gap. The
+    /// section is held for ever, and so its sender keeps what it has.
     #[cold]
-    fn report_gap(&mut self, sender: ActorId, tag: DeliveryTag, expected: SequenceNumber) {
-        let (recipient, expected, received) =
-            (tag.get_recipient(), expected.0, tag.get_sequence().0);
+    fn report_gap(&mut self, delivery: &StagedDelivery, expected: SequenceNumber) -> Outcome {
+        let (sender, recipient) = (delivery.get_sender(), self.runtimes[delivery.slot].schedule.id);
+        let (expected, received) = (expected.0, delivery.sender_tag.get_sequence().0);
         self.gaps.entry((sender, recipient)).or_insert_with(|| {
             tracing::error!(%sender, %recipient, expected, received, "messages were lost");
             ActorFault::SequenceGap { sender, recipient, expected, received }
         });
+        Outcome::Held
     }
 }
 
-#[inline(always)]
-fn prefetch_header(batch: SortedBatch<'_>, position: usize, sections: &[ArrivedSection]) {
-    let Some(index) = batch.order.get(position) else { return };
-    let StagedDelivery { target, section } = batch.deliveries[*index as usize];
-    let start =
-        sections[section as usize].body.as_ptr().wrapping_add(target.message_index as usize);
-    prefetch_line(start);
-    prefetch_line(start.wrapping_add(MAX_HEADER_BYTES - 1));
+/// Returns `None` for an invalid vote.
+#[cold]
+fn read_vote_step(payload: &[u8]) -> Option<VoteStep> {
+    Some(Vote::decode(payload).ok()?.step)
 }

@@ -177,7 +177,7 @@ impl ShardHost {
         log: &ShardLog,
     ) {
         let (actor, inputs) = (log.image.get_actor(slot), &self.runtimes[slot].inputs);
-        let (counts, oldest) = (inputs.get_counts(), inputs.find_arrival(0, &self.inbox));
+        let (counts, oldest) = (inputs.get_counts(), inputs.find_oldest_arrival(0, &self.inbox));
         if actor.id.group != CLIENT_GROUP {
             let rate = self.flow.drain_rates.entry(slot).or_insert_with(|| DrainRate::new(now));
             rate.set_parked_bytes(counts.parked_bytes);
@@ -281,7 +281,7 @@ impl ShardHost {
         let retained_count = mailbox.get_taken_count().max(min_count).max(1);
         for envelope in mailbox.remove_after(retained_count) {
             actor.get_inbound_mut().remove_last_pending(envelope.pair_index as usize);
-            self.inbox.release_section(envelope.section);
+            envelope.release_message(&mut self.inbox, &mut self.input_table);
         }
         duplicates.into_iter().for_each(|key| self.inbox.release_section(key));
         let hold = Hold { recipient: self.runtimes[slot].schedule.id, sender: None };
@@ -307,7 +307,7 @@ impl ShardHost {
                 }
                 _ => unsent_holds.extend([hold]),
             }
-            self.inbox.release_section(envelope.section);
+            envelope.release_message(&mut self.inbox, &mut self.input_table);
         }
         // A duplicate of a dropped message must not be acknowledged either. Its lane takes the
         // holds of the closed lanes, or two actors could rewind it in turn forever.

@@ -229,6 +229,7 @@ impl InboundLane {
 impl ShardHost {
     pub fn set_window_budget(&mut self, window_budget: WindowBudget) {
         self.inbox.window_budget = window_budget;
+        self.input_table.set_max_bytes(window_budget.get_shard_bytes());
     }
 
     /// Call once for each tick of the node.

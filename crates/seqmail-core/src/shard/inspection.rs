@@ -51,7 +51,7 @@ impl ShardHost {
         let suspension = error.map(|error| ActorFault::Suspended { actor: id, error });
         let gaps = self.gaps.iter().filter(|((_, recipient), _)| *recipient == id);
         let (counts, oldest) =
-            (runtime.inputs.get_counts(), runtime.inputs.find_arrival(0, &self.inbox));
+            (runtime.inputs.get_counts(), runtime.inputs.find_oldest_arrival(0, &self.inbox));
         Some(ActorInspection {
             activity: get_activity(now.wall, runtime),
             state,

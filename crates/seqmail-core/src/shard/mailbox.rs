@@ -3,17 +3,39 @@
 use std::collections::VecDeque;
 use std::ops::{Index, RangeBounds};
 
+use super::inbox::Inbox;
+use super::input_table::{InputTable, Location};
+use crate::format::message::Message;
 use crate::prefetch::{prefetch, prefetch_range};
 
 /// The index of a section in the shard's inbox.
 pub(super) type SectionKey = u32;
 
-/// Refers to a message inside a received buffer.
+/// Refers to a message, and keeps its section from being acknowledged.
 #[derive(Clone, Copy)]
 pub(super) struct Envelope {
     pub section: SectionKey,
-    pub offset: u32,
+    pub location: Location,
     pub pair_index: u32,
+}
+
+impl Envelope {
+    #[inline]
+    pub fn read_message<'a>(&self, inbox: &'a Inbox, table: &'a InputTable) -> Message<'a> {
+        match self.location.get_offset() {
+            Some(offset) => {
+                Message::read_validated(&inbox.sections[self.section as usize].bytes, offset)
+            }
+            None => Message::read_validated(table.get_lines(self.location), 0),
+        }
+    }
+
+    /// Call once, when the message is recorded, parked or dropped.
+    #[inline(always)]
+    pub fn release_message(&self, inbox: &mut Inbox, table: &mut InputTable) {
+        table.free_message(self.location);
+        inbox.release_section(self.section);
+    }
 }
 
 #[derive(Default)]
@@ -31,6 +53,13 @@ pub(super) struct Mailbox {
     /// the given number of envelopes at the front are recorded or parked.
     duplicates: Vec<(SectionKey, u32)>,
     envelopes: VecDeque<Envelope>,
+}
+
+impl Extend<Envelope> for Mailbox {
+    #[inline(always)]
+    fn extend<I: IntoIterator<Item = Envelope>>(&mut self, envelopes: I) {
+        self.envelopes.extend(envelopes);
+    }
 }
 
 impl Index<usize> for Mailbox {
@@ -109,7 +138,17 @@ impl Mailbox {
         let envelope = &mut self.envelopes[self.parked_count as usize];
         self.parked_count += 1;
         self.parked_bytes += cost;
-        std::mem::replace(envelope, Envelope { section, offset, ..*envelope })
+        std::mem::replace(
+            envelope,
+            Envelope { section, location: Location::from_offset(offset), ..*envelope },
+        )
+    }
+
+    /// Appends a parked message of `cost` bytes to a mailbox that has no unparked one.
+    pub fn push_parked(&mut self, envelope: Envelope, cost: usize) {
+        self.envelopes.push_back(envelope);
+        self.parked_count += 1;
+        self.parked_bytes += cost;
     }
 
     /// Call with the cost of the handled messages that are parked, before `remove_handled`.
@@ -161,6 +200,11 @@ impl Mailbox {
         is_new
     }
 
+    /// Whether any envelope is taken, parked or held by a duplicate.
+    pub fn has_marked_prefix(&self) -> bool {
+        self.get_taken_count() > 0 || self.parked_count > 0 || !self.duplicates.is_empty()
+    }
+
     /// Removes every hold. The caller releases the sections.
     pub fn take_duplicates(&mut self) -> Vec<SectionKey> {
         self.duplicates.drain(..).map(|(section, _)| section).collect()
@@ -203,12 +247,14 @@ impl Mailbox {
         }
     }
 
-    /// Frees the buffer of a mailbox that has recorded nothing since the last call.
-    pub fn free_if_unused(&mut self) {
-        if !std::mem::take(&mut self.was_used) {
+    /// Frees the buffer and returns true, if the mailbox has recorded nothing since the last call.
+    pub fn free_if_unused(&mut self) -> bool {
+        let is_unused = !std::mem::take(&mut self.was_used);
+        if is_unused {
             self.envelopes.shrink_to_fit();
             self.duplicates.shrink_to_fit();
         }
+        is_unused
     }
 
     /// Removes the handled envelopes, whose receipts the caller has recorded.

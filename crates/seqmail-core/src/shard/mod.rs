@@ -9,12 +9,12 @@ mod blockers;
 mod cut;
 mod delays;
 mod delivery;
-mod delivery_batch;
 mod downstream_progress;
 mod drain_rate;
 mod failures;
 mod flow;
 mod inbox;
+mod input_table;
 mod inputs;
 mod inspection;
 mod mailbox;
@@ -27,6 +27,7 @@ mod routes;
 mod scheduler;
 mod slow_batches;
 mod source_pacing;
+mod staging;
 mod stale_votes;
 mod step_cohorts;
 mod step_lag;
@@ -57,15 +58,18 @@ use crate::replication::CommitIndex;
 
 use self::arrivals::Arrivals;
 use self::cut::OutputHold;
+use self::delivery::Recipients;
 use self::failures::Failures;
 use self::flow::FlowControl;
 use self::inbox::{Inbox, LaneSection};
+use self::input_table::InputTable;
 use self::inputs::ActorInputs;
 use self::pacing::RoomWaiters;
 use self::reclamation::Reclamation;
 use self::requests::{QueuedResponse, Session};
 use self::scheduler::{Schedule, Scheduler, TurnState};
 use self::slow_batches::RunningBatch;
+use self::staging::Staging;
 use self::stale_votes::VoteScan;
 use self::step_cohorts::StepCohorts;
 use self::step_rate::RateWaiters;
@@ -77,6 +81,7 @@ use crate::format::peer::PeerMessage;
 use crate::id::{ActorId, Epoch, RecordIndex, ShardId, Slot};
 use crate::image::{ActorImage, ShardLog};
 use crate::link::Links;
+use crate::metrics::WorkCounts;
 use crate::migration::migrate_step_actors;
 use crate::outbox::Outbox;
 use crate::placement::ShardMap;
@@ -100,6 +105,11 @@ pub(crate) struct ShardHost {
     voterless_actors: VoterlessActors,
     inbox: Inbox,
     arrivals: Arrivals,
+    input_table: InputTable,
+    staging: Staging,
+    recipients: Recipients,
+    /// Since the node last took them.
+    pub work_counts: WorkCounts,
     /// Each with the record index that it waits for, in order.
     acks: VecDeque<(RecordIndex, LaneSection)>,
     responses: VecDeque<QueuedResponse>,
@@ -179,6 +189,10 @@ impl ShardHost {
             voterless_actors: VoterlessActors::new(),
             inbox: Inbox::default(),
             arrivals: Arrivals::default(),
+            input_table: InputTable::default(),
+            staging: Staging::default(),
+            recipients: Recipients::default(),
+            work_counts: WorkCounts::default(),
             acks: VecDeque::new(),
             responses: VecDeque::new(),
             next_routed_index: RecordIndex::default(),
@@ -296,7 +310,7 @@ impl ShardHost {
             pair_count: (log.image.iter_actors())
                 .map(|actor| (actor.inbound.get_length() + actor.outbound.get_length()) as u64)
                 .sum(),
-            mailbox_count: self.arrivals.get_length() as u64
+            mailbox_count: (self.arrivals.get_length() + self.count_staged_deliveries()) as u64
                 + self
                     .runtimes
                     .iter()
@@ -330,6 +344,7 @@ impl ShardHost {
         let group =
             self.application.groups.get(&id.group).filter(|group| !group.voter_groups.is_empty());
         let step = group.map(|group| Box::new(StepState::new(group)));
+        self.input_table.add_actor(step.is_some());
         self.runtimes.push(ActorRuntime {
             schedule: Schedule::new(id),
             step,

@@ -150,7 +150,9 @@ impl ShardHost {
             if self.runtimes[slot].step.is_some() {
                 self.remove_former_voters(slot, log);
             }
-            self.runtimes[slot].inputs.free_if_unused();
+            if self.runtimes[slot].inputs.free_if_unused() {
+                self.input_table.close_row(slot);
+            }
             if self.runtimes[slot].schedule.is_waiting_for_room {
                 self.runtimes[slot].failures.iter_mut().for_each(|it| it.expire_blockers());
                 self.room_waiters.request_check();
@@ -348,6 +350,7 @@ impl ShardHost {
     fn start_sweep(&mut self, now: Instant, log: &mut ShardLog) {
         (self.reclamation.sweep_started_at, self.reclamation.next_slot) = (now, 0);
         self.arrivals.remove_unused_routes();
+        self.input_table.shrink_arena();
         let mut next_index = 0;
         let find_slot = |sender| self.slots.get(&sender).copied();
         log.visit_outbox(find_slot, |mut sender, recipient| {

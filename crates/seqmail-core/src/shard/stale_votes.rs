@@ -91,9 +91,8 @@ impl ShardHost {
         let (mut stale_indexes, mut has_irregular_vote) = (Vec::new(), false);
         let mailbox = runtime.inputs.open_mailbox();
         for (index, envelope) in (0..).zip(mailbox.iter_envelopes(..)) {
-            let section = &self.inbox.sections[envelope.section as usize];
             let Message { actor: voter, payload } =
-                Message::read_validated(&section.bytes, envelope.offset);
+                envelope.read_message(&self.inbox, &self.input_table);
             if !state.is_voter_group(voter.group) {
                 continue;
             }
@@ -179,6 +178,10 @@ impl ShardHost {
         let is_rewired = log.record_step_changes(slot, context, is_step);
         let actor = log.image.get_actor(slot);
         let has_other_votes = || {
+            // A plane that had another sender's vote, or got one during the step, has been spilled.
+            if runtime.inputs.has_open_planes() {
+                return false;
+            }
             let counts = actor
                 .voters
                 .iter()
@@ -189,6 +192,9 @@ impl ShardHost {
         let is_due =
             is_rewired || (is_step && (state.scan.has_irregular_vote || has_other_votes()));
         state.scan.is_due |= is_due;
+        if is_step && !state.scan.is_due {
+            state.open_planes(&mut runtime.inputs, actor);
+        }
         match actor.get_step_period() {
             period @ 1.. if is_step => self.defer_next_step(slot, period),
             period if period != old_period => state.deferred_until = None,

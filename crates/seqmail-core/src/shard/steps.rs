@@ -1,25 +1,31 @@
 //! Step actors: one turn for each step, with every voter's vote for it, sorted by sender.
 //!
-//! Early votes wait in the mailbox. A step's input therefore does not depend on placement, timing
+//! Early votes wait in their steps' planes, or else in the mailbox. A step's input therefore does not depend on placement, timing
 //! or faults.
 
+mod planes;
 mod vote_search;
 
 use std::time::Duration;
 
 use smallvec::SmallVec;
 
+pub(super) use self::planes::VotePlanes;
 use self::vote_search::VoteSearch;
+use super::inputs::ActorInputs;
 use super::mailbox::Mailbox;
 use super::stale_votes::VoteScan;
 use super::step_lag::{BacklogTrend, RateLag};
 use crate::config::PAIR_ALLOWANCE;
-use crate::format::message::Message;
-use crate::id::{GroupId, SequenceNumber, StepNumber};
+use crate::id::{ActorId, GroupId, SequenceNumber};
 use crate::image::ActorImage;
 use crate::time::{Instant, WallTime};
-use crate::turn::{Group, Vote};
+use crate::turn::{Group, Vote, VoteStep};
 
+/// A step with fewer votes finds them in the mailbox as fast.
+const MIN_PLANE_VOTER_COUNT: usize = 2;
+/// A voter is ahead by up to the vote delay for each edge of the shortest path back to it.
+const PLANES_PER_DELAY: usize = 4;
 /// The share of `StepState::interval` that is forgotten in each step.
 const INTERVAL_DECAY_DIVISOR: u32 = 32;
 /// One step raises it to at most this or twice its value, so that a stall does not hide the next.
@@ -74,25 +80,35 @@ impl StepState {
         }
     }
 
-    /// `message` is the last of its pair's `pending_count`. An actor whose step is unknown has no
-    /// `next_step`.
+    /// Call for each vote that arrives, which is the last of its pair's `pending_count`. An invalid
+    /// one has no `step`.
     #[inline(always)]
-    pub fn count_arrival(
+    pub fn check_vote(
         &mut self,
-        message: Message<'_>,
+        voter: ActorId,
+        step: Option<VoteStep>,
         sequence: SequenceNumber,
         pending_count: u32,
-        next_step: Option<StepNumber>,
         actor: &ActorImage,
     ) {
-        if !self.is_voter_group(message.actor.group) {
-            self.ordinary_count += 1;
-        } else if let Some(next_step) = next_step {
-            let Ok(vote) = Vote::decode(message.payload) else { return self.scan.is_due = true };
-            let find_base_count =
-                || actor.get_vote_history().base_counts.get(&message.actor).copied();
-            self.scan.check_arrival(vote, sequence, pending_count, next_step, find_base_count);
-            self.max_vote_delay = self.max_vote_delay.max(vote.get_delay());
+        let Some(next_step) = actor.get_next_step() else { return };
+        let Some(step) = step else { return self.scan.is_due = true };
+        let vote = Vote { step, value: None };
+        let find_base_count = || actor.get_vote_history().base_counts.get(&voter).copied();
+        self.scan.check_arrival(vote, sequence, pending_count, next_step, find_base_count);
+        self.max_vote_delay = self.max_vote_delay.max(vote.get_delay());
+    }
+
+    /// Call after a step is recorded, unless a scan is due.
+    #[inline]
+    pub fn open_planes(&self, inputs: &mut ActorInputs, actor: &ActorImage) {
+        if actor.voters.len() >= MIN_PLANE_VOTER_COUNT {
+            let count_votes = |pair_index| match self.is_vote(pair_index, actor) {
+                true => actor.inbound.get_pending_count(pair_index as usize),
+                false => 0,
+            };
+            let max_plane_count = PLANES_PER_DELAY * usize::from(self.max_vote_delay);
+            inputs.open_planes(actor.inbound.get_length(), max_plane_count, count_votes);
         }
     }
 
@@ -159,18 +175,23 @@ impl StepState {
             ordinary.map(|(index, _)| index).take(max_count.min(self.ordinary_count)).collect();
     }
 
-    /// Selects each voter's oldest vote. `has_all_votes` must hold. Returns the indexes of the typed
-    /// votes, which are the end of the selection.
+    /// Selects each voter's oldest vote in the turn's mailbox. `has_all_votes` must hold. Returns the
+    /// number of typed votes, which are the end of the selection.
     pub fn select_votes(
         &mut self,
-        mailbox: &mut Mailbox,
+        inputs: &mut ActorInputs,
         actor: &ActorImage,
         first_indexes: &mut Vec<u32>,
-    ) -> &[u32] {
-        self.search.find_oldest_votes(mailbox, actor, first_indexes);
+    ) -> usize {
         self.selection.clear();
-        self.selection
-            .extend(actor.voters.iter().map(|pair_index| first_indexes[*pair_index as usize]));
+        if inputs.start_plane_step(&actor.voters) {
+            let end = inputs.get_turn_mailbox().get_length() as u32;
+            self.selection.extend(end - actor.voters.len() as u32..end);
+        } else {
+            self.search.find_oldest_votes(inputs.open_mailbox(), actor, first_indexes);
+            let indexes = actor.voters.iter().map(|pair_index| first_indexes[*pair_index as usize]);
+            self.selection.extend(indexes);
+        }
         let get_group = |pair_index: &u32| actor.inbound.get_peer(*pair_index as usize).group;
         let mut typed_count = 0;
         for group in &self.typed_voter_groups {
@@ -179,7 +200,7 @@ impl StepState {
             self.selection[start - typed_count..].rotate_left(count);
             typed_count += count;
         }
-        &self.selection[self.selection.len() - typed_count..]
+        typed_count
     }
 
     /// `host_started_at` is when the shard started on this node.

@@ -2,16 +2,21 @@
 
 use super::ShardHost;
 use super::inbox::{Inbox, Origin};
+use super::input_table::InputTable;
+use super::inputs::{ActorInputs, InputCounts};
 use super::inspection::iter_missing_pairs;
 use super::mailbox::Envelope;
 use crate::config::Limits;
-use crate::format::message::Message;
-use crate::id::Slot;
+use crate::id::{CLIENT_GROUP, Slot};
 use crate::image::ShardLog;
+use crate::metrics::Work;
+use crate::prefetch::prefetch_all;
 use crate::time::Now;
-use crate::turn::{InputBuffers, MESSAGE_PREFETCH_DISTANCE, Turn};
+use crate::turn::{InputBuffers, Turn, prefetch_message};
 
-const MAX_PREFETCHED_VOTES: usize = 40;
+/// An actor gets a row once one record has this many of its receipts.
+const MIN_ROW_MESSAGE_COUNT: usize = 3;
+const MAX_PREFETCHED_COUNT: usize = 40;
 
 impl ShardHost {
     /// Gives `turn` its actor's next `count` unhandled messages. A step actor's votes do not count.
@@ -24,8 +29,8 @@ impl ShardHost {
         buffers: &mut InputBuffers,
     ) {
         let runtime = &mut self.runtimes[turn.owner.slot];
-        let mailbox = runtime.inputs.open_mailbox();
-        let to_input = |envelope| add_input(envelope, &self.inbox, buffers);
+        let mailbox = runtime.inputs.get_turn_mailbox();
+        let to_input = |envelope| add_input(envelope, &self.inbox, &self.input_table, buffers);
         match &mut runtime.step {
             None => turn.inputs.extend(mailbox.start_turn(count).map(to_input)),
             Some(_) if count == 0 => {}
@@ -48,27 +53,31 @@ impl ShardHost {
         let (runtime, actor) =
             (&mut self.runtimes[turn.owner.slot], log.image.get_actor(turn.owner.slot));
         let step = runtime.step.as_deref_mut().expect("only a step actor has votes");
-        let mailbox = runtime.inputs.open_mailbox();
-        for index in step.select_votes(mailbox, actor, &mut self.scratch_indexes) {
-            let Envelope { section, offset, .. } = mailbox[*index as usize];
-            let bytes = &self.inbox.sections[section as usize].bytes;
-            turn.context.typed_votes.push(Message::read_validated(bytes, offset));
+        let typed_count = step.select_votes(&mut runtime.inputs, actor, &mut self.scratch_indexes);
+        self.work_counts[Work::PlaneStep] += u64::from(runtime.inputs.has_open_planes());
+        let mailbox = runtime.inputs.get_turn_mailbox();
+        for index in &step.selection[step.selection.len() - typed_count..] {
+            let vote = mailbox[*index as usize].read_message(&self.inbox, &self.input_table);
+            turn.context.typed_votes.push(vote);
         }
         let selected = step.selection.iter().map(|index| &mailbox[*index as usize]);
-        turn.inputs.extend(selected.map(|envelope| add_input(envelope, &self.inbox, buffers)));
+        turn.inputs.extend(
+            selected.map(|envelope| add_input(envelope, &self.inbox, &self.input_table, buffers)),
+        );
     }
 
     /// Marks the messages that the successful `turn` has consumed as handled.
     #[inline(always)]
     pub(super) fn finish_inputs(&mut self, now: Now, turn: &Turn, log: &ShardLog) {
         let runtime = &mut self.runtimes[turn.owner.slot];
-        let mailbox = runtime.inputs.open_mailbox();
+        let mailbox = runtime.inputs.get_turn_mailbox();
         let Some(step) = &mut runtime.step else { return mailbox.finish_turn(turn.handled_count) };
         let actor = log.image.get_actor(turn.owner.slot);
         if turn.is_step {
             step.record_lag(now, runtime.schedule.started_at, mailbox, actor);
         }
         step.finish_turn(turn.is_step, turn.handled_count, mailbox);
+        runtime.inputs.finish_step();
         // New voters do not end a wait that has begun.
         let is_waiting = || iter_missing_pairs(actor).next().is_some();
         if turn.is_step || (turn.context.voters.is_some() && !is_waiting()) {
@@ -79,20 +88,23 @@ impl ShardHost {
     /// Records the receipts of the handled messages, and removes them from the mailbox.
     #[inline]
     pub(super) fn record_receipts(&mut self, slot: Slot, limits: &Limits, log: &mut ShardLog) {
-        let mailbox = self.runtimes[slot].inputs.open_mailbox();
-        let handled_count = mailbox.get_handled_count();
+        let inputs = &mut self.runtimes[slot].inputs;
+        let InputCounts { message_count, handled_count, .. } = inputs.get_counts();
         if handled_count == 0 {
             return;
         }
+        let mailbox = inputs.get_turn_mailbox();
         let parked = mailbox.iter_envelopes(..handled_count.min(mailbox.get_parked_count()));
-        let parked_costs = parked.filter_map(|envelope| {
-            let section = &self.inbox.sections[envelope.section as usize];
-            matches!(section.origin, Origin::Parked(_))
-                .then(|| Message::read_validated(&section.bytes, envelope.offset).get_cost())
-        });
+        let parked_costs =
+            parked.map(|envelope| match self.inbox.sections[envelope.section as usize].origin {
+                Origin::Parked(_) => {
+                    envelope.read_message(&self.inbox, &self.input_table).get_cost()
+                }
+                Origin::Lane(_) => 0,
+            });
         mailbox.subtract_parked_bytes(parked_costs.sum());
         let pair_indexes = mailbox.iter_envelopes(..handled_count).map(|envelope| {
-            self.inbox.release_section(envelope.section);
+            envelope.release_message(&mut self.inbox, &mut self.input_table);
             envelope.pair_index
         });
         log.record_receipts(slot, pair_indexes);
@@ -100,11 +112,15 @@ impl ShardHost {
         let (actor, last) = (log.image.get_actor(slot), mailbox[handled_count - 1]);
         assert!(
             actor.inbound.get_pending_count(last.pair_index as usize) as usize
-                <= mailbox.get_length() - handled_count,
+                <= message_count - handled_count,
             "actor {} has pending numbers without a message on pair {}",
             actor.id,
             last.pair_index
         );
+        // A client's messages are parked at once.
+        if handled_count >= MIN_ROW_MESSAGE_COUNT && actor.id.group != CLIENT_GROUP {
+            self.input_table.open_row(slot);
+        }
         if self.flow.is_restricting() {
             let handled = mailbox.iter_envelopes(..handled_count);
             self.flow.record_handled_pairs(slot, handled.map(|envelope| envelope.pair_index));
@@ -117,26 +133,44 @@ impl ShardHost {
         }
     }
 
-    /// Loads the inputs of the next two ready actors in two stages.
+    /// Spills every actor's planes and closes its row. Both open again after a later record.
+    pub fn spill_inputs(&mut self) {
+        for (slot, runtime) in Slot::enumerate(&mut self.runtimes) {
+            runtime.inputs.spill_inputs();
+            self.input_table.close_row(slot);
+        }
+    }
+
+    /// Loads the inputs of the next three ready actors, each stage following the one before.
     #[inline(always)]
     pub(super) fn prefetch_inputs(&self) {
-        if let Some(slot) = self.scheduler.peek_ready_actor(1) {
-            self.runtimes[slot].inputs.prefetch_front();
-        }
-        if let Some(slot) = self.scheduler.peek_ready_actor(0) {
-            let runtime = &self.runtimes[slot];
-            // A step takes its votes in another order.
-            let max_count = match runtime.step {
-                Some(_) => MAX_PREFETCHED_VOTES,
-                None => MESSAGE_PREFETCH_DISTANCE,
-            };
-            runtime.inputs.prefetch_messages(max_count, &self.inbox);
-        }
+        let find_inputs =
+            |distance| Some(&self.runtimes[self.scheduler.peek_ready_actor(distance)?].inputs);
+        find_inputs(2).into_iter().for_each(ActorInputs::prefetch_planes);
+        find_inputs(1).into_iter().for_each(ActorInputs::prefetch_front);
+        let envelopes = find_inputs(0).into_iter().flat_map(ActorInputs::iter_next_inputs);
+        envelopes.take(MAX_PREFETCHED_COUNT).for_each(|envelope| {
+            match envelope.location.get_offset() {
+                Some(offset) => {
+                    prefetch_message(&self.inbox.sections[envelope.section as usize].bytes, offset)
+                }
+                None => prefetch_all(self.input_table.get_lines(envelope.location)),
+            }
+        });
     }
 }
 
+/// A turn can outlast its shard, so it gets a copy of a message in a row, and shares any other.
 #[inline(always)]
-fn add_input(envelope: &Envelope, inbox: &Inbox, buffers: &mut InputBuffers) -> (u32, u32) {
+fn add_input(
+    envelope: &Envelope,
+    inbox: &Inbox,
+    table: &InputTable,
+    buffers: &mut InputBuffers,
+) -> (u32, u32) {
+    let Some(offset) = envelope.location.get_offset() else {
+        return buffers.copy_message(table.get_lines(envelope.location));
+    };
     buffers.retain(envelope.section, &inbox.sections[envelope.section as usize].bytes);
-    (envelope.section, envelope.offset)
+    (envelope.section, offset)
 }

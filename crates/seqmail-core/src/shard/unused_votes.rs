@@ -12,7 +12,6 @@ use super::ShardHost;
 use super::flow::{GROWTH_DELAY, get_growth_limit};
 use super::scheduler::TurnState;
 use crate::config::{Limits, NodeConfig, PAIR_ALLOWANCE};
-use crate::format::message::Message;
 use crate::id::{ActorId, Slot, StepNumber};
 use crate::image::{ActorImage, ShardLog};
 use crate::time::Instant;
@@ -153,8 +152,7 @@ impl ShardHost {
         let mut indexes = Vec::new();
         let mailbox = runtime.inputs.open_mailbox();
         for (index, envelope) in (0..).zip(mailbox.iter_envelopes(..)) {
-            let bytes = &self.inbox.sections[envelope.section as usize].bytes;
-            let vote = Vote::decode(Message::read_validated(bytes, envelope.offset).payload);
+            let vote = Vote::decode(envelope.read_message(&self.inbox, &self.input_table).payload);
             let count = &mut excess_counts[envelope.pair_index as usize];
             if *count > 0 && vote.is_ok_and(Vote::has_certain_step) {
                 *count -= 1;

@@ -45,7 +45,7 @@ impl TurnBatch {
     #[inline]
     pub fn get_source(&self) -> Option<NonZeroU64> {
         match &self.turns[..self.length] {
-            [turn] => turn.get_source(self.buffers.as_slice()),
+            [turn] => turn.get_source(&self.buffers),
             _ => None,
         }
     }
@@ -55,7 +55,7 @@ impl TurnBatch {
     pub fn run(&mut self, application: &Application, should_yield: &AtomicBool) {
         let turn = &mut self.turns[0];
         if !turn.is_batched {
-            return turn.run(application, self.buffers.as_slice(), should_yield);
+            return turn.run(application, &self.buffers, should_yield);
         }
         turn.watch.iter().for_each(|watch| watch.mark_started());
         let handler = application.groups[&turn.get_actor().group].batch_handler.as_ref();
@@ -88,6 +88,7 @@ impl TurnBatch {
     #[inline]
     pub(crate) fn clear(&mut self) {
         self.length = 0;
+        self.buffers.clear_copies();
     }
 
     /// Returns a turn that the caller must fill.
@@ -106,7 +107,7 @@ impl TurnBatch {
         handler: &BatchHandler,
         should_yield: &AtomicBool,
     ) {
-        let (turns, buffers) = (&mut self.turns[..self.length], self.buffers.as_slice());
+        let (turns, buffers) = (&mut self.turns[..self.length], &self.buffers);
         let mut kind_counts = [0; TurnKind::ALL.len()];
         for turn in turns.iter_mut() {
             turn.run_stage(|turn| turn.load_behavior(application));

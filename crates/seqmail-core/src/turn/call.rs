@@ -2,14 +2,12 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use bytes::Bytes;
-
-use super::{Behavior, Timer, TurnContext};
+use super::{Behavior, InputBuffers, Timer, TurnContext};
 use crate::format::message::Message;
 use crate::prefetch::prefetch_line;
 
 /// How many messages ahead of the handler their payloads are loaded.
-pub(crate) const MESSAGE_PREFETCH_DISTANCE: usize = 10;
+const MESSAGE_PREFETCH_DISTANCE: usize = 10;
 
 /// The arguments of one turn's handler.
 pub struct Call<'a> {
@@ -31,7 +29,7 @@ pub enum Input<'a> {
 /// The messages of a turn, in pair order. Those that are not taken stay in the mailbox.
 #[derive(Clone)]
 pub struct Messages<'a> {
-    buffers: &'a [Bytes],
+    buffers: &'a InputBuffers,
     inputs: &'a [(u32, u32)],
     taken_count: usize,
     should_yield: &'a AtomicBool,
@@ -73,7 +71,7 @@ impl Call<'_> {
 impl<'a> Messages<'a> {
     #[inline(always)]
     pub(super) fn new(
-        buffers: &'a [Bytes],
+        buffers: &'a InputBuffers,
         inputs: &'a [(u32, u32)],
         should_yield: &'a AtomicBool,
     ) -> Self {
@@ -100,17 +98,15 @@ impl<'a> Iterator for Messages<'a> {
 
     #[inline(always)]
     fn next(&mut self) -> Option<Message<'a>> {
-        let &(buffer, offset) = self.inputs.get(self.taken_count)?;
+        let &input = self.inputs.get(self.taken_count)?;
         if self.taken_count > 0 && self.should_yield.load(Ordering::Relaxed) {
             return None;
         }
-        if let Some(&(buffer, offset)) =
-            self.inputs.get(self.taken_count + MESSAGE_PREFETCH_DISTANCE)
-        {
-            prefetch_message(&self.buffers[buffer as usize], offset);
+        if let Some(&input) = self.inputs.get(self.taken_count + MESSAGE_PREFETCH_DISTANCE) {
+            self.buffers.prefetch_message(input);
         }
         self.taken_count += 1;
-        Some(Message::read_validated(&self.buffers[buffer as usize], offset))
+        Some(self.buffers.read_message(input))
     }
 
     /// The upper bound is exact for a step.

@@ -1,6 +1,13 @@
-//! The received buffers that a turn's messages are in.
+//! The buffers that a batch's messages are in.
 
 use bytes::Bytes;
+
+use super::prefetch_message;
+use crate::format::message::Message;
+
+/// The key of `InputBuffers::copies`.
+const COPIES_KEY: u32 = u32::MAX;
+const MAX_IDLE_COPY_BYTES: usize = 4 << 20;
 
 /// Consecutive turns mostly read the same buffers, so each is retained across turns. A clone and a
 /// drop for every turn would cost two atomic operations a buffer.
@@ -9,6 +16,8 @@ pub(crate) struct InputBuffers {
     /// By section key. Empty where no buffer is retained.
     buffers: Vec<Bytes>,
     retained_keys: Vec<u32>,
+    /// The batch's messages from rows, in the order of its turns. Those of one size have one stride.
+    copies: Vec<u8>,
 }
 
 impl InputBuffers {
@@ -22,12 +31,34 @@ impl InputBuffers {
         }
     }
 
+    /// Returns the key and the offset of the copy, which lasts until `clear_copies`.
+    #[inline(always)]
+    pub fn copy_message(&mut self, encoded: &[u8]) -> (u32, u32) {
+        let offset = self.copies.len() as u32;
+        self.copies.extend_from_slice(encoded);
+        (COPIES_KEY, offset)
+    }
+
+    #[inline(always)]
+    pub fn read_message(&self, (key, offset): (u32, u32)) -> Message<'_> {
+        let buffer = self.buffers.get(key as usize).map_or(&self.copies[..], |buffer| buffer);
+        Message::read_validated(buffer, offset)
+    }
+
+    /// A copy is in the cache already.
+    #[inline(always)]
+    pub fn prefetch_message(&self, (key, offset): (u32, u32)) {
+        self.buffers.get(key as usize).into_iter().for_each(|it| prefetch_message(it, offset));
+    }
+
     #[inline]
-    pub fn as_slice(&self) -> &[Bytes] {
-        &self.buffers
+    pub fn clear_copies(&mut self) {
+        self.copies.clear();
     }
 
     pub fn clear(&mut self) {
+        self.copies.clear();
+        self.copies.shrink_to(MAX_IDLE_COPY_BYTES);
         for key in self.retained_keys.drain(..) {
             self.buffers[key as usize] = Bytes::new();
         }

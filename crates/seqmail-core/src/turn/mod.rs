@@ -29,8 +29,8 @@ pub(crate) use admission::{Admission, Backlogs, GroupRule};
 pub use application::{Application, BatchHandler, Behavior, Group, Placement, SaveFormat};
 pub use batch::TurnBatch;
 pub(crate) use batch_watch::BatchWatch;
+pub(crate) use call::prefetch_message;
 pub use call::{Call, Input, MessageCursor, Messages};
-pub(crate) use call::{MESSAGE_PREFETCH_DISTANCE, prefetch_message};
 pub use context::{Timer, TimerId, TurnContext};
 pub use edge_history::EdgeHistory;
 pub use send_sources::{SendSource, SendSources};
@@ -42,7 +42,6 @@ pub use vote_numbering::{StepProgress, VoteLead};
 
 pub(crate) use self::input_buffers::InputBuffers;
 use crate::config::MAX_STATE_BYTES;
-use crate::format::message::Message;
 use crate::id::{ActorId, Epoch, ShardId, Slot};
 pub use crate::prefetch::{prefetch, prefetch_range};
 pub use crate::types::{Pacing, SendError, VoterGroupMismatch, VoterGroups};
@@ -130,19 +129,24 @@ impl Turn {
     }
 
     #[inline]
-    fn get_source(&self, buffers: &[Bytes]) -> Option<NonZeroU64> {
+    fn get_source(&self, buffers: &InputBuffers) -> Option<NonZeroU64> {
         NonZeroU64::new(match (self.timer, &self.inputs[..]) {
             (Some(timer), _) => 2 + u64::from(timer.id),
             _ if self.is_step => 1,
-            (None, &[(buffer, offset)]) => {
-                let sender = Message::read_validated(&buffers[buffer as usize], offset).actor;
+            (None, &[input]) => {
+                let sender = buffers.read_message(input).actor;
                 1 << 63 | (sender.key ^ u64::from(sender.group) << 47)
             }
             _ => 0,
         })
     }
 
-    fn run(&mut self, application: &Application, buffers: &[Bytes], should_yield: &AtomicBool) {
+    fn run(
+        &mut self,
+        application: &Application,
+        buffers: &InputBuffers,
+        should_yield: &AtomicBool,
+    ) {
         self.run_stage(|turn| {
             turn.load_behavior(application)?;
             if let Some(mut call) = turn.build_call(buffers, should_yield) {
@@ -186,7 +190,7 @@ impl Turn {
     #[inline(always)]
     fn build_call<'a>(
         &'a mut self,
-        buffers: &'a [Bytes],
+        buffers: &'a InputBuffers,
         should_yield: &'a AtomicBool,
     ) -> Option<Call<'a>> {
         // A step is never cut short.

@@ -21,6 +21,7 @@ use seqmail_core::client::OperationId;
 use seqmail_core::config::Limits;
 use seqmail_core::format::client::Administration;
 use seqmail_core::id::{ActorId, NodeId, ShardId};
+use seqmail_core::metrics::WorkCounts;
 use seqmail_core::node::Node;
 use seqmail_core::placement::{Assignment, Table};
 use seqmail_core::status::{ActorFault, NodeStatus};
@@ -101,6 +102,7 @@ pub struct Totals {
     pub turn_count: usize,
     pub delivery_count: usize,
     pub checkpoint_count: usize,
+    pub work_counts: WorkCounts,
 }
 
 impl World {
@@ -383,7 +385,10 @@ impl World {
 
     pub fn get_totals(&self) -> Totals {
         let (turn_count, delivery_count) = self.environment.workload.lock().history.get_totals();
+        let mut work_counts = WorkCounts::default();
+        self.nodes.iter().for_each(|node| work_counts += node.get_work_counts());
         Totals {
+            work_counts,
             digest: self.environment.scheduler.get_digest(),
             simulated_time: self.get_time() - Instant(0),
             fault_count: self.fault_count,

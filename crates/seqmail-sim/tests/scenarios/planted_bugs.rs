@@ -89,9 +89,11 @@ define_tests! {
     restart_without_admission: RestartWithoutAdmission => assert_caught_by_seeds(run_seed),
     restarted_replica_continues_alone: RestartedReplicaContinuesAlone => assert_caught_by(super::absent_machines::old_disk_whose_partners_all_boot_late_waits_for_them),
     reused_pair_starts_at_one: ReusedPairStartsAtOne => assert_caught_by_seeds(run_seed),
+    spill_reverses_planes: SpillReversesPlanes => assert_caught_by_seeds(run_step_model_seed),
     stale_vote_taken: StaleVoteTaken => assert_caught_by_seeds(run_seed),
     step_survives_freeze: StepSurvivesFreeze => assert_caught_by(super::steps::actors_stop_at_their_highest_step_through_failovers),
     transfer_omits_unreleased_chunk: TransferOmitsUnreleasedChunk => assert_caught_by_seeds(run_seed),
+    vote_overtakes_planes: VoteOvertakesPlanes => assert_caught_by_seeds(run_step_model_seed),
     votes_ahead_deadlock: VotesAheadDeadlock => assert_caught_by_seeds(run_step_model_seed),
     votes_unsorted: VotesUnsorted => assert_caught_by_seeds(run_seed),
 }

@@ -6,7 +6,6 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use crate::config::{Limits, MAX_TURN_SEND_BYTES, PAIR_ALLOWANCE};
-use crate::format::message::Message;
 use crate::format::peer::LaneMessage;
 use crate::format::waits::FullQueue;
 use crate::id::{ActorId, GroupId, Slot};
@@ -246,8 +245,7 @@ impl ShardHost {
         let (mut message_count, mut byte_count) = (0, 0);
         for envelope in self.runtimes[slot].inputs.open_mailbox().iter_envelopes(..) {
             if inbound.get_peer(envelope.pair_index as usize) == sender {
-                let bytes = &self.inbox.sections[envelope.section as usize].bytes;
-                byte_count += Message::read_validated(bytes, envelope.offset).get_cost();
+                byte_count += envelope.read_message(&self.inbox, &self.input_table).get_cost();
                 message_count += 1;
             }
         }

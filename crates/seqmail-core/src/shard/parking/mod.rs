@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 use self::plan::{MessageKey, ParkingPlan, PlannedDelivery};
 use super::flow::get_backlog_limit;
 use super::inbox::{Inbox, Origin, Section};
+use super::input_table::{InputTable, Location};
 use super::mailbox::{Envelope, SectionKey};
 use super::reclamation::PairClose;
 use super::{ActorRuntime, ShardHost};
@@ -96,7 +97,8 @@ impl ShardHost {
             if !runtime.is_slow() && parked_count == 0 {
                 continue;
             }
-            let Some(first_unparked) = runtime.inputs.find_arrival(parked_count, &self.inbox)
+            let Some(first_unparked) =
+                runtime.inputs.find_oldest_arrival(parked_count, &self.inbox)
             else {
                 continue;
             };
@@ -206,7 +208,7 @@ impl ShardHost {
             .max((limits.shard_inbox_bytes - quarter_bytes).saturating_sub(inbox_bytes));
         let mut added_bytes = 0;
         let has_room = |envelope: &&Envelope| {
-            let (message, payload_bytes) = locate_message(envelope, &self.inbox);
+            let (message, payload_bytes) = locate_message(envelope, &self.inbox, &self.input_table);
             added_bytes += plan.get_added_bytes(message, payload_bytes);
             added_bytes <= room_bytes
         };
@@ -231,7 +233,7 @@ impl ShardHost {
             let distance = actor.inbound.get_pending_count(pair_index) - *later_count;
             let sequence = actor.inbound.get_last_recorded(pair_index).add_count(distance);
             let tag = DeliveryTag::new(actor.id, sequence, DeliveryKind::Next);
-            let (message, payload_bytes) = locate_message(envelope, &self.inbox);
+            let (message, payload_bytes) = locate_message(envelope, &self.inbox, &self.input_table);
             plan.push(PlannedDelivery { slot, tag, message, payload_bytes });
         }
     }
@@ -247,9 +249,10 @@ impl ShardHost {
         let key = self.inbox.sections.vacant_key() as SectionKey;
         let mut chunk = ChunkWriter::default();
         for run in deliveries.chunk_by(|left, right| left.message == right.message) {
-            let MessageKey { section, offset, .. } = run[0].message;
-            let Section { bytes, origin, .. } = &self.inbox.sections[section as usize];
-            let (message, origin) = (Message::read_validated(bytes, offset), *origin);
+            let MessageKey { section, location, .. } = run[0].message;
+            let origin = self.inbox.sections[section as usize].origin;
+            let message = Envelope { section, location, pair_index: 0 }
+                .read_message(&self.inbox, &self.input_table);
             let offset = chunk.write_message(message, run.iter().map(|delivery| delivery.tag));
             let cost = message.get_cost();
             for delivery in run {
@@ -261,7 +264,7 @@ impl ShardHost {
                         .or_default()
                         .insert((envelope.pair_index, lane.peer));
                 }
-                self.inbox.release_section(section);
+                envelope.release_message(&mut self.inbox, &mut self.input_table);
             }
         }
         let bytes = Bytes::from(chunk.finish());
@@ -289,10 +292,13 @@ impl ShardHost {
                 // A pair that is missing was reclaimed after its messages were handled.
                 let Some(pair_index) = inbound.find_index(message.actor) else { return };
                 if inbound.classify_arrival(pair_index, tag.get_sequence()) == Arrival::Next {
-                    let envelope = Envelope { section, offset, pair_index: pair_index as u32 };
-                    self.push_envelope(slot, envelope, message, log);
-                    let mailbox = self.runtimes[slot].inputs.open_mailbox();
-                    mailbox.park_next(section, offset, message.get_cost());
+                    let (location, pair_index) = (Location::from_offset(offset), pair_index as u32);
+                    self.push_parked_message(
+                        slot,
+                        Envelope { section, location, pair_index },
+                        message,
+                        log,
+                    );
                     reference_count += 1;
                 }
             });
@@ -306,11 +312,11 @@ impl ShardHost {
 }
 
 /// Also returns the length of its payload.
-fn locate_message(
-    &Envelope { section, offset, .. }: &Envelope,
-    inbox: &Inbox,
-) -> (MessageKey, usize) {
-    let Section { bytes, received_at, .. } = &inbox.sections[section as usize];
-    let payload_bytes = Message::read_validated(bytes, offset).payload.len();
-    (MessageKey { received_at: *received_at, section, offset }, payload_bytes)
+fn locate_message(envelope: &Envelope, inbox: &Inbox, table: &InputTable) -> (MessageKey, usize) {
+    let &Envelope { section, location, .. } = envelope;
+    let received_at = inbox.sections[section as usize].received_at;
+    (
+        MessageKey { received_at, section, location },
+        envelope.read_message(inbox, table).payload.len(),
+    )
 }
