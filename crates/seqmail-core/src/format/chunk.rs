@@ -6,7 +6,7 @@
 use super::DecodeError;
 use super::codec::{Reader, Writer};
 use super::message::Message;
-use super::tag::{DeliveryTag, TagCodec, skip_equal_short_tags};
+use super::tag::{DeliveryTag, ShortTag, TagCodec, skip_equal_short_tags};
 
 /// Copying a shorter parked payload costs about as much as the chunks that sharing it would add.
 pub(crate) const MIN_SHARED_BYTES: usize = 1024;
@@ -175,6 +175,22 @@ impl ChunkWriter {
     #[inline(always)]
     pub fn write_tag(&mut self, tag: DeliveryTag) {
         self.tags.write_tag(&mut self.directory, tag);
+    }
+
+    /// `tag` must have been shortened after a tag like the last one written.
+    #[inline(always)]
+    pub fn write_short_tag(&mut self, tag: ShortTag) {
+        tag.write(&mut self.directory);
+    }
+
+    #[inline]
+    pub fn get_directory(&self) -> &[u8] {
+        &self.directory
+    }
+
+    /// Returns an empty writer that encodes the next entries as this one would.
+    pub fn fork_directory(&self) -> Self {
+        Self { tags: self.tags, ..Self::default() }
     }
 
     /// Adds a message with its deliveries, and returns its offset.

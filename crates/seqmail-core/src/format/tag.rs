@@ -1,5 +1,7 @@
 //! A delivery's recipient, sequence number and kind, and the encoding of a series of them.
 
+use std::num::NonZeroU32;
+
 use serde::{Deserialize, Serialize};
 
 use super::DecodeError;
@@ -34,6 +36,22 @@ pub(crate) struct TagCodec {
     previous_fields: u64,
 }
 
+/// That word.
+#[derive(Clone, Copy)]
+pub(crate) struct ShortTag(NonZeroU32);
+
+impl ShortTag {
+    #[inline(always)]
+    pub fn get_key(self) -> u64 {
+        u64::from(self.0.get() >> 1)
+    }
+
+    #[inline(always)]
+    pub fn write(self, buffer: &mut Vec<u8>) {
+        buffer.extend_from_slice(&self.0.get().to_le_bytes());
+    }
+}
+
 impl DeliveryTag {
     #[inline(always)]
     pub fn new(recipient: ActorId, sequence: SequenceNumber, kind: DeliveryKind) -> Self {
@@ -54,6 +72,13 @@ impl DeliveryTag {
     #[inline(always)]
     pub fn shift_sequence(self, shift: u64) -> Self {
         Self { fields: self.fields.wrapping_add(shift << SEQUENCE_SHIFT), ..self }
+    }
+
+    /// Returns the one-word form, if the tag has one when it follows `previous`.
+    #[inline(always)]
+    pub fn shorten_after(self, previous: Self) -> Option<ShortTag> {
+        (self.fields == previous.fields && self.key < 1 << 31)
+            .then_some(ShortTag(NonZeroU32::MIN | (self.key as u32) << 1))
     }
 
     #[inline(always)]
@@ -77,8 +102,8 @@ impl DeliveryKind {
 impl TagCodec {
     #[inline(always)]
     pub fn write_tag(&mut self, buffer: &mut Vec<u8>, tag: DeliveryTag) {
-        if tag.fields == self.previous_fields && tag.key < 1 << 31 {
-            buffer.extend_from_slice(&((tag.key as u32) << 1 | 1).to_le_bytes());
+        if let Some(tag) = tag.shorten_after(DeliveryTag { key: 0, fields: self.previous_fields }) {
+            tag.write(buffer);
         } else {
             self.previous_fields = tag.fields;
             let group_and_kind = tag.fields & GROUP_AND_KIND_MASK;

@@ -11,6 +11,7 @@ mod operation;
 mod pair_counters;
 mod pending;
 mod record;
+mod send_pattern;
 mod snapshot;
 mod state;
 mod steps;
@@ -37,6 +38,7 @@ pub(crate) use update::{FragmentAssembler, Update};
 use self::actor_copy::ActorCopy;
 use self::clock_offsets::ClockOffsets;
 use self::pair_counters::{InboundPairs, OutboundPairs};
+use self::send_pattern::SendPattern;
 use crate::format::DecodeError;
 use crate::format::chunk::ChunkView;
 use crate::id::{ActorId, Position, RecordIndex, SequenceNumber};
@@ -65,6 +67,7 @@ pub(crate) struct ActorImage {
     pub inbound: InboundPairs,
     /// Messages accepted for each recipient.
     pub outbound: OutboundPairs,
+    send_pattern: SendPattern,
     /// Message counts over all pairs, reclaimed ones included.
     pub accepted_total: u64,
     pub handled_total: u64,
@@ -101,7 +104,20 @@ impl ActorImage {
     #[inline]
     pub fn prefetch_tables(&self) {
         self.inbound.prefetch();
-        self.outbound.prefetch();
+        self.send_pattern.prefetch(&self.outbound);
+        self.prefetch_state_header();
+    }
+
+    /// Like `prefetch_tables`, on a replica.
+    #[inline]
+    fn prefetch_applied_tables(&self) {
+        self.inbound.prefetch_unless_repeating();
+        self.outbound.prefetch_unless_repeating();
+        self.prefetch_state_header();
+    }
+
+    #[inline]
+    fn prefetch_state_header(&self) {
         self.timers.prefetch();
         self.state.iter().for_each(SavedState::prefetch_header);
     }

@@ -213,7 +213,7 @@ impl ShardImage {
     pub(super) fn prefetch_actors_after(&self, slot: Slot) {
         let find_actor = |distance: usize| self.actors.get(slot.to_index() + distance).into_iter();
         find_actor(3).for_each(prefetch);
-        find_actor(2).for_each(ActorImage::prefetch_tables);
+        find_actor(2).for_each(ActorImage::prefetch_applied_tables);
         find_actor(1).for_each(ActorImage::prefetch_state);
     }
 
@@ -233,7 +233,7 @@ impl ShardImage {
                             self.prefetch_actors_after(slot);
                         } else if let Some(actor) = self.actors.get(slot.to_index()) {
                             actor.prefetch_state();
-                            actor.prefetch_tables();
+                            actor.prefetch_applied_tables();
                         }
                     } else if tag == RESET_ACTOR && slot.to_index() == self.actors.len() {
                         self.actors.push(ActorImage::default());

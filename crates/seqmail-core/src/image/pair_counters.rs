@@ -5,8 +5,12 @@
 //!
 //! The methods that change a recorded number are private to `image`, which also writes each change
 //! to the open record. The others change only volatile fields.
+//!
+//! An actor in a regular mesh increments the same range of pairs in each turn. The table counts those
+//! increments once, and adds them to its entries only before a change that needs them there.
 
 use std::hash::BuildHasher;
+use std::mem;
 use std::ops::Range;
 
 use hashbrown::HashTable;
@@ -38,6 +42,10 @@ pub(crate) type InboundPairs = PairCounters<u32>;
 #[derive(Default)]
 pub(crate) struct PairCounters<T> {
     entries: Vec<Entry<T>>,
+    /// The pairs whose counters lack `increment_count` increments.
+    incremented: Range<u32>,
+    increment_count: u32,
+    version: u32,
     /// A hash byte of each of the first entries. One vector comparison replaces a scan whose
     /// length the processor cannot predict.
     tags: [u8; TAGGED_PAIR_COUNT],
@@ -85,6 +93,25 @@ impl<T: Copy + Default> PairCounters<T> {
         prefetch(&self.entries[..self.entries.len().min(MAX_SCANNED_PAIRS)]);
     }
 
+    /// An increment of the pending range touches no entry.
+    #[inline(always)]
+    pub(super) fn prefetch_unless_repeating(&self) {
+        if self.increment_count <= 1 {
+            self.prefetch();
+        }
+    }
+
+    #[inline(always)]
+    pub(super) fn prefetch_pair(&self, index: usize) {
+        self.entries.get(index).into_iter().for_each(prefetch);
+    }
+
+    /// Returns a number that changes when pairs move, or change other than by the pending range.
+    #[inline(always)]
+    pub(super) fn get_version(&self) -> u32 {
+        self.version
+    }
+
     #[inline(always)]
     pub fn get_peer(&self, index: usize) -> ActorId {
         let get_high_keys = || self.extension.as_deref().map_or(&[][..], |other| &other.high_keys);
@@ -95,6 +122,7 @@ impl<T: Copy + Default> PairCounters<T> {
     #[inline(always)]
     pub fn get_last_recorded(&self, index: usize) -> SequenceNumber {
         SequenceNumber(self.entries[index].count_and_group >> COUNT_SHIFT)
+            .add_count(self.get_increment_count(index))
     }
 
     /// Returns the default if there is no pair with `peer`.
@@ -114,13 +142,29 @@ impl<T: Copy + Default> PairCounters<T> {
     /// Returns the number of the message just counted.
     #[inline(always)]
     pub(super) fn increment(&mut self, index: usize) -> SequenceNumber {
-        self.entries[index].increment();
+        self.entries[index].add_count(1);
+        self.version = self.version.wrapping_add(1);
         self.get_last_recorded(index)
     }
 
+    /// Touches no entry if `indexes` are the pending range. They become it unless they are much shorter.
     #[inline(always)]
     pub(super) fn increment_range(&mut self, indexes: Range<usize>) {
-        self.entries[indexes].iter_mut().for_each(Entry::increment);
+        if indexes != self.get_incremented() || self.increment_count == u32::MAX {
+            if 2 * indexes.len() <= self.incremented.len() {
+                self.version = self.version.wrapping_add(1);
+                return self.entries[indexes].iter_mut().for_each(|entry| entry.add_count(1));
+            }
+            self.set_pending_range(indexes);
+        }
+        self.increment_count += 1;
+    }
+
+    pub(super) fn set_pending_range(&mut self, indexes: Range<usize>) {
+        assert!(indexes.end <= self.entries.len(), "pairs {indexes:?} are not in the table");
+        self.apply_increments();
+        self.incremented = indexes.start as u32..indexes.end as u32;
+        self.version = self.version.wrapping_add(1);
     }
 
     #[inline(always)]
@@ -137,6 +181,7 @@ impl<T: Copy + Default> PairCounters<T> {
     /// Sets the volatile flag that `increment` clears, and returns its previous value. Setting it a
     /// second time makes the pair dormant.
     pub fn replace_idle_flag(&mut self, index: usize, is_idle: bool) -> bool {
+        self.apply_increments();
         let entry = &mut self.entries[index];
         let was_idle = entry.count_and_group & IDLE_FLAG != 0;
         let flags = if was_idle { IDLE_FLAG | DORMANT_FLAG } else { IDLE_FLAG };
@@ -148,6 +193,7 @@ impl<T: Copy + Default> PairCounters<T> {
     #[inline]
     pub fn is_dormant(&self, index: usize) -> bool {
         self.entries[index].count_and_group & DORMANT_FLAG != 0
+            && self.get_increment_count(index) == 0
     }
 
     #[inline(always)]
@@ -206,6 +252,7 @@ impl<T: Copy + Default> PairCounters<T> {
 
     /// Removes a pair. The last pair takes its index.
     pub(super) fn swap_remove(&mut self, index: usize) {
+        self.set_pending_range(0..0);
         let last_index = self.entries.len() - 1;
         let [removed_hash, moved_hash] =
             [index, last_index].map(|index| FxBuildHasher.hash_one(self.get_peer(index)));
@@ -224,7 +271,7 @@ impl<T: Copy + Default> PairCounters<T> {
             }
         }
         if self.entries.len() <= self.entries.capacity() / 4 {
-            let previous = std::mem::take(self);
+            let previous = mem::replace(self, Self { version: self.version, ..Self::default() });
             for (index, peer) in previous.iter_peers().enumerate() {
                 self.push(peer, previous.get_last_recorded(index));
                 self.entries[index] = previous.entries[index];
@@ -233,8 +280,27 @@ impl<T: Copy + Default> PairCounters<T> {
     }
 
     pub(super) fn clear(&mut self) {
+        self.set_pending_range(0..0);
         self.entries.clear();
         self.extension = None;
+    }
+
+    #[inline(always)]
+    fn get_incremented(&self) -> Range<usize> {
+        self.incremented.start as usize..self.incremented.end as usize
+    }
+
+    #[inline(always)]
+    fn get_increment_count(&self, index: usize) -> u32 {
+        if self.get_incremented().contains(&index) { self.increment_count } else { 0 }
+    }
+
+    #[inline]
+    fn apply_increments(&mut self) {
+        let (indexes, count) = (self.get_incremented(), mem::take(&mut self.increment_count));
+        if count > 0 {
+            self.entries[indexes].iter_mut().for_each(|entry| entry.add_count(count));
+        }
     }
 
     #[inline]
@@ -283,9 +349,9 @@ impl<T> Entry<T> {
     }
 
     #[inline(always)]
-    fn increment(&mut self) {
-        self.count_and_group =
-            (self.count_and_group & !(IDLE_FLAG | DORMANT_FLAG)).wrapping_add(1 << COUNT_SHIFT);
+    fn add_count(&mut self, count: u32) {
+        self.count_and_group = (self.count_and_group & !(IDLE_FLAG | DORMANT_FLAG))
+            .wrapping_add(u64::from(count) << COUNT_SHIFT);
     }
 }
 
@@ -300,6 +366,7 @@ impl InboundPairs {
     /// Moves the pair, with its pending messages, to the numbers after `last_recorded`.
     pub(super) fn restart_pair(&mut self, index: usize, last_recorded: SequenceNumber) {
         let pending_count = self.get_pending_count(index);
+        self.set_pending_range(self.get_incremented());
         let entry = &mut self.entries[index];
         let peer_bits = entry.count_and_group & (WIDE_FLAG | u64::from(u16::MAX));
         entry.count_and_group = last_recorded.0 << COUNT_SHIFT | peer_bits;
@@ -411,6 +478,71 @@ mod tests {
             prop_assert_eq!(&table.iter_pairs().collect::<Vec<_>>(), &expected);
             for (index, (peer, _)) in expected.iter().enumerate() {
                 prop_assert_eq!(table.find_index(*peer), Some(index));
+            }
+        }
+    }
+
+    #[derive(Clone, Debug)]
+    enum Change {
+        IncrementRange(usize, usize),
+        Increment(usize),
+        Sweep,
+        Restart(usize),
+        Replace(usize),
+    }
+
+    fn generate_change() -> impl Strategy<Value = Change> {
+        prop_oneof![
+            4 => Just(Change::IncrementRange(1, 7)),
+            2 => (0..4_usize, 4..=8_usize).prop_map(|(start, end)| Change::IncrementRange(start, end)),
+            1 => (0..8_usize).prop_map(Change::Increment),
+            2 => Just(Change::Sweep),
+            1 => (0..8_usize).prop_map(Change::Restart),
+            1 => (0..8_usize).prop_map(Change::Replace),
+        ]
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default() })]
+
+        #[test]
+        fn pending_increments_are_invisible(changes in prop::collection::vec(generate_change(), 1..60)) {
+            let mut table = InboundPairs::default();
+            // Each pair's number, and the sweeps since it has changed.
+            let mut expected = vec![(0, 0); 8];
+            for key in 0..8 {
+                table.push(ActorId { group: 1, key }, SequenceNumber(0));
+            }
+            for change in changes {
+                match change {
+                    Change::IncrementRange(start, end) => {
+                        table.increment_range(start..end);
+                        expected[start..end].iter_mut().for_each(|pair| *pair = (pair.0 + 1, 0));
+                    }
+                    Change::Increment(index) => {
+                        expected[index] = (expected[index].0 + 1, 0);
+                        prop_assert_eq!(table.increment(index).0, expected[index].0);
+                    }
+                    Change::Sweep => for (index, (_, sweep_count)) in expected.iter_mut().enumerate() {
+                        prop_assert_eq!(table.replace_idle_flag(index, true), *sweep_count > 0);
+                        *sweep_count += 1;
+                    },
+                    Change::Restart(index) => {
+                        table.restart_pair(index, SequenceNumber(100));
+                        expected[index] = (100, 0);
+                    }
+                    Change::Replace(index) => {
+                        let peer = table.get_peer(index);
+                        table.swap_remove(index);
+                        table.push(peer, SequenceNumber(50));
+                        expected.swap_remove(index);
+                        expected.push((50, 0));
+                    }
+                }
+                for (index, (number, sweep_count)) in expected.iter().enumerate() {
+                    prop_assert_eq!(table.get_last_recorded(index).0, *number);
+                    prop_assert_eq!(table.is_dormant(index), *sweep_count > 1);
+                }
             }
         }
     }

@@ -13,6 +13,7 @@ use super::operation::{
     SET_INBOUND, STANDBY_INDEX, STATE, STEP_PROGRESS, TIMER_CHANGES, VOTERS, write_clock_offsets,
     write_pairs, write_put_chunk, write_remove_chunk, write_reset_actor, write_tag, write_value,
 };
+use super::send_pattern::TurnSends;
 use super::{
     ActorImage, ActorMut, ChunkId, ClockOffsets, EdgeChange, PendingTransfer, ShardImage, Update,
 };
@@ -212,6 +213,7 @@ impl ShardLog {
     }
 
     /// Gives each of the turn's deliveries its pair's next sequence number.
+    #[inline]
     pub fn record_sends(&mut self, slot: Slot, context: &TurnContext) {
         if context.send_ends.is_empty() {
             return;
@@ -224,15 +226,27 @@ impl ShardLog {
         chunk.messages.extend_from_slice(&context.messages);
         let actor = self.image.modify_actor(slot);
         actor.accepted_total += context.recipients.len() as u64;
-        let (mut message_start, mut recipient_start) = (0, 0);
+        let sends = TurnSends { recipients: &context.recipients, send_ends: &context.send_ends };
+        let last_run = (actor.send_pattern.try_repeat(sends, &mut actor.outbound, chunk))
+            .unwrap_or_else(|| self.number_deliveries(slot, context));
+        let mut increments = IncrementWriter::new(&mut self.operations, SENDS, slot);
+        self.pair_runs.drain(..).chain([last_run]).for_each(|run| increments.add_range(run));
+        increments.finish();
+        // The next turn's sends are likely as long. A store that misses the cache would hold up the
+        // next atomic operation, which is the release of the node's lock.
+        prefetch_range(self.outbox_chunk.messages.as_ptr_range().end, context.messages.len());
+    }
+
+    /// Finds or adds each delivery's pair, and writes its tag. Returns the last run of consecutive
+    /// pairs, and leaves the others in `pair_runs`.
+    fn number_deliveries(&mut self, slot: Slot, context: &TurnContext) -> Range<u32> {
+        let (actor, chunk) = (&mut self.image.actors[slot], &mut self.outbox_chunk);
+        let sends = TurnSends { recipients: &context.recipients, send_ends: &context.send_ends };
         // Actors usually send to their neighbors in the same order every time.
-        let mut run = 0..0;
-        for &(message_end, recipient_end) in &context.send_ends {
-            let recipients = &context.recipients[recipient_start..recipient_end as usize];
-            chunk.write_entry(message_end as usize - message_start, recipients.len());
-            let message_offset = message_start as u32;
-            (message_start, recipient_start) = (message_end as usize, recipient_end as usize);
-            for &recipient in recipients {
+        let (mut run, mut message_offset) = (0..0, 0);
+        for (length, positions) in sends.iter_messages() {
+            chunk.write_entry(length, positions.len());
+            for &recipient in &context.recipients[positions] {
                 let tag = match actor.outbound.increment_at(run.end as usize, recipient) {
                     Some(sequence) => DeliveryTag::new(recipient, sequence, DeliveryKind::Next),
                     None => {
@@ -251,13 +265,11 @@ impl ShardLog {
                 run.end += 1;
                 chunk.write_tag(tag);
             }
+            message_offset += length as u32;
         }
-        let mut increments = IncrementWriter::new(&mut self.operations, SENDS, slot);
-        self.pair_runs.drain(..).chain([run]).for_each(|run| increments.add_range(run));
-        increments.finish();
-        // The next turn's sends are likely as long. A store that misses the cache would hold up the
-        // next atomic operation, which is the release of the node's lock.
-        prefetch_range(chunk.messages.as_ptr_range().end, context.messages.len());
+        let is_one_run = self.pair_runs.iter().all(Range::is_empty);
+        actor.send_pattern.record_turn(is_one_run.then(|| run.clone()), &mut actor.outbound);
+        run
     }
 
     /// Records the byte ranges in which `state` differs from the last appended state.

@@ -14,15 +14,42 @@ const ACTOR_COUNT: u32 = 3;
 
 #[derive(Clone, Debug)]
 enum Step {
-    Resize { slot: Slot, length: usize },
-    Write { slot: Slot, offset: usize, value: u8 },
-    Receive { slot: Slot, senders: Vec<u64> },
-    Send { slot: Slot, recipients: Vec<u64> },
-    SetTimer { slot: Slot, due: u64 },
-    RemovePairs { slot: Slot, choice: usize },
+    Resize {
+        slot: Slot,
+        length: usize,
+    },
+    Write {
+        slot: Slot,
+        offset: usize,
+        value: u8,
+    },
+    Receive {
+        slot: Slot,
+        senders: Vec<u64>,
+    },
+    Send {
+        slot: Slot,
+        recipients: Vec<u64>,
+    },
+    /// Always to the same recipients, in messages of `message_length` deliveries.
+    Repeat {
+        slot: Slot,
+        message_length: usize,
+    },
+    SetTimer {
+        slot: Slot,
+        due: u64,
+    },
+    RemovePairs {
+        slot: Slot,
+        choice: usize,
+    },
     Park,
     ReleaseOldestChunk,
-    Seal { is_new_epoch: bool, is_standby_updated: bool },
+    Seal {
+        is_new_epoch: bool,
+        is_standby_updated: bool,
+    },
 }
 
 fn generate_step() -> impl Strategy<Value = Step> {
@@ -38,6 +65,8 @@ fn generate_step() -> impl Strategy<Value = Step> {
         }),
         (slots(), generate_keys()).prop_map(|(slot, senders)| Step::Receive { slot, senders }),
         (slots(), generate_keys()).prop_map(|(slot, recipients)| Step::Send { slot, recipients }),
+        (slots(), 1..8_usize)
+            .prop_map(|(slot, message_length)| { Step::Repeat { slot, message_length } }),
         (slots(), any::<u64>()).prop_map(|(slot, due)| Step::SetTimer { slot, due }),
         (slots(), any::<usize>()).prop_map(|(slot, choice)| Step::RemovePairs { slot, choice }),
         Just(Step::Park),
@@ -121,6 +150,18 @@ fn record_step(log: &mut ShardLog, states: &mut [Vec<u8>], step: Step) {
             context.recipients = recipients.into_iter().map(get_actor).collect();
             log.record_sends(slot, &context);
         }
+        Step::Repeat { slot, message_length } => {
+            let other = ActorId { group: 2, key: 3 };
+            let mut context = TurnContext::default();
+            context.recipients = [0, 1, 2, 1 << 31, 4].map(get_actor).into();
+            context.recipients.extend([other, ActorId { key: 4, ..other }]);
+            for start in (0..7).step_by(message_length) {
+                Message { actor: get_actor(7), payload: &[42] }.write(&mut context.messages);
+                let end = (start + message_length).min(7);
+                context.send_ends.push((context.messages.len() as u32, end as u32));
+            }
+            log.record_sends(slot, &context);
+        }
         Step::SetTimer { slot, due } => {
             let timer = Timer {
                 id: (due % 12) as u32,
@@ -190,6 +231,27 @@ proptest! {
             }
             prop_assert_eq!(&describe_image(&staged.finish().unwrap()), &expected);
         }
+    }
+
+    #[test]
+    fn send_patterns_do_not_change_a_record(steps in prop::collection::vec(generate_step(), 1..80)) {
+        let [with_patterns, without_patterns] = [true, false].map(|has_patterns| {
+            let (mut log, mut states) = (ShardLog::default(), vec![Vec::new(); ACTOR_COUNT as usize]);
+            for key in 0..ACTOR_COUNT {
+                log.create_actor(get_actor(key.into()));
+            }
+            for step in &steps {
+                let repeat_count = if let Step::Repeat { .. } = step { 4 } else { 1 };
+                for _ in 0..repeat_count {
+                    for actor in log.image.actors.iter_mut().filter(|_| !has_patterns) {
+                        actor.send_pattern = Default::default();
+                    }
+                    record_step(&mut log, &mut states, step.clone());
+                }
+            }
+            log.seal_record(Epoch(1)).take_fragment(usize::MAX).1.concat()
+        });
+        prop_assert!(with_patterns == without_patterns);
     }
 
     #[test]
