@@ -219,7 +219,6 @@ fn draw_limits(rng: &mut Rng) -> Limits {
         uncommitted_bytes: draw(defaults.uncommitted_bytes, 64, 16 << 10),
         part_bytes: draw(defaults.part_bytes, 128, 8 << 10),
         repair_bytes_per_second: draw(defaults.repair_bytes_per_second, 128 << 10, 2 << 20),
-        batching_messages_per_second: draw(defaults.batching_messages_per_second, 20, 2000),
         min_route_length: defaults.min_route_length,
         journal_target_bytes,
         journal_segment_bytes,

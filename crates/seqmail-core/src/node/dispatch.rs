@@ -1,4 +1,4 @@
-//! Starts the work that the commit schedule, the timer admission and the frame pacer allow.
+//! Starts the work that the schedule and the frame pacer allow.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use super::{Node, Output};
 use crate::format::peer::{LaneMessage, PeerMessage};
 use crate::format::waits::WaitMessage;
 use crate::metrics::Work;
-use crate::shard::{SendCredit, ShardHost};
+use crate::shard::{CohortId, CohortState, SendCredit, ShardHost};
 use crate::time::{Instant, WallTime};
 
 impl Node {
@@ -19,6 +19,23 @@ impl Node {
         self.release_steps(is_congested);
         self.wake_late_timers();
         self.start_probes();
+    }
+
+    /// Call before the records are sealed. A shard that cannot run its turns is not awaited.
+    pub(super) fn end_round_if_finished(&mut self) {
+        let Self { now, shards, admission, deadline, .. } = self;
+        self.schedule.poll_round_end(*now, |&shard| {
+            if shards.is_lent(shard) {
+                return true;
+            }
+            let local = shards.get_mut(shard).filter(|it| it.is_committing && admission.is_some());
+            let Some((host, _)) = local.and_then(LocalShard::get_host) else { return false };
+            let end = host.poll_round_end(*now);
+            if end > *now {
+                *deadline = end.min(*deadline);
+            }
+            end > *now
+        });
     }
 
     /// Passes `message` and its successors to this node's shards, until one is for another node.
@@ -50,7 +67,7 @@ impl Node {
         let now = self.now;
         let primaries = self.shards.iter_present().filter(|local| local.host.is_some());
         let replicas = primaries.map(|local| &local.replica);
-        self.timer_admission.update_backlog(
+        self.schedule.timer_credit.update_backlog(
             replicas.clone().map(|replica| replica.copy.log.get_outbox_bytes()).sum(),
             replicas.map(|replica| now - replica.get_uncommitted_since().unwrap_or(now)),
             self.outbox.iter_lane_waits(now),
@@ -60,19 +77,15 @@ impl Node {
     /// Returns whether it has transmitted.
     pub(super) fn transmit_data(&mut self) -> bool {
         let Self { now, links, config, .. } = self;
-        if !self.outbox.can_transmit(|peer| links.get_backlog(peer)) {
-            self.schedule.finish_transmit_wait();
-            return false;
-        }
+        let has_data = self.outbox.can_transmit(|peer| links.get_backlog(peer));
         let committing = self.shards.iter_present().filter(|local| local.is_committing);
         let commit_starts = committing.filter_map(|local| local.replica.get_uncommitted_since());
-        let round_end = self.schedule.poll_transmit_deadline(*now, commit_starts);
+        let round_end = self.schedule.poll_transmit_deadline(*now, has_data, commit_starts);
         let transmit_at = round_end.max(links.pacer.get_next_sweep());
         if *now < transmit_at {
             self.deadline = self.deadline.min(transmit_at);
             return false;
         }
-        self.schedule.finish_transmit_wait();
         self.outbox.start_sweep(|peer| links.get_backlog(peer));
         links.pace_frames(|links| {
             let mut last_peer = None;
@@ -87,7 +100,9 @@ impl Node {
                 self.meter.work_counts[Work::SentDataFrame] += u64::from(is_new_frame);
             }
         });
-        if self.outbox.can_transmit(|peer| links.get_backlog(peer)) {
+        let has_more_data = self.outbox.can_transmit(|peer| links.get_backlog(peer));
+        self.schedule.handle_transmitted(*now, has_more_data);
+        if has_more_data {
             self.deadline = *now;
         }
         true
@@ -120,9 +135,10 @@ impl Node {
     pub(super) fn write_journal(&mut self) {
         let now = self.now;
         let Some((priority, since)) = self.storage.poll_priority(now) else { return };
-        let write_at = self.schedule.get_write_deadline(priority, since, self.is_busy());
+        let write_at = self.schedule.get_write_deadline(now, priority, since);
         if self.is_due(write_at) {
             self.meter.work_counts[Work::JournalWrite] += 1;
+            self.schedule.handle_write_started();
             self.outputs.extend(self.storage.poll_write(now).map(Output::Write));
         }
     }
@@ -138,9 +154,11 @@ impl Node {
     }
 
     fn release_arrivals(&mut self, is_congested: bool) {
-        let commit_latency = self.links.pacer.get_commit_latency();
-        if is_congested || self.is_due(self.schedule.get_arrival_deadline(commit_latency)) {
-            self.schedule.handle_arrivals_released(self.now);
+        let has_ordinary_message = self.iter_hosts().any(ShardHost::has_ordinary_arrival);
+        let deadline =
+            self.schedule.get_arrival_deadline(self.received_count, has_ordinary_message);
+        if is_congested || self.is_due(deadline) {
+            self.schedule.handle_arrivals_released();
             self.shards.update_hosts(ShardHost::release_arrivals);
         }
         for (host, _) in self.shards.iter_present_mut().filter_map(LocalShard::get_host) {
@@ -150,8 +168,8 @@ impl Node {
 
     fn wake_timers(&mut self) {
         let now = self.get_now();
-        let admitted_at = self.timer_admission.poll_timer_start(now.monotonic);
-        let may_fire = self.schedule.get_timer_start().max(admitted_at) <= now.monotonic;
+        let timer_start = self.schedule.poll_timer_start(now.monotonic);
+        let may_fire = timer_start <= now.monotonic;
         let (mut next_timer, mut timer_count) = (WallTime::MAX, 0);
         for (host, log) in self.shards.iter_present_mut().filter_map(LocalShard::get_host) {
             if may_fire {
@@ -164,57 +182,85 @@ impl Node {
             }
         }
         if timer_count > 0 {
-            self.schedule.handle_timers_fired(now, timer_count);
+            self.schedule.start_timer_round(now, timer_count, self.shards.iter_ids());
         }
         let timer_due = now.monotonic + Duration::from_micros(next_timer.saturating_sub(now.wall));
-        let next_timer_at = timer_due.max(self.schedule.get_timer_start()).max(admitted_at);
+        let next_timer_at = timer_due.max(timer_start);
         self.schedule.set_next_timer(next_timer_at);
         self.deadline = self.deadline.min(next_timer_at);
     }
 
-    /// Held votes occupy their lanes, so a congested node holds none: the missing ones may be behind.
     fn release_steps(&mut self, is_congested: bool) {
         let now = self.now;
-        let timeout =
-            if is_congested { Duration::ZERO } else { self.schedule.get_step_timeout(now) };
         for (host, log) in self.shards.iter_present_mut().filter_map(LocalShard::get_host) {
-            host.step_cohorts.set_holding(!timeout.is_zero());
             if let Some(due) = host.wake_deferred_steps(self.wall_time, log) {
                 let due_at = now + Duration::from_micros(due - self.wall_time);
                 self.deadline = self.deadline.min(due_at);
             }
-            for id in host.step_cohorts.take_started() {
+            for id in host.cohorts.take_started() {
                 self.schedule.add_cohort(now, id);
             }
         }
-        let has_missing_actor = |id| {
-            let mut hosts = self.shards.iter_present().filter_map(|local| local.host.as_ref());
-            self.shards.has_loan() || hosts.any(|host| host.step_cohorts.has_missing_actor(id))
-        };
-        for id in self.schedule.take_due_cohorts(now, timeout, has_missing_actor) {
-            self.shards.update_hosts(move |host| host.release_cohort(id));
+        let mut previous = None;
+        while let Some(id) = self.schedule.find_next_cohort(previous) {
+            previous = Some(id);
+            let mut state = self.get_cohort_state(id);
+            if self.shards.has_loan() {
+                (state.held_rank, state.missing_rank) = (0, 0);
+            }
+            let start = self.schedule.poll_cohort_start(self.get_now(), id, state);
+            // Held votes occupy their lanes, and the missing ones may be behind them.
+            if self.is_due(start) || is_congested || !state.has_held_actor() {
+                self.release_cohort(id, start <= now);
+            }
         }
-        self.deadline = self.deadline.min(self.schedule.get_step_deadline());
+    }
+
+    fn release_cohort(&mut self, id: CohortId, is_due: bool) {
+        self.recall_shards();
+        let (state, mut threshold) = (self.get_cohort_state(id), self.received_count);
+        let rank = state.held_rank;
+        let is_late = is_due && state.has_held_actor() && !state.is_complete();
+        self.schedule.counts[Work::StepTimeout] += u64::from(is_late);
+        let mut staged_count = 0;
+        for (host, log) in self.shards.iter_mut().filter_map(LocalShard::get_host) {
+            if is_late {
+                host.cohorts.demote_missing(id, rank);
+            }
+            threshold += host.release_cohort(id, rank, log) as u64;
+            staged_count += host.count_arrivals() as u64;
+        }
+        self.schedule.remove_cohort(id, self.get_cohort_state(id));
+        if state.has_held_actor() {
+            let threshold = threshold.saturating_sub(staged_count);
+            self.schedule.start_step_round(self.now, id, state, threshold, self.shards.iter_ids());
+        }
+    }
+
+    /// Skips the lent shards.
+    fn get_cohort_state(&self, id: CohortId) -> CohortState {
+        let states = self.iter_hosts().map(|host| host.cohorts.get_state(id));
+        states.fold(CohortState::EMPTY, CohortState::merge)
     }
 
     fn wake_late_timers(&mut self) {
         if !self.iter_hosts().any(ShardHost::has_late_timers) {
-            return self.timer_admission.finish_late_wait();
+            return self.schedule.timer_credit.finish_late_wait();
         }
         let (now, is_busy) = (self.now, self.is_busy());
         let part_bytes = self.config.limits.part_bytes;
+        // With many peers, the pacer merges several rounds into one frame for each.
+        let max_unsent_bytes = part_bytes * (self.schedule.get_peer_count() / 4).max(16);
         let is_drained = || {
             let committing = self.shards.iter_present().filter(|local| local.is_committing);
             let uncommitted_bytes = committing.map(|local| local.replica.get_uncommitted_bytes());
-            // With many peers, the pacer merges several rounds into one frame for each.
-            let max_unsent_bytes = part_bytes * (self.schedule.get_peer_count() / 4).max(16);
             !is_busy
                 && uncommitted_bytes.sum::<usize>() < 4 * part_bytes
                 && self.outbox.get_unsent_bytes(now) < max_unsent_bytes
         };
-        let start = self.timer_admission.poll_late_start(now, is_drained);
+        let start = self.schedule.timer_credit.poll_late_start(now, is_drained);
         if self.is_due(start) {
-            self.timer_admission.finish_late_wait();
+            self.schedule.timer_credit.finish_late_wait();
             self.shards.update_hosts(ShardHost::wake_late_timers);
         }
     }

@@ -26,7 +26,8 @@ impl Node {
         }
         self.deadline = self.last_tick_at + TICK_INTERVAL;
         self.handle_deferred_requests();
-        self.schedule.handle_flush(now, self.is_busy());
+        self.schedule.handle_flush(self.links.pacer.get_commit_latency());
+        self.end_round_if_finished();
         loop {
             while let Some((message, body)) = self.links.loopback.pop_front() {
                 let result = self.handle_peer_message(self.config.node_id, message, (&body).into());
@@ -103,10 +104,9 @@ impl Node {
         }
         self.request_voter_group_record();
         self.controller.handle_tick(now, &self.tables, &self.config, &mut self.links);
-        let delivery_count = self.received_count + self.outbox.get_routed_count();
-        self.schedule.handle_tick(now, delivery_count, &self.config.limits);
+        self.schedule.handle_tick(now);
         self.links.max_deferred_bytes =
-            if self.schedule.is_batching() { self.config.limits.part_bytes } else { 0 };
+            if self.schedule.is_running_rounds(now) { self.config.limits.part_bytes } else { 0 };
         self.is_report_due = true;
         let mut pass_cost = 0;
         for local in self.shards.iter_mut() {
@@ -188,7 +188,7 @@ impl Node {
         local.open_since =
             log.has_open_record().then(|| unchanged.unwrap_or((log.is_awaited(), now)));
         let Some((is_awaited, open_since)) = local.open_since else { return };
-        let delay = self.schedule.get_seal_delay(is_awaited, is_busy);
+        let delay = self.schedule.get_seal_delay(now, shard, is_awaited, is_busy);
         if now - open_since >= delay || local.is_record_full(&self.config.limits) {
             local.open_since = None;
             self.update_replica(shard, |replica| replica.seal_record(now));

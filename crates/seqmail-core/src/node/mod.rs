@@ -25,7 +25,6 @@ mod shards;
 mod snapshots;
 mod source_pacing;
 mod table;
-mod timer_admission;
 mod turn_summary;
 mod voter_groups;
 mod witnesses;
@@ -46,10 +45,9 @@ use self::imports::ShardImport;
 use self::load::LoadMeter;
 use self::loan::DeferredAck;
 use self::metrics::Meter;
-use self::schedule::CommitSchedule;
+use self::schedule::Schedule;
 use self::shards::Shards;
 use self::snapshots::ClientSnapshots;
-use self::timer_admission::TimerAdmission;
 use self::turn_summary::TurnSummary;
 use self::voter_groups::VoterGroupRegistration;
 use crate::checkpoint::RunDescription;
@@ -125,8 +123,7 @@ pub struct Node {
     probes: BTreeMap<ShardId, (Epoch, NodeId, u64)>,
     window_budget: WindowBudget,
     outbox: Outbox,
-    schedule: CommitSchedule,
-    timer_admission: TimerAdmission,
+    schedule: Schedule,
     /// The shards whose outbox had no room at the last flush.
     full_shards: Vec<ShardId>,
     received_count: u64,
@@ -214,8 +211,7 @@ impl Node {
             probes: BTreeMap::new(),
             window_budget: WindowBudget::default(),
             outbox: Outbox::new(&config),
-            schedule: CommitSchedule::default(),
-            timer_admission: TimerAdmission::new(&config.limits),
+            schedule: Schedule::new(&config.limits, config.timeouts.failure),
             full_shards: Vec::new(),
             received_count: 0,
             controller: Controller::recover(now.monotonic, &recovered.consensus_entries, &config)?,

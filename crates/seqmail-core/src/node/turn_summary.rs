@@ -63,8 +63,7 @@ impl Node {
     pub(super) fn record_summary(&mut self, summary: &TurnSummary) {
         let now = self.now;
         self.meter.record_turn(now, summary);
-        self.timer_admission.record_turn(summary);
-        self.schedule.record_turn(now, summary);
+        self.schedule.record_turn(summary);
         self.load.record_turn_end(now, summary.owner.shard);
     }
 }

@@ -9,7 +9,7 @@ impl Node {
     /// Call after the shards have advanced.
     pub(super) fn flush_witnesses(&mut self) {
         let Self { now, evidence, witness_requests, storage, links, .. } = self;
-        let may_wait = self.schedule.is_batching();
+        let may_wait = self.schedule.is_running_rounds(*now);
         let write_at = evidence.answer_witness_requests(*now, may_wait, storage, links);
         self.deadline = self.deadline.min(write_at);
         let table = self.tables.table.as_ref().filter(|_| self.is_joined);

@@ -99,7 +99,6 @@ pub(crate) struct Outbox {
     paused_pairs: FxHashMap<(ActorId, ActorId), ShardId>,
     holds: Holds,
     is_admission_changed: bool,
-    routed_count: u64,
     retransmitted_count: u64,
 }
 
@@ -125,7 +124,6 @@ impl Outbox {
             paused_pairs: FxHashMap::default(),
             holds: Holds::default(),
             is_admission_changed: false,
-            routed_count: 0,
             retransmitted_count: 0,
         }
     }
@@ -251,10 +249,6 @@ impl Outbox {
 
     pub fn clear_admission_change(&mut self) {
         self.is_admission_changed = false;
-    }
-
-    pub fn get_routed_count(&self) -> u64 {
-        self.routed_count
     }
 
     pub fn get_retransmitted_count(&self) -> u64 {

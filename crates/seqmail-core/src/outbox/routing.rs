@@ -70,7 +70,6 @@ impl Outbox {
     ) {
         let chunk = self.chunks.insert(now, origin, bytes.clone(), shard_map);
         let route = self.chunks.get_route(chunk);
-        self.routed_count += route.delivery_count as u64;
         let mut blocked_peers = Vec::new();
         for (index, part) in (0..).zip(&route.parts) {
             let runs = route.get_message_runs(part);

@@ -380,7 +380,7 @@ impl LocalCopy {
 
     fn append_to_journal(&mut self, update: Update) {
         let is_standby = self.is_ready_standby(self.config.node_id);
-        let priority = if is_standby { Priority::Background } else { Priority::Commit };
+        let priority = if is_standby { Priority::Background } else { Priority::Record };
         self.effects.push_back(Effect::AppendUpdate { update, priority });
     }
 

@@ -94,6 +94,16 @@ impl ShardHost {
         }
     }
 
+    /// Returns the number of received deliveries that are in no actor's inputs yet.
+    pub fn count_arrivals(&self) -> usize {
+        self.arrivals.get_length() + self.count_staged_deliveries()
+    }
+
+    /// Whether any of those may be for an actor without steps.
+    pub fn has_ordinary_arrival(&self) -> bool {
+        self.staging.has_ordinary_message() || !self.arrivals.sections.is_empty()
+    }
+
     pub fn release_arrivals(&mut self) {
         self.arrivals.is_released = !self.arrivals.sections.is_empty() || !self.staging.is_empty();
         if self.inbox.is_congested() {

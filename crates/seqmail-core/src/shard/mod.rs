@@ -6,6 +6,7 @@
 mod arrivals;
 mod batch_budget;
 mod blockers;
+mod cohorts;
 mod cut;
 mod delays;
 mod delivery;
@@ -29,7 +30,6 @@ mod slow_batches;
 mod source_pacing;
 mod staging;
 mod stale_votes;
-mod step_cohorts;
 mod step_lag;
 mod step_rate;
 mod steps;
@@ -48,15 +48,16 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use self::blockers::Blockers;
+pub(crate) use self::cohorts::{CohortId, CohortState, Rank};
 pub(crate) use self::delays::DelayContext;
 pub(crate) use self::downstream_progress::{DownstreamProgress, find_rate_limited_groups};
 pub(crate) use self::pacing::SendCredit;
 pub(crate) use self::source_pacing::PacingProperties;
-pub(crate) use self::step_cohorts::CohortId;
 pub(crate) use self::window::WindowBudget;
 use crate::replication::CommitIndex;
 
 use self::arrivals::Arrivals;
+use self::cohorts::Cohorts;
 use self::cut::OutputHold;
 use self::delivery::Recipients;
 use self::failures::Failures;
@@ -71,7 +72,6 @@ use self::scheduler::{Schedule, Scheduler, TurnState};
 use self::slow_batches::RunningBatch;
 use self::staging::Staging;
 use self::stale_votes::VoteScan;
-use self::step_cohorts::StepCohorts;
 use self::step_rate::RateWaiters;
 use self::steps::StepState;
 use self::unused_votes::VoterlessActors;
@@ -100,7 +100,7 @@ pub(crate) struct ShardHost {
     runtimes: Vec<ActorRuntime>,
     scheduler: Scheduler,
     running_batches: Vec<RunningBatch>,
-    pub step_cohorts: StepCohorts,
+    pub cohorts: Cohorts,
     rate_waiters: RateWaiters,
     voterless_actors: VoterlessActors,
     inbox: Inbox,
@@ -184,7 +184,7 @@ impl ShardHost {
             runtimes: Vec::new(),
             scheduler: Scheduler::default(),
             running_batches: Vec::new(),
-            step_cohorts: StepCohorts::default(),
+            cohorts: Cohorts::default(),
             rate_waiters: RateWaiters::new(),
             voterless_actors: VoterlessActors::new(),
             inbox: Inbox::default(),
@@ -216,6 +216,7 @@ impl ShardHost {
             actor.get_outbound_mut().update_hash_index();
             actor.get_inbound_mut().clear_pending_counts();
             host.scheduler.watch_timers(slot, &mut runtime.schedule, &actor.timers);
+            host.update_cohort(slot, false, log);
         }
         host.load_parked_messages(now, log);
         host

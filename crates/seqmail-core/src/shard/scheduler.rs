@@ -1,6 +1,7 @@
 //! Decides which actor runs next, when its timers fire and when its receipts are recorded.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use super::ActorRuntime;
 use super::timer_queue::TimerQueue;
@@ -12,10 +13,20 @@ use crate::time::{Instant, WallTime};
 const TIMER_PREFETCH_DISTANCE: usize = 12;
 /// The timer queue is rebuilt once it has this many entries beyond two for each actor.
 const MAX_SPARE_TIMER_COUNT: usize = 64;
+/// How long a round waits for its last turns, once all have started. An actor whose last turn took
+/// longer is not awaited.
+const MAX_STRAGGLER_WAIT: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub(super) struct Scheduler {
     run_queue: VecDeque<Slot>,
+    /// The actors that have left `run_queue`, and that number once it has none of the round's.
+    popped_count: usize,
+    round_end_count: usize,
+    /// Includes each actor whose turn of the round is running.
+    started: Vec<Slot>,
+    /// Since when only running turns have been left of the round.
+    straggling_since: Option<Instant>,
     /// An entry is stale unless it equals the actor's `watched_due`.
     timers: TimerQueue,
     /// Actors whose next timer was due before their last turn ended.
@@ -41,6 +52,7 @@ pub(super) struct Schedule {
     /// The actor's ordinary messages wait for room.
     pub has_blocked_messages: bool,
     is_late: bool,
+    was_slow_turn: bool,
     /// The bit length of the size of the last recorded turn's outputs, if the actor is batched.
     pub output_bit_length: u8,
     /// A copy, so that starting a turn does not touch the actor's image.
@@ -64,6 +76,19 @@ impl Schedule {
     pub fn new(id: ActorId) -> Self {
         Self { id, ..Self::default() }
     }
+
+    #[inline]
+    pub fn finish_turn(&mut self, now: WallTime) {
+        self.state = TurnState::Idle;
+        self.was_slow_turn =
+            Duration::from_micros(now.saturating_sub(self.started_at)) > MAX_STRAGGLER_WAIT;
+    }
+
+    /// Whether a round would end without the actor's turn, if that is like its last one.
+    #[inline]
+    pub fn is_straggler(&self) -> bool {
+        self.was_slow_turn
+    }
 }
 
 impl Scheduler {
@@ -73,13 +98,45 @@ impl Scheduler {
     }
 
     #[inline]
-    pub fn pop_ready_actor(&mut self) -> Option<Slot> {
-        self.run_queue.pop_front()
+    pub fn pop_ready_actor(&mut self, runtimes: &[ActorRuntime]) -> Option<Slot> {
+        let slot = self.run_queue.pop_front()?;
+        if self.popped_count < self.round_end_count && !runtimes[slot].schedule.is_straggler() {
+            self.remove_finished_turns(runtimes);
+            self.started.push(slot);
+        }
+        self.popped_count += 1;
+        Some(slot)
+    }
+
+    /// Makes all queued actors a part of the round.
+    pub fn extend_round(&mut self) {
+        self.round_end_count = self.popped_count + self.run_queue.len();
+        self.straggling_since = None;
+    }
+
+    pub fn poll_round_end(&mut self, now: Instant, runtimes: &[ActorRuntime]) -> Instant {
+        if self.popped_count < self.round_end_count {
+            return Instant::NEVER;
+        }
+        self.remove_finished_turns(runtimes);
+        let end = *self.straggling_since.get_or_insert(now) + MAX_STRAGGLER_WAIT;
+        if end <= now {
+            self.started.clear();
+        }
+        if self.started.is_empty() { now } else { end }
+    }
+
+    /// Looks only at the last entries, which suffices to tell whether any turn is running.
+    #[inline]
+    fn remove_finished_turns(&mut self, runtimes: &[ActorRuntime]) {
+        let is_finished = |slot: &mut Slot| runtimes[*slot].schedule.state != TurnState::Running;
+        while self.started.pop_if(is_finished).is_some() {}
     }
 
     /// Undoes the calls of `pop_ready_actor` that have returned `slots`.
     pub fn restore_ready_actors(&mut self, slots: &[Slot]) {
         slots.iter().rev().for_each(|slot| self.run_queue.push_front(*slot));
+        self.popped_count -= slots.len();
     }
 
     pub fn get_ready_count(&self) -> usize {
@@ -140,6 +197,9 @@ impl Scheduler {
             }
         }
         self.sort_ready_actors(queued_count);
+        if self.run_queue.len() > queued_count {
+            self.extend_round();
+        }
         self.run_queue.len() - queued_count
     }
 
@@ -212,7 +272,7 @@ mod tests {
             scheduler.watch_due_time(Slot(0), &mut runtimes[0].schedule, Some(DISTANT_DUE));
             scheduler.watch_due_time(Slot(0), &mut runtimes[0].schedule, Some(now));
             assert_eq!(scheduler.wake_due_timers(now, &mut runtimes), 1);
-            assert_eq!(scheduler.pop_ready_actor(), Some(Slot(0)));
+            assert_eq!(scheduler.pop_ready_actor(&runtimes), Some(Slot(0)));
             runtimes[0].schedule.state = TurnState::Idle;
             assert!(scheduler.timers.get_length() < 100);
         }

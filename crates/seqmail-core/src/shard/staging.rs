@@ -111,6 +111,10 @@ impl Staging {
         self.sections.is_empty()
     }
 
+    pub fn has_ordinary_message(&self) -> bool {
+        self.has_ordinary_message
+    }
+
     pub fn get_sections(&self) -> &[StagedSection] {
         &self.sections
     }

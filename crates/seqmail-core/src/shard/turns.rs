@@ -30,6 +30,11 @@ impl ShardHost {
         self.scheduler.has_ready_actor() || self.arrivals.is_released
     }
 
+    /// Returns when the shard's turns of the round end at the latest, which may be in the past.
+    pub fn poll_round_end(&mut self, now: Instant) -> Instant {
+        self.scheduler.poll_round_end(now, &self.runtimes)
+    }
+
     pub fn get_next_timer(&self) -> Option<WallTime> {
         self.scheduler.get_next_timer()
     }
@@ -225,7 +230,7 @@ impl ShardHost {
     fn finish_turn(&mut self, now: Now, limits: &Limits, log: &mut ShardLog, turn: &mut Turn) {
         let slot = turn.owner.slot;
         let runtime = &mut self.runtimes[slot];
-        runtime.schedule.state = TurnState::Idle;
+        runtime.schedule.finish_turn(now.wall);
         if let Some(error) = turn.error.take().or_else(|| find_patch_error(turn, log)) {
             self.roll_back(slot, error, turn);
         } else {
@@ -387,9 +392,7 @@ impl ShardHost {
         self.record_vote_source(slot, turn, log);
         self.record_receipts(slot, limits, log);
         self.record_step_changes(slot, &turn.context, turn.is_step, log);
-        if turn.is_step {
-            self.join_next_cohort(slot, log);
-        }
+        self.update_cohort(slot, turn.is_step, log);
         let schedule = &mut self.runtimes[slot].schedule;
         (schedule.unrecorded_since, schedule.is_save_due) = (None, false);
         let fired = turn.timer.map(|timer| (timer.id, None));

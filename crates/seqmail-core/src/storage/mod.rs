@@ -84,6 +84,9 @@ pub(crate) enum Owner {
 pub(crate) enum Priority {
     /// Standby deltas, checkpoints, evidence and sync markers.
     Background,
+    /// A primary's or a backup's record, which may wait for the others of its round.
+    Record,
+    /// The last entry that a commit needs.
     Commit,
     /// The control plane and repair.
     Immediate,

@@ -1,10 +1,11 @@
-//! The commit schedule: what a step costs, what waits for a slow actor, and what is refused.
+//! The schedule: what a step costs, what waits for a slow actor, and what is refused.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use seqmail_core::config::Limits;
 use seqmail_core::format::peer::LaneMessage;
+use seqmail_core::metrics::Work;
 use seqmail_sim::{Fault, Reaction, StepGraph, Vertex, World, WorldConfig, assert_scenario};
 
 use super::steps::get_vertex;
@@ -12,10 +13,9 @@ use super::support::*;
 
 const MESH_SIZE: usize = 60;
 
-/// Every node counts as busy. Each of the first `MESH_SIZE` vertices has three voters among them.
+/// Each of the first `MESH_SIZE` vertices has three voters among them.
 fn build_mesh(seed: u64, step_count: usize) -> WorldConfig {
     let mut config = build_five_machines(seed);
-    config.limits.batching_messages_per_second = 100;
     let build_vertex = |index: usize| Vertex {
         voters: [1, 7, 23].map(|offset| (index + offset) % MESH_SIZE).into(),
         step_time: Duration::ZERO,
@@ -46,6 +46,63 @@ fn step_costs_one_data_message_on_each_link() {
             run_steps(world, 100)?;
             let count = world.count_lane_messages(|lane| matches!(lane, LaneMessage::Data { .. }));
             assert!(count <= 42 * 5 * 4, "{count} data messages in 40 steps");
+            world.check_convergence()
+        },
+    );
+}
+
+/// Returns the five nodes' totals of `kinds` in steps 30 to 70.
+fn count_work<const N: usize>(world: &mut World, kinds: [Work; N]) -> Outcome<[u64; N]> {
+    let mut read_totals = |step_count| {
+        run_steps(world, step_count)?;
+        let statuses: Vec<_> = (0..5).filter_map(|node| world.get_status(node)).collect();
+        Outcome::Ok(kinds.map(|kind| {
+            statuses.iter().map(|status| status.metrics.work_counts[kind]).sum::<u64>()
+        }))
+    };
+    let (start, end) = (read_totals(30)?, read_totals(70)?);
+    Ok(std::array::from_fn(|index| end[index] - start[index]))
+}
+
+#[test]
+fn step_is_one_round_on_each_node_with_a_vote_delay_or_a_step_rate() {
+    for (vote_delay, step_period) in [(2, 0), (3, 0), (1, 1), (1, 7), (1, 30), (2, 3)] {
+        let build_config = |seed| {
+            let mut config = build_mesh(seed, 80);
+            let graph = &mut config.workload.step_graph;
+            (graph.vote_delay, graph.step_period) = (Some(vote_delay), millis(step_period));
+            config
+        };
+        assert_scenario(build_config, |world| {
+            world.create_cluster()?;
+            world.start_steps();
+            let kinds = [Work::StepRound, Work::StepTimeout, Work::SentDataFrame];
+            let [round_count, timeout_count, frame_count] = count_work(world, kinds)?;
+            let step_count = 41 + vote_delay as u64;
+            assert!(
+                round_count <= step_count * 5 && frame_count <= step_count * 5 * 4,
+                "{round_count} rounds and {frame_count} frames in 40 steps"
+            );
+            assert_eq!(timeout_count, 0);
+            world.check_convergence()
+        });
+    }
+}
+
+#[test]
+fn steps_are_one_round_again_after_a_late_peer() {
+    assert_scenario(
+        |seed| build_mesh(seed, 80),
+        |world| {
+            world.create_cluster()?;
+            world.start_steps();
+            run_steps(world, 5)?;
+            let fault = Fault::SlowActor(get_vertex(world, 3), millis(300));
+            world.inject(fault.clone())?;
+            run_steps(world, 15)?;
+            world.lift(&fault)?;
+            let [round_count] = count_work(world, [Work::StepRound])?;
+            assert!(round_count <= 45 * 5, "{round_count} rounds in 40 steps");
             world.check_convergence()
         },
     );

@@ -6,7 +6,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64};
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
@@ -19,6 +19,13 @@ const LONG_SLICE_DURATION: Duration = SLICE_DURATION.saturating_mul(2);
 
 /// While the watchdog is awake, a stall is noticed after one to two periods.
 pub(super) const PERIOD: Duration = Duration::from_millis(4);
+
+/// A runnable thread is in a slow turn only once it has had this much CPU time in one slice. Until then
+/// it waits for a core, or its machine was stopped, and another thread would do no better.
+const MIN_STALL_CPU_TIME: Duration = SLICE_DURATION;
+
+/// After this many periods it counts as stalled anyway, so that the node's I/O continues.
+const MAX_PREEMPTED_PERIOD_COUNT: u32 = 16;
 
 /// After about 2 s, a turn that still computes no longer counts as the occupant of a core.
 const OVERDUE_PERIOD_COUNT: u32 = 500;
@@ -51,6 +58,7 @@ pub(super) struct WorkerMonitor {
     pub is_waiting_for_lock: Arc<AtomicBool>,
     /// Of the thread that has the index now.
     stat_path: Mutex<PathBuf>,
+    cpu_clock: AtomicI32,
 }
 
 impl WorkerMonitor {
@@ -58,7 +66,12 @@ impl WorkerMonitor {
         Self { index, ..Self::default() }
     }
 
+    #[allow(unsafe_code)]
     pub fn attach_current_thread(&self) {
+        let mut clock = 0;
+        // SAFETY: the calling thread is alive, and `clock` is valid for a write.
+        unsafe { libc::pthread_getcpuclockid(libc::pthread_self(), &mut clock) };
+        self.cpu_clock.store(clock, Relaxed);
         if let Ok(directory) = fs::read_link("/proc/thread-self")
             && let Ok(mut path) = self.stat_path.lock()
         {
@@ -107,6 +120,15 @@ impl WorkerMonitor {
         self.should_yield.store(true, Relaxed);
     }
 
+    /// Returns zero once the thread has ended.
+    #[allow(unsafe_code)]
+    fn read_cpu_time(&self) -> Duration {
+        let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+        // SAFETY: `time` is valid for a write. An unknown clock is an error, which leaves it unchanged.
+        unsafe { libc::clock_gettime(self.cpu_clock.load(Relaxed), &mut time) };
+        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    }
+
     /// Asks the kernel whether the thread is runnable. Unlike its CPU time, that does not depend on
     /// how many threads share the core. Without `/proc`, every slow turn counts as blocking.
     fn sample_workload(&self) -> Workload {
@@ -149,13 +171,18 @@ struct Sample {
     slice_number: u64,
     /// For how many periods `slice_number` has stayed odd and unchanged.
     period_count: u32,
+    /// The periods before those, in which the thread has had too little CPU time since `cpu_time`.
+    preempted_count: u32,
+    cpu_time: Duration,
 }
 
 fn check_worker(runtime: &Arc<Runtime>, index: usize, sample: &mut Sample) -> Result<(), Stopped> {
     let monitor = &runtime.monitors[index];
     let slice_number = monitor.slice_number.load(Relaxed);
     if slice_number != sample.slice_number {
-        *sample = Sample { slice_number, period_count: 0 };
+        let is_running = !slice_number.is_multiple_of(2);
+        let cpu_time = if is_running { monitor.read_cpu_time() } else { Duration::ZERO };
+        *sample = Sample { slice_number, cpu_time, ..Sample::default() };
         return Ok(());
     }
     if slice_number.is_multiple_of(2) || sample.period_count == OVERDUE_PERIOD_COUNT {
@@ -173,6 +200,13 @@ fn check_worker(runtime: &Arc<Runtime>, index: usize, sample: &mut Sample) -> Re
         OVERDUE_PERIOD_COUNT => None,
         _ => return Ok(()),
     };
+    if workload == Some(Workload::Computing)
+        && sample.preempted_count < MAX_PREEMPTED_PERIOD_COUNT
+        && monitor.read_cpu_time() < sample.cpu_time + MIN_STALL_CPU_TIME
+    {
+        (sample.period_count, sample.preempted_count) = (0, sample.preempted_count + 1);
+        return Ok(());
+    }
     let mut state = runtime.lock_state()?;
     if monitor.slice_number.load(Relaxed) == slice_number {
         monitor.request_yield();

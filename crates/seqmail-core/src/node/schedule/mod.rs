@@ -1,243 +1,378 @@
-//! The commit schedule: when a node delivers arrivals, runs timers and steps, seals records, writes
-//! its journal and transmits. `journal/design/commit-schedule.md` has the measurements.
+//! The schedule: when a node runs steps and timers, seals records, writes its journal and transmits.
+//! `journal/design/rounds.md` has the measurements.
 //!
-//! A *round* is a pass over the due timers or over a cohort of step actors. Each stage waits until it
-//! has the whole round, so a round costs one record for each shard, one journal write and one frame
-//! for each link. Every wait has a timeout that grows with the node's load. A quiet node never waits.
+//! A *round* is the turns of a cohort of step actors, or of the due timers. Each stage starts when it
+//! has its whole input of the round, or after the timeout for a late peer. A round therefore costs one
+//! record for each shard and one frame for each link. Other work is committed in one group when no turn
+//! is ready, and waits for nothing else.
 
-mod arrivals;
-mod delay;
+mod barrier;
 mod steps;
-mod writes;
+mod timer_credit;
+mod timer_slack;
 
+use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 
-use self::arrivals::ArrivalWait;
-use self::delay::BatchDelay;
-use self::steps::StepWait;
-use self::writes::WriteWait;
+use self::barrier::Barrier;
+use self::steps::StepWaits;
+use self::timer_credit::TimerCredit;
+use self::timer_slack::TimerSlack;
 use crate::config::Limits;
 use crate::id::{NodeId, ShardId};
 use crate::metrics::{Work, WorkCounts};
 use crate::node::turn_summary::TurnSummary;
-use crate::shard::CohortId;
+use crate::shard::{CohortId, CohortState};
 use crate::storage::Priority;
 use crate::time::{Instant, Now};
 
-/// While turns keep coming, a record collects them for at least this long.
-const MIN_BUSY_SEAL_DELAY: Duration = Duration::from_millis(5);
+/// A peer is late after this many of the node's usual commits, and the time for a frame from each peer.
+const TIMEOUT_COMMIT_COUNT: u32 = 4;
+const TIMEOUT_PER_PEER: Duration = Duration::from_micros(500);
+const MIN_TIMEOUT: Duration = Duration::from_millis(2);
+/// A step also waits for the slowest peer's turns: for up to two rounds, but no longer than a split
+/// would cost, which is a second frame on every link.
+const STEP_TIMEOUT_ROUND_COUNT: u32 = 2;
+const MAX_STEP_TIMEOUT_PER_PEER: Duration = Duration::from_millis(8);
+/// A peer's timers do not depend on this node's, so a wait for them only saves work. It lasts at most
+/// this long for each delivery that the round has sent.
+const TIMER_WAIT_PER_DELIVERY: Duration = Duration::from_micros(2);
+/// A turn saves and replicates its actor, so it counts as this many deliveries.
+const DELIVERIES_PER_TURN: usize = 16;
+/// A shorter wait is below the resolution of the driver's poll.
+const MIN_WAIT: Duration = Duration::from_millis(1);
+/// A journal write that waits for one primary delays the commits of the others.
+const MAX_WRITE_WAIT: Duration = Duration::from_millis(16);
+/// While turns keep coming, a record collects them for this long.
+const GROUP_COMMIT_DELAY: Duration = Duration::from_millis(5);
+/// The same while a shard's own turns of a round run.
+const MAX_ROUND_SEAL_DELAY: Duration = Duration::from_millis(100);
 /// A record that holds only cleanup waits this long for a turn to share it with.
 const CLEANUP_SEAL_DELAY: Duration = Duration::from_millis(500);
-/// How long a busy node's background entries wait for a commit's write.
+/// How long background entries wait for the next round's write.
 const BACKGROUND_WRITE_DELAY: Duration = Duration::from_millis(120);
-/// A commit older than this is stalled, and other shards' data does not wait for it.
-const STALLED_COMMIT_AGE: Duration = Duration::from_millis(100);
-/// A round that splits costs a second frame on every link, so its timeouts grow with the links.
-const PEERS_PER_DELAY: f64 = 64.0;
-const MAX_DELAY_FACTOR: f64 = 3.0;
-/// Steps that cross this many links are costly even at a low rate.
-const MIN_BUSY_PEER_COUNT: usize = 16;
-/// A record belongs to the next round of timers if that is due within this fraction of their delay.
-const TIMER_LEAD_DIVISOR: u32 = 4;
+/// A node that has run a round this recently expects another.
+const ROUND_EXPECTATION_TIME: Duration = Duration::from_millis(250);
+/// Nothing of an older round is remembered.
+const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(2);
 
-#[derive(Default)]
-pub(super) struct CommitSchedule {
-    delay: BatchDelay,
-    arrivals: ArrivalWait,
-    steps: StepWait,
-    writes: WriteWait,
-    /// When timers may fire next, and when the next one will.
-    timer_start: Instant,
+pub(super) struct Schedule {
+    max_timeout: Duration,
+    commit_latency: Duration,
+    steps: StepWaits,
+    timer_slack: TimerSlack,
+    pub timer_credit: TimerCredit,
     next_timer_at: Instant,
-    /// When the last round's turns ended. `Instant::NEVER` while they run.
-    round_ended_at: Instant,
-    /// Since when the outbox has had something to transmit.
+    /// The shards that have turns of the running round left. Empty between rounds.
+    round_shards: Vec<ShardId>,
+    round_started_at: Instant,
+    is_step_round: bool,
+    /// In deliveries: of the last round, and the one before.
+    round_sizes: [usize; 2],
+    /// The peers' frames for a round of timers.
+    frames: Barrier<NodeId>,
+    /// The records of the shards whose backup is this node.
+    records: Barrier<ShardId>,
+    /// When the oldest data arrived that has not gone to its actors.
+    arrival_pending_since: Option<Instant>,
+    /// A round has ended since the last journal write.
+    has_unwritten_round: bool,
+    /// When each round ended whose records have not all committed.
+    uncommitted_rounds: VecDeque<Instant>,
+    /// A round has committed since the last transmission.
+    has_unsent_round: bool,
     transmit_pending_since: Option<Instant>,
+    round_sent_at: Instant,
     pub counts: WorkCounts,
 }
 
-impl CommitSchedule {
-    /// Whether the node has enough traffic to wait for larger batches.
-    pub fn is_batching(&self) -> bool {
-        !self.delay.get_delay().is_zero()
+impl Schedule {
+    pub fn new(limits: &Limits, max_timeout: Duration) -> Self {
+        Self {
+            max_timeout,
+            commit_latency: Duration::ZERO,
+            steps: StepWaits::default(),
+            timer_slack: TimerSlack::default(),
+            timer_credit: TimerCredit::new(limits),
+            next_timer_at: Instant::NEVER,
+            round_shards: Vec::new(),
+            round_started_at: Instant(0),
+            is_step_round: false,
+            round_sizes: [0; 2],
+            frames: Barrier::default(),
+            records: Barrier::default(),
+            arrival_pending_since: None,
+            has_unwritten_round: false,
+            uncommitted_rounds: VecDeque::new(),
+            has_unsent_round: false,
+            transmit_pending_since: None,
+            round_sent_at: Instant(0),
+            counts: WorkCounts::default(),
+        }
+    }
+
+    /// Whether a large round is about to bring a frame for each link and a journal write.
+    pub fn is_running_rounds(&self, now: Instant) -> bool {
+        now - self.round_started_at < ROUND_EXPECTATION_TIME && !self.get_timer_wait().is_zero()
     }
 
     /// Returns the number of peers that have sent data recently.
     pub fn get_peer_count(&self) -> usize {
-        self.arrivals.get_peer_count()
+        self.frames.get_source_count()
     }
 
-    /// `delivery_count` is the total that the node has sent and received.
-    pub fn handle_tick(&mut self, now: Instant, delivery_count: u64, limits: &Limits) {
-        self.delay.handle_tick(now, delivery_count, limits);
-        self.arrivals.handle_tick(now);
+    pub fn handle_tick(&mut self, now: Instant) {
+        self.frames.remove_silent_sources(now);
+        self.records.remove_silent_sources(now);
+        self.steps.remove_old_thresholds(now);
     }
 
-    /// Call at the start of each flush.
-    pub fn handle_flush(&mut self, now: Instant, has_ready_turn: bool) {
+    /// Call at the start of each flush, with the median time from a seal to its commit.
+    pub fn handle_flush(&mut self, commit_latency: Duration) {
         self.counts[Work::Flush] += 1;
-        if !has_ready_turn {
-            self.round_ended_at = self.round_ended_at.min(now);
-        }
+        self.commit_latency = commit_latency;
     }
 
     #[inline]
-    pub fn record_turn(&mut self, now: Instant, turn: &TurnSummary) {
-        self.delay.record_turn(turn);
-        if turn.is_step {
-            self.steps.record_step(now, (turn.owner.shard, turn.owner.slot));
+    pub fn record_turn(&mut self, turn: &TurnSummary) {
+        if let Some(timer) = &turn.timer {
+            self.timer_slack.record_interval(timer.min_interval);
+            self.timer_credit.record_sent_bytes(timer.sent_bytes);
+        }
+        if turn.is_step || turn.timer.is_some() {
+            self.round_sizes[0] += DELIVERIES_PER_TURN + turn.sent_count;
         }
     }
 
     pub fn handle_data(&mut self, now: Instant, peer: NodeId) {
-        self.arrivals.handle_data(now, peer);
+        self.arrival_pending_since.get_or_insert(now);
+        self.frames.handle_input(now, peer);
     }
 
     /// Call for each update of a shard whose backup is this node.
     pub fn handle_record(&mut self, now: Instant, shard: ShardId) {
-        let is_round_imminent = self.next_timer_at
-            <= now + self.delay.get_timer_delay() / TIMER_LEAD_DIVISOR
-            || self.steps.get_deadline() != Instant::NEVER;
-        self.writes.handle_record(now, shard, is_round_imminent, self.get_write_timeout());
+        self.records.handle_input(now, shard);
     }
 
-    /// Returns when the waiting arrivals go to their actors. On a saturated machine, whose
-    /// `commit_latency` is long, the frames of many peers take longer to arrive.
-    pub fn get_arrival_deadline(&self, commit_latency: Duration) -> Instant {
-        let timeout = commit_latency.clamp(self.delay.get_delay(), self.get_round_timeout());
-        self.arrivals.get_deadline(timeout)
+    /// Returns when the waiting arrivals go to their actors. A pass costs about as much for one frame
+    /// as for a round's. `received_count` is the node's total of deliveries.
+    pub fn get_arrival_deadline(&self, received_count: u64, has_ordinary_message: bool) -> Instant {
+        let Some(since) = self.arrival_pending_since else { return Instant::NEVER };
+        if !has_ordinary_message && self.steps.are_votes_missing(received_count) {
+            since + self.get_step_timeout()
+        } else if self.is_step_round {
+            since
+        } else {
+            self.frames.get_deadline().min(since + self.get_timer_wait())
+        }
     }
 
-    pub fn handle_arrivals_released(&mut self, now: Instant) {
+    pub fn handle_arrivals_released(&mut self) {
         self.counts[Work::ArrivalPass] += 1;
-        self.arrivals.handle_release(now);
+        self.arrival_pending_since = None;
     }
 
-    /// Returns when timers may fire next. Those that are not aligned then share rounds.
-    pub fn get_timer_start(&self) -> Instant {
-        self.timer_start
+    /// Returns when timers may fire next.
+    pub fn poll_timer_start(&mut self, now: Instant) -> Instant {
+        self.timer_slack.get_next_start().max(self.timer_credit.poll_timer_start(now))
     }
 
     pub fn set_next_timer(&mut self, next_timer_at: Instant) {
         self.next_timer_at = next_timer_at;
     }
 
-    /// The next timers wait for a multiple of a power of two on the wall clock. Nodes with similar
-    /// loads therefore fire together, and their records share journal writes and wake-ups.
-    pub fn handle_timers_fired(&mut self, now: Now, timer_count: usize) {
+    pub fn start_timer_round(
+        &mut self,
+        now: Now,
+        timer_count: usize,
+        shards: impl Iterator<Item = ShardId>,
+    ) {
         self.counts[Work::TimerRound] += 1;
-        self.delay.count_timers(timer_count);
-        let period = self.delay.get_timer_period();
-        if let Some(phase) = now.wall.checked_rem(period) {
-            self.timer_start = now.monotonic + Duration::from_micros(period - phase);
-        }
-        self.arrivals.handle_timers_fired(now.monotonic);
-        self.start_round(now.monotonic);
-    }
-
-    /// Returns how long a ready step actor may wait for its cohort. Zero if it may not.
-    pub fn get_step_timeout(&self, now: Instant) -> Duration {
-        if !self.is_batching() && self.get_peer_count() < MIN_BUSY_PEER_COUNT {
-            return Duration::ZERO;
-        }
-        self.steps.get_timeout(now, self.get_peer_count())
+        self.timer_slack.start_round(now, timer_count);
+        let now = now.monotonic;
+        let start = Instant(now.0.saturating_sub(self.get_lead().as_micros() as u64));
+        self.frames.start_round(start, now + ROUND_EXPECTATION_TIME);
+        self.is_step_round = false;
+        self.start_round(now, start, shards);
     }
 
     /// Call when a shard holds its first actor of cohort `id`.
     pub fn add_cohort(&mut self, now: Instant, id: CohortId) {
-        self.steps.add_cohort(id, now + self.get_step_timeout(now));
+        self.steps.add_cohort(now, id);
     }
 
-    /// Returns the cohorts to release, whose turns are a round.
-    pub fn take_due_cohorts(
+    pub fn find_next_cohort(&self, previous: Option<CohortId>) -> Option<CohortId> {
+        self.steps.find_next_cohort(previous)
+    }
+
+    /// Returns when cohort `id` runs, if it stays in `state`.
+    pub fn poll_cohort_start(&mut self, now: Now, id: CohortId, state: CohortState) -> Instant {
+        self.steps.poll_start(now, id, state, self.get_step_timeout())
+    }
+
+    /// Call when the held actors of cohort `id` run, or it has none.
+    pub fn remove_cohort(&mut self, id: CohortId, state: CohortState) {
+        self.steps.remove_cohort(id, state);
+    }
+
+    /// The step after cohort `id` cannot be complete before the node has received `threshold`
+    /// deliveries in total.
+    pub fn start_step_round(
         &mut self,
         now: Instant,
-        timeout: Duration,
-        has_missing_actor: impl Fn(CohortId) -> bool,
-    ) -> Vec<CohortId> {
-        let cohorts = self.steps.take_due_cohorts(now, timeout, has_missing_actor);
-        self.counts[Work::StepTimeout] += mem::take(&mut self.steps.timeout_count);
-        if !cohorts.is_empty() {
-            self.counts[Work::StepRound] += 1;
-            self.arrivals.handle_cohort_released(now);
-            self.start_round(now);
+        id: CohortId,
+        state: CohortState,
+        threshold: u64,
+        shards: impl Iterator<Item = ShardId>,
+    ) {
+        self.counts[Work::StepRound] += 1;
+        self.steps.record_round(now, state.is_complete());
+        self.steps.add_threshold(now, id.get_next(), id.get_next_rank(state.held_rank), threshold);
+        self.is_step_round = true;
+        self.start_round(now, self.round_sent_at, shards);
+    }
+
+    /// Ends the running round once none of its shards `has_turns` of it.
+    pub fn poll_round_end(&mut self, now: Instant, has_turns: impl FnMut(&ShardId) -> bool) {
+        let was_running = !self.round_shards.is_empty();
+        self.round_shards.retain(has_turns);
+        if was_running && self.round_shards.is_empty() {
+            self.has_unwritten_round = true;
+            self.uncommitted_rounds.push_back(now);
         }
-        cohorts
     }
 
-    pub fn get_step_deadline(&self) -> Instant {
-        self.steps.get_deadline()
-    }
-
-    /// Returns how long a shard's open record waits for more turns. `is_awaited` is false while it
+    /// Returns how long the open record of `shard` waits for more turns. `is_awaited` is false while it
     /// holds only cleanup.
-    pub fn get_seal_delay(&self, is_awaited: bool, has_ready_turn: bool) -> Duration {
-        match (is_awaited, has_ready_turn, self.round_ended_at) {
-            (false, ..) => CLEANUP_SEAL_DELAY,
-            (true, false, _) => Duration::ZERO,
-            (true, true, Instant::NEVER) => MIN_BUSY_SEAL_DELAY.max(self.get_round_timeout()),
-            (true, true, _) => MIN_BUSY_SEAL_DELAY.max(self.delay.get_delay()),
+    pub fn get_seal_delay(
+        &self,
+        now: Instant,
+        shard: ShardId,
+        is_awaited: bool,
+        has_ready_turn: bool,
+    ) -> Duration {
+        if !is_awaited {
+            CLEANUP_SEAL_DELAY
+        } else if self.round_shards.contains(&shard) {
+            MAX_ROUND_SEAL_DELAY.max(self.get_timeout())
+        } else if !self.round_shards.is_empty() {
+            GROUP_COMMIT_DELAY.max(self.get_timeout())
+        } else if has_ready_turn && self.uncommitted_rounds.back() != Some(&now) {
+            GROUP_COMMIT_DELAY
+        } else {
+            Duration::ZERO
         }
     }
 
     /// Returns when to start a journal write that has had `priority` from `since`.
-    pub fn get_write_deadline(
-        &self,
-        priority: Priority,
-        since: Instant,
-        has_ready_turn: bool,
-    ) -> Instant {
+    pub fn get_write_deadline(&self, now: Instant, priority: Priority, since: Instant) -> Instant {
         match priority {
-            Priority::Background if self.is_batching() => since + BACKGROUND_WRITE_DELAY,
-            Priority::Commit => {
-                self.writes.get_deadline(has_ready_turn).min(since + self.get_write_timeout())
+            Priority::Background if self.is_running_rounds(now) => since + BACKGROUND_WRITE_DELAY,
+            Priority::Record => {
+                let is_own_round_awaited = !self.has_unwritten_round
+                    && (!self.round_shards.is_empty()
+                        || self.next_timer_at <= since + self.get_lead());
+                let round_end = match is_own_round_awaited {
+                    true => Instant::NEVER,
+                    false if self.is_step_round => since,
+                    false => self.records.get_deadline(),
+                };
+                round_end.min(since + self.get_write_wait())
             }
             _ => since,
         }
     }
 
-    /// Returns when to transmit the outbox's data. It waits for the running round, and for the
-    /// commits that started before it was ready. `commit_starts` has each shard's oldest one.
+    pub fn handle_write_started(&mut self) {
+        self.has_unwritten_round = false;
+    }
+
+    /// Returns when to transmit the outbox's data, if it `has_data`. `commit_starts` has the time of
+    /// each shard's oldest uncommitted record. Call it in each flush.
     pub fn poll_transmit_deadline(
         &mut self,
         now: Instant,
-        commit_starts: impl Iterator<Item = Instant>,
+        has_data: bool,
+        commit_starts: impl Iterator<Item = Instant> + Clone,
     ) -> Instant {
-        let pending_since = *self.transmit_pending_since.get_or_insert(now);
-        let is_awaited = |start: &Instant| *start < pending_since || *start <= self.round_ended_at;
-        let commits_end = commit_starts.filter(is_awaited).map(|start| start + STALLED_COMMIT_AGE);
-        let round_end = match self.round_ended_at {
-            Instant::NEVER => Instant::NEVER,
-            _ => commits_end.max().unwrap_or_default(),
-        };
-        let timeout = match self.arrivals.is_stepping() {
-            true => self.get_step_timeout(now).min(STALLED_COMMIT_AGE),
-            false => Duration::ZERO,
-        };
-        round_end.min(pending_since + timeout.max(self.get_round_timeout()))
-    }
-
-    /// Call when the outbox has transmitted, or has nothing to transmit.
-    pub fn finish_transmit_wait(&mut self) {
-        self.transmit_pending_since = None;
-    }
-
-    fn start_round(&mut self, now: Instant) {
-        self.round_ended_at = Instant::NEVER;
-        self.writes.handle_round_start(now, self.get_write_timeout());
-    }
-
-    fn get_round_timeout(&self) -> Duration {
-        let factor = (self.get_peer_count() as f64 / PEERS_PER_DELAY).clamp(1.0, MAX_DELAY_FACTOR);
-        self.delay.get_delay().mul_f64(factor)
-    }
-
-    fn get_write_timeout(&self) -> Duration {
-        match self.arrivals.is_stepping() {
-            true => self.delay.get_delay(),
-            false => self.delay.get_timer_delay(),
+        let timeout = self.get_timeout();
+        let mut commit_deadline = None;
+        while let Some(&ended_at) = self.uncommitted_rounds.front() {
+            let oldest_starts = commit_starts.clone().filter(|start| *start <= ended_at);
+            commit_deadline = oldest_starts.max().map(|it| it + timeout).filter(|it| *it > now);
+            if commit_deadline.is_some() {
+                break;
+            }
+            self.uncommitted_rounds.pop_front();
+            self.has_unsent_round = true;
         }
+        if !has_data {
+            (self.has_unsent_round, self.transmit_pending_since) = (false, None);
+            return Instant::NEVER;
+        }
+        let pending_since = *self.transmit_pending_since.get_or_insert(now);
+        match commit_deadline {
+            _ if self.has_unsent_round => now,
+            Some(deadline) => deadline.min(pending_since + timeout),
+            None if self.round_shards.is_empty() => now,
+            None => pending_since + timeout,
+        }
+    }
+
+    /// Call after a transmission. What it has left waits for no further round.
+    pub fn handle_transmitted(&mut self, now: Instant, has_more_data: bool) {
+        if !has_more_data {
+            self.transmit_pending_since = None;
+            if mem::take(&mut self.has_unsent_round) {
+                self.round_sent_at = now;
+            }
+        }
+    }
+
+    /// The round has the backups' records from `record_start` on.
+    fn start_round(
+        &mut self,
+        now: Instant,
+        record_start: Instant,
+        shards: impl Iterator<Item = ShardId>,
+    ) {
+        if self.round_shards.is_empty() {
+            self.records.start_round(record_start, now + MAX_WRITE_WAIT);
+            self.round_sizes = [0, self.round_sizes[0]];
+        }
+        self.round_started_at = now;
+        self.round_shards.clear();
+        self.round_shards.extend(shards);
+    }
+
+    /// Returns how long a stage waits for a late peer.
+    fn get_timeout(&self) -> Duration {
+        let peer_time = TIMEOUT_PER_PEER * self.get_peer_count() as u32;
+        (MIN_TIMEOUT + self.commit_latency * TIMEOUT_COMMIT_COUNT + peer_time).min(self.max_timeout)
+    }
+
+    fn get_step_timeout(&self) -> Duration {
+        let split_cost = MAX_STEP_TIMEOUT_PER_PEER * self.get_peer_count() as u32;
+        (self.steps.get_round_interval() * STEP_TIMEOUT_ROUND_COUNT)
+            .min(split_cost)
+            .clamp(self.get_timeout(), self.max_timeout)
+    }
+
+    /// Like `get_timeout`, for an input that may never come. It is zero after a small round.
+    fn get_timer_wait(&self) -> Duration {
+        let size = self.round_sizes[0].max(self.round_sizes[1]).min(u32::MAX as usize);
+        let wait = TIMER_WAIT_PER_DELIVERY * size as u32;
+        if wait < MIN_WAIT { Duration::ZERO } else { wait.min(self.get_timeout()) }
+    }
+
+    fn get_write_wait(&self) -> Duration {
+        self.get_timer_wait().min(MAX_WRITE_WAIT)
+    }
+
+    /// Returns how long before its own timers a peer's input belongs to their round.
+    fn get_lead(&self) -> Duration {
+        self.get_write_wait() / 4
     }
 }
 

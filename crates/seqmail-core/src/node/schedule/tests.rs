@@ -1,73 +1,177 @@
-//! The waits of a whole round. The submodules test each wait by itself.
+//! The stages of a whole round. Times are in milliseconds.
+
+use std::iter;
 
 use super::*;
 use crate::id::StepNumber;
+use crate::node::turn_summary::TimerSummary;
+use crate::turn::TurnOwner;
 
-const COHORT: CohortId = CohortId { group: 1, step: StepNumber(1) };
+const COHORT: CohortId = CohortId { group: 1, period: 0, step: StepNumber(1) };
+const COMPLETE: CohortState = CohortState { held_rank: 0, ..CohortState::EMPTY };
+const INCOMPLETE: CohortState = CohortState { missing_rank: 0, ..COMPLETE };
+const SHARD: ShardId = ShardId(0);
+/// With 8 peers and commits of 6 ms.
+const TIMEOUT: u64 = 30;
 
-pub(super) fn to_instant(milliseconds: u64) -> Instant {
+fn to_instant(milliseconds: u64) -> Instant {
     Instant(milliseconds * 1000)
 }
 
-/// Returns the schedule, at 1 s, of a node that has had `delivery_count` deliveries from 8 peers.
-fn build_schedule(delivery_count: u64) -> CommitSchedule {
-    let (mut schedule, now) = (CommitSchedule::default(), to_instant(1000));
-    (0..8).for_each(|peer| schedule.handle_data(now, NodeId(peer)));
-    schedule.handle_tick(now, delivery_count, &Limits::default());
-    schedule.handle_arrivals_released(now);
+fn to_now(milliseconds: u64) -> Now {
+    Now { monotonic: to_instant(milliseconds), wall: milliseconds * 1000 }
+}
+
+fn build_schedule() -> Schedule {
+    let mut schedule = Schedule::new(&Limits::default(), Duration::from_millis(800));
+    schedule.handle_flush(Duration::from_millis(6));
+    receive_frames(&mut schedule, 900, 0..8);
+    schedule.handle_arrivals_released();
     schedule
 }
 
-fn fire_timers(schedule: &mut CommitSchedule, milliseconds: u64) {
-    schedule.handle_timers_fired(Now { monotonic: to_instant(milliseconds), wall: 0 }, 1);
+/// Returns when the frames go to their actors.
+fn receive_frames(schedule: &mut Schedule, time: u64, peers: impl Iterator<Item = u64>) -> u64 {
+    peers.for_each(|peer| schedule.handle_data(to_instant(time), NodeId(peer)));
+    (schedule.get_arrival_deadline(0, true).0 / 1000).max(time)
 }
 
-/// `commit_starts` and the result are in milliseconds.
-fn poll_transmit_time(schedule: &mut CommitSchedule, now: u64, commit_starts: &[u64]) -> u64 {
+fn run_timers(schedule: &mut Schedule, time: u64, sent_count: usize) {
+    schedule.start_timer_round(to_now(time), 1, iter::once(SHARD));
+    schedule.record_turn(&TurnSummary {
+        owner: TurnOwner::default(),
+        has_failed: false,
+        is_step: false,
+        handled_count: 0,
+        sent_count,
+        timer: Some(TimerSummary { sent_bytes: 0, min_interval: Some(100_000) }),
+        arrival_time: None,
+        refusal_counts: None,
+    });
+}
+
+fn start_step(schedule: &mut Schedule, time: u64, threshold: u64) {
+    schedule.start_step_round(to_instant(time), COHORT, COMPLETE, threshold, iter::once(SHARD));
+}
+
+fn end_round(schedule: &mut Schedule, time: u64) {
+    schedule.poll_round_end(to_instant(time), |_| false);
+}
+
+fn poll_transmit_time(schedule: &mut Schedule, time: u64, commit_starts: &[u64]) -> u64 {
     let commit_starts = commit_starts.iter().copied().map(to_instant);
-    (schedule.poll_transmit_deadline(to_instant(now), commit_starts).0 / 1000).max(now)
+    (schedule.poll_transmit_deadline(to_instant(time), true, commit_starts).0 / 1000).max(time)
+}
+
+fn get_write_time(schedule: &Schedule, time: u64, priority: Priority) -> u64 {
+    (schedule.get_write_deadline(to_instant(time), priority, to_instant(time)).0 / 1000).max(time)
+}
+
+fn poll_cohort_time(schedule: &mut Schedule, time: u64, id: CohortId, state: CohortState) -> u64 {
+    schedule.poll_cohort_start(to_now(time), id, state).0 / 1000
 }
 
 #[test]
-fn quiet_node_waits_at_no_stage() {
-    let (mut schedule, now) = (build_schedule(1000), to_instant(1010));
-    schedule.handle_data(now, NodeId(0));
-    assert_eq!(schedule.get_arrival_deadline(Duration::from_millis(50)), now);
-    fire_timers(&mut schedule, 1010);
-    assert!(schedule.get_timer_start() <= now && schedule.get_step_timeout(now).is_zero());
-    assert!(schedule.get_seal_delay(true, false).is_zero());
-    for priority in [Priority::Background, Priority::Commit] {
-        assert!(schedule.get_write_deadline(priority, now, true) <= now);
+fn work_outside_a_round_waits_at_no_stage() {
+    let mut schedule = build_schedule();
+    assert_eq!(receive_frames(&mut schedule, 1000, 0..1), 1000);
+    assert!(schedule.get_seal_delay(to_instant(1000), SHARD, true, false).is_zero());
+    for priority in [Priority::Background, Priority::Record, Priority::Commit] {
+        assert_eq!(get_write_time(&schedule, 1000, priority), 1000);
     }
     assert_eq!(poll_transmit_time(&mut schedule, 1010, &[1009]), 1010);
 }
 
 #[test]
-fn data_waits_for_the_turns_and_commits_of_its_round_and_not_for_later_ones() {
-    let mut schedule = build_schedule(1_000_000);
-    fire_timers(&mut schedule, 1000);
-    assert_eq!(poll_transmit_time(&mut schedule, 1002, &[]), 1018);
-    schedule.handle_flush(to_instant(1005), false);
-    assert_eq!(poll_transmit_time(&mut schedule, 1006, &[1005]), 1018);
-    assert_eq!(poll_transmit_time(&mut schedule, 1008, &[1007]), 1008);
+fn frames_wait_for_every_peer_only_after_a_large_round_of_timers() {
+    for (sent_count, expected) in [(10, 1110), (50_000, 1110 + TIMEOUT)] {
+        let mut schedule = build_schedule();
+        run_timers(&mut schedule, 1000, sent_count);
+        receive_frames(&mut schedule, 1010, 0..8);
+        schedule.handle_arrivals_released();
+        run_timers(&mut schedule, 1100, sent_count);
+        assert_eq!(receive_frames(&mut schedule, 1110, 0..7), expected);
+        assert_eq!(receive_frames(&mut schedule, 1110, 7..8), 1110);
+    }
 }
 
 #[test]
-fn data_does_not_wait_for_a_stalled_commit() {
-    let mut schedule = build_schedule(1_000_000);
-    assert_eq!(poll_transmit_time(&mut schedule, 1000, &[905]), 1005);
+fn votes_wait_until_they_can_complete_a_step_and_ordinary_messages_do_not() {
+    let mut schedule = build_schedule();
+    start_step(&mut schedule, 1000, 500);
+    assert_eq!(receive_frames(&mut schedule, 1010, 0..1), 1010);
+    assert_eq!(schedule.get_arrival_deadline(499, false), to_instant(1010 + TIMEOUT));
+    assert_eq!(schedule.get_arrival_deadline(500, false), to_instant(1010));
+}
+
+#[test]
+fn cohort_runs_when_it_is_complete_or_after_one_timeout() {
+    let mut schedule = build_schedule();
+    assert_eq!(poll_cohort_time(&mut schedule, 1000, COHORT, INCOMPLETE), 1000 + TIMEOUT);
+    assert_eq!(poll_cohort_time(&mut schedule, 1010, COHORT, INCOMPLETE), 1000 + TIMEOUT);
+    assert_eq!(poll_cohort_time(&mut schedule, 1011, COHORT, COMPLETE), 1011);
+}
+
+#[test]
+fn step_timeout_follows_the_rounds_up_to_the_cost_of_a_split() {
+    for (interval, expected) in [(10, TIMEOUT), (25, 50), (500, 64)] {
+        let mut schedule = build_schedule();
+        [1000, 1000 + interval].into_iter().for_each(|time| start_step(&mut schedule, time, 0));
+        assert_eq!(poll_cohort_time(&mut schedule, 2000, COHORT, INCOMPLETE), 2000 + expected);
+    }
+}
+
+#[test]
+fn cohort_with_a_step_rate_starts_in_one_period() {
+    let (mut schedule, id) = (build_schedule(), CohortId { period: 100_000, ..COHORT });
+    let state = CohortState { deferred_until: 1_100_000, ..INCOMPLETE };
+    assert_eq!(poll_cohort_time(&mut schedule, 1010, id, state), 1100);
+    assert_eq!(poll_cohort_time(&mut schedule, 1100, id, state), 1100 + TIMEOUT);
+}
+
+#[test]
+fn record_is_sealed_at_the_end_of_its_round_even_if_other_turns_are_ready() {
+    let mut schedule = build_schedule();
+    let get_delay = |schedule: &Schedule, time| {
+        schedule.get_seal_delay(to_instant(time), SHARD, true, true).as_millis()
+    };
+    start_step(&mut schedule, 1000, 0);
+    assert_eq!(get_delay(&schedule, 1001), 100);
+    end_round(&mut schedule, 1002);
+    assert_eq!([get_delay(&schedule, 1002), get_delay(&schedule, 1003)], [0, 5]);
+}
+
+#[test]
+fn next_step_delays_neither_the_write_nor_the_frames_of_the_last_one() {
+    let mut schedule = build_schedule();
+    start_step(&mut schedule, 1000, 0);
+    end_round(&mut schedule, 1002);
+    start_step(&mut schedule, 1002, 0);
+    assert_eq!(get_write_time(&schedule, 1002, Priority::Record), 1002);
+    assert_eq!(poll_transmit_time(&mut schedule, 1003, &[1002]), 1002 + TIMEOUT);
+    end_round(&mut schedule, 1004);
+    assert_eq!(poll_transmit_time(&mut schedule, 1005, &[1004]), 1005);
+}
+
+#[test]
+fn data_does_not_wait_for_a_stalled_commit_of_an_earlier_round() {
+    let mut schedule = build_schedule();
+    start_step(&mut schedule, 1000, 0);
+    end_round(&mut schedule, 1002);
     assert_eq!(poll_transmit_time(&mut schedule, 1006, &[905]), 1006);
 }
 
 #[test]
-fn complete_cohort_starts_a_round_whose_write_waits_for_its_turns() {
-    let (mut schedule, now) = (build_schedule(1_000_000), to_instant(1000));
-    let timeout = schedule.get_step_timeout(now);
-    schedule.add_cohort(now, COHORT);
-    assert_eq!(schedule.take_due_cohorts(now, timeout, |_| true), []);
-    assert_eq!(schedule.get_step_deadline(), to_instant(1024));
-    assert_eq!(schedule.take_due_cohorts(now, timeout, |_| false), [COHORT]);
-    assert_eq!(schedule.get_write_deadline(Priority::Commit, now, true), to_instant(1016));
-    assert!(schedule.get_write_deadline(Priority::Commit, now, false) <= now);
-    assert_eq!(schedule.get_write_deadline(Priority::Immediate, now, true), now);
+fn write_waits_for_the_records_of_its_round_and_never_with_a_witness_entry() {
+    let mut schedule = build_schedule();
+    for (time, expected) in [(1000, 1002), (1100, 1116)] {
+        run_timers(&mut schedule, time, 50_000);
+        assert_eq!(get_write_time(&schedule, time, Priority::Record), time + 16);
+        assert_eq!(get_write_time(&schedule, time, Priority::Commit), time);
+        end_round(&mut schedule, time + 2);
+        assert_eq!(get_write_time(&schedule, time + 2, Priority::Record), expected);
+        schedule.handle_record(to_instant(time + 3), ShardId(9));
+        assert_eq!(get_write_time(&schedule, time + 3, Priority::Record), time + 3);
+        schedule.handle_write_started();
+    }
 }

@@ -63,7 +63,7 @@ impl ShardHost {
             self.park_overdue_mailboxes(now, delay, config, log);
         }
         if self.vote_parking_at.is_none() && self.inbox.take_blocked_flag() {
-            let is_useful = delay < SHORT_PARK_DELAY && self.step_cohorts.has_members();
+            let is_useful = delay < SHORT_PARK_DELAY && self.cohorts.has_members();
             self.vote_parking_at = is_useful.then_some(now + delay);
         }
         self.vote_parking_at.unwrap_or(Instant::NEVER)

@@ -6,7 +6,6 @@
 use std::mem;
 use std::time::Duration;
 
-use super::turn_summary::TurnSummary;
 use crate::config::Limits;
 use crate::rate_limit::RateLimit;
 use crate::time::Instant;
@@ -20,7 +19,7 @@ const MAX_THROTTLE_DELAY: Duration = Duration::from_secs(2);
 /// Late timers wait no longer than this, so a node that never drains still fires them.
 const MAX_CATCH_UP_DELAY: Duration = Duration::from_millis(200);
 
-pub(super) struct TimerAdmission {
+pub(in crate::node) struct TimerCredit {
     /// The backlog above which timers can be throttled.
     limit_bytes: usize,
     /// What timers have sent since the last flush.
@@ -31,7 +30,7 @@ pub(super) struct TimerAdmission {
     late_since: Option<Instant>,
 }
 
-impl TimerAdmission {
+impl TimerCredit {
     pub fn new(limits: &Limits) -> Self {
         let limit_bytes = limits.lane_queue_bytes.div_ceil(2);
         let min_rate = RateLimit::new(limit_bytes / MIN_RATE_PERIOD_SECONDS, Duration::ZERO);
@@ -39,8 +38,8 @@ impl TimerAdmission {
     }
 
     #[inline]
-    pub fn record_turn(&mut self, turn: &TurnSummary) {
-        self.sent_bytes += turn.timer.as_ref().map_or(0, |timer| timer.sent_bytes);
+    pub fn record_sent_bytes(&mut self, byte_count: usize) {
+        self.sent_bytes += byte_count;
     }
 
     /// Call once for each tick of the node, with how long each shard's commit and each lane has
@@ -91,30 +90,30 @@ mod tests {
 
     const NOW: Instant = Instant(1_000_000);
 
-    /// Returns the admission of a node whose timers have just sent a second's worth of the minimum
+    /// Returns the credit of a node whose timers have just sent a second's worth of the minimum
     /// rate, and of whose 9 lanes `behind_count` are behind.
-    fn build_admission(outbox_bytes: usize, behind_count: u32) -> TimerAdmission {
-        let mut admission = TimerAdmission::new(&Limits::default());
-        admission.sent_bytes = admission.limit_bytes / MIN_RATE_PERIOD_SECONDS;
+    fn build_credit(outbox_bytes: usize, behind_count: u32) -> TimerCredit {
+        let mut credit = TimerCredit::new(&Limits::default());
+        credit.sent_bytes = credit.limit_bytes / MIN_RATE_PERIOD_SECONDS;
         let lane_waits = (0..9).map(|index| BEHIND_AGE * u32::from(index < behind_count));
-        admission.update_backlog(outbox_bytes, [Duration::ZERO].into_iter(), lane_waits);
-        admission
+        credit.update_backlog(outbox_bytes, [Duration::ZERO].into_iter(), lane_waits);
+        credit
     }
 
     #[test]
     fn timers_are_throttled_only_with_a_large_backlog_on_most_lanes() {
         let starts = [(13 << 20, 7), (13 << 20, 6), (11 << 20, 9)]
-            .map(|(bytes, count)| build_admission(bytes, count).poll_timer_start(NOW));
+            .map(|(bytes, count)| build_credit(bytes, count).poll_timer_start(NOW));
         assert_eq!(starts, [NOW + Duration::from_secs(1), Instant(0), Instant(0)]);
     }
 
     #[test]
     fn late_timers_wait_for_a_drained_node_or_a_timeout_and_for_the_throttle() {
-        let (mut admission, latest) = (build_admission(0, 0), NOW + MAX_CATCH_UP_DELAY);
-        assert_eq!(admission.poll_late_start(NOW, || false), latest);
-        assert!(admission.poll_late_start(NOW, || true) <= NOW);
-        assert!(admission.poll_late_start(latest, || false) <= latest);
-        let throttled_start = build_admission(13 << 20, 9).poll_late_start(NOW, || true);
+        let (mut credit, latest) = (build_credit(0, 0), NOW + MAX_CATCH_UP_DELAY);
+        assert_eq!(credit.poll_late_start(NOW, || false), latest);
+        assert!(credit.poll_late_start(NOW, || true) <= NOW);
+        assert!(credit.poll_late_start(latest, || false) <= latest);
+        let throttled_start = build_credit(13 << 20, 9).poll_late_start(NOW, || true);
         assert_eq!(throttled_start, NOW + Duration::from_secs(1));
     }
 }
