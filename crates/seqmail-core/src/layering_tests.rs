@@ -12,7 +12,7 @@ const LAYERS: &[&[&str]] = &[
     &["placement", "metrics"],
     &["status"],
     &["format"],
-    &["link", "journal", "turn", "consensus", "crash_ledger"],
+    &["link", "journal", "turn", "consensus", "crash_ledger", "speed"],
     &["checkpoint", "reduction", "inspection", "failure_detector"],
     &["image", "client"],
     &["storage", "outbox", "migration"],

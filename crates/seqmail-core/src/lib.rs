@@ -24,6 +24,7 @@ pub mod journal;
 pub mod metrics;
 pub mod node;
 pub mod placement;
+pub mod speed;
 pub mod status;
 pub mod time;
 pub mod turn;

@@ -51,6 +51,10 @@ pub struct ProcessConfig {
     pub loan_probability: f64,
     /// The share of a node's polls in which it spills every actor's inputs.
     pub spill_probability: f64,
+    /// The CPU time of each input, output and batch of turns, during which the node does not poll.
+    pub event_time: Duration,
+    /// The longest time for which the machine preempts a node, after one poll in a hundred.
+    pub max_jitter: Duration,
 }
 
 #[derive(Clone, Debug)]
@@ -110,6 +114,8 @@ impl WorldConfig {
                 max_turn_time: micros(100),
                 loan_probability: 0.0,
                 spill_probability: 0.0,
+                event_time: Duration::ZERO,
+                max_jitter: Duration::ZERO,
             },
             workload: WorkloadConfig {
                 actor_count: 24,
@@ -167,6 +173,8 @@ impl WorldConfig {
                 },
                 loan_probability: [0.0, 0.0, 0.3, 1.0][rng.usize(..4)],
                 spill_probability: [0.0, 0.0, 0.005, 0.1][seed as usize % 4],
+                event_time: draw_from_zero(rng, micros(1), micros(30)),
+                max_jitter: draw_from_zero(rng, micros(100), millis(10)),
             },
             workload: WorkloadConfig {
                 actor_count: rng.draw_scaled(2, 100) as u64,

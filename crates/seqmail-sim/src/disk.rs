@@ -40,6 +40,8 @@ pub struct DiskImage {
 pub(crate) struct Disk {
     pub image: DiskImage,
     pub condition: Option<DiskCondition>,
+    /// Each sync takes this much longer.
+    pub added_latency: Duration,
     /// Whether the node has ever had an old or corrupt disk.
     pub was_changed: bool,
     pub write_count: u64,
@@ -78,6 +80,7 @@ impl Disk {
         Self {
             image,
             condition: None,
+            added_latency: Duration::ZERO,
             was_changed: false,
             write_count: 0,
             last_write: None,
@@ -112,7 +115,8 @@ impl Disk {
         assert!(self.pending.is_none(), "{write:?} was issued while a write was outstanding");
         let mut bytes = vec![0; write.get_length()];
         write.encode_into(&mut bytes);
-        let mut sync_time = now + rng.draw_duration(self.max_sync_time / 16, self.max_sync_time);
+        let latency = rng.draw_duration(self.max_sync_time / 16, self.max_sync_time);
+        let mut sync_time = now + latency + self.added_latency;
         if let Some(DiskCondition::Slow(delay)) = self.condition {
             sync_time = sync_time + rng.draw_duration(millis(1).min(delay), delay);
         }

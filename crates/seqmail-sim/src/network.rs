@@ -19,6 +19,9 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// packet of its own.
 const SEGMENT_MICROS: u64 = 20_000;
 const PACKET_BYTES: usize = 1400;
+/// TCP's least retransmission timeout. It doubles with each loss of the same packet.
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
+const MAX_RETRANSMISSION_COUNT: u32 = 5;
 
 /// One process that has sockets: a node or a client. The id survives its restarts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -44,6 +47,14 @@ pub struct Traffic {
     pub byte_count: u64,
     /// Connections that were dialed, by the host or to it.
     pub connection_count: u64,
+}
+
+/// The network interface of one host. The default is healthy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct LinkCondition {
+    /// In each direction, shared equally by the connections that have data in transit.
+    pub bytes_per_second: Option<usize>,
+    pub loss_percent: u8,
 }
 
 pub(crate) enum Input {
@@ -76,6 +87,7 @@ struct Host {
     /// What the kernel holds until the process polls.
     inbox: VecDeque<(Socket, Packet)>,
     traffic: Traffic,
+    link: LinkCondition,
 }
 
 struct End {
@@ -135,6 +147,7 @@ impl Network {
             sockets: BTreeMap::new(),
             inbox: VecDeque::new(),
             traffic: Traffic::default(),
+            link: LinkCondition::default(),
         });
         host
     }
@@ -170,6 +183,17 @@ impl Network {
         if bytes_per_second > std::mem::replace(&mut self.max_bytes_per_second, bytes_per_second) {
             let packets = self.ends.iter_mut().flat_map(|end| &mut end.in_flight);
             packets.for_each(|(arrival, _)| *arrival = now.min(*arrival));
+        }
+    }
+
+    /// The end of a bandwidth limit also delivers the host's frames in transit at once.
+    pub fn set_link_condition(&mut self, now: Instant, host: HostId, link: LinkCondition) {
+        let previous = std::mem::replace(&mut self.hosts[host.0].link, link);
+        if previous.bytes_per_second.is_some() && link.bytes_per_second.is_none() {
+            for socket in self.find_open_sockets(|local, peer| local == host || peer == host) {
+                let packets = self.ends[socket.0].in_flight.iter_mut();
+                packets.for_each(|(arrival, _)| *arrival = now.min(*arrival));
+            }
         }
     }
 
@@ -363,10 +387,11 @@ impl Network {
         if (is_lossy(socket) || is_lossy(socket.get_peer())) && self.rng.draw_bool(0.1) {
             delay += self.rng.draw_duration(millis(20), millis(1500));
         }
+        delay += self.draw_retransmission_delay(socket);
+        let bytes_per_second = self.compute_bandwidth(socket);
         let length = if let Packet::Frame(frame) = &packet { frame.len() } else { 0 };
         let end = &mut self.ends[socket.0];
         let previous = end.in_flight.back().map_or(Instant(0), |(arrival, _)| *arrival);
-        let bytes_per_second = self.config.bytes_per_second.min(self.max_bytes_per_second);
         let start = previous.max(scheduler.get_time() + delay);
         let arrival = start + micros((length * 1_000_000 / bytes_per_second) as u64);
         if length > PACKET_BYTES || start - scheduler.get_time() > delay + micros(SEGMENT_MICROS) {
@@ -378,6 +403,29 @@ impl Network {
         if !std::mem::replace(&mut end.has_pending_delivery, true) {
             scheduler.schedule(end.in_flight[0].0, Event::Deliver(socket));
         }
+    }
+
+    /// Only the loss of a frame's last packet counts, since TCP repairs the others without a timeout.
+    fn draw_retransmission_delay(&mut self, socket: Socket) -> Duration {
+        let hosts = [socket, socket.get_peer()].map(|end| &self.hosts[self.ends[end.0].host.0]);
+        let loss_percent = hosts[0].link.loss_percent.max(hosts[1].link.loss_percent);
+        let is_lost = |_: &u32| loss_percent > 0 && self.rng.u8(..100) < loss_percent;
+        let losses = (0..MAX_RETRANSMISSION_COUNT).take_while(is_lost);
+        losses.map(|index| RETRANSMISSION_TIMEOUT * (1 << index)).sum()
+    }
+
+    /// Returns the bytes a second that `socket` can send now.
+    fn compute_bandwidth(&self, socket: Socket) -> usize {
+        let compute_share = |end: Socket| {
+            let host = &self.hosts[self.ends[end.0].host.0];
+            let bytes_per_second = host.link.bytes_per_second?;
+            let others = host.sockets.values().filter(|other| **other != end);
+            let senders = others.map(|other| if end == socket { *other } else { other.get_peer() });
+            let busy_count = senders.filter(|it| !self.ends[it.0].in_flight.is_empty()).count();
+            Some((bytes_per_second / (busy_count + 1)).max(1))
+        };
+        let shares = [socket, socket.get_peer()].into_iter().filter_map(compute_share);
+        shares.fold(self.config.bytes_per_second.min(self.max_bytes_per_second), usize::min)
     }
 
     fn push_input(&mut self, scheduler: &mut Scheduler, socket: Socket, packet: Packet) {

@@ -13,6 +13,7 @@ use seqmail_core::turn::TurnBatch;
 
 use crate::checker::{Violation, ensure, violation};
 use crate::config::draw_controller_timeouts;
+use crate::cpu::Cpu;
 use crate::disk::{Disk, DiskImage};
 use crate::loans::{LoanNumber, Loans};
 use crate::network::{HostId, HostState, Input};
@@ -32,6 +33,7 @@ pub(crate) struct NodeProcess {
     pub machine_index: usize,
     pub host: HostId,
     pub address: String,
+    pub cpu: Cpu,
     pub disk: Disk,
     pub is_paused: bool,
     /// The error of the machine's wall clock, in microseconds.
@@ -82,6 +84,7 @@ impl NodeProcess {
             machine_index,
             host: network.add_host(Some(&address)),
             address,
+            cpu: Cpu::default(),
             disk: Disk::new(
                 DiskImage::format(index, rng),
                 config.limits.journal_segment_bytes,
@@ -140,9 +143,15 @@ impl NodeProcess {
         let _span = self.enter_span(time);
         let wall = self.get_wall_time(time);
         let Some(run) = self.run.as_mut().filter(|_| !self.is_paused) else { return Ok(()) };
+        let run_time = self.cpu.get_next_run_time(time);
+        if run_time > time {
+            environment.scheduler.wake(self.host, run_time);
+            return Ok(());
+        }
         self.poll_count += 1;
         run.max_wall = run.max_wall.max(wall);
         run.node.set_time(Now { monotonic: Instant(time.0 - run.origin.0), wall });
+        self.cpu.poll_sample(time).into_iter().for_each(|it| run.node.record_cpu_sample(it));
         let mut event_count = run.read_sockets(self.host, environment) + run.finish_turns(time);
         if self.disk.get_deadline() <= time {
             let Some(bytes) = self.disk.sync() else {
@@ -154,7 +163,8 @@ impl NodeProcess {
             event_count += 1;
         }
         run.check_table(environment)?;
-        event_count += run.start_turns(self.index, self.crashing_actor, wall, environment)?;
+        event_count +=
+            run.start_turns(self.index, self.crashing_actor, wall, &self.cpu, environment)?;
         let mut batches = run.turns.iter().map(|running| &running.batch);
         if let Some(batch) = batches.find(|batch| has_actor(batch, self.crashing_actor)) {
             self.stored_crashes.push(Crash {
@@ -199,6 +209,7 @@ impl NodeProcess {
             if network.has_input(self.host) { time } else { run.get_deadline(environment) };
         run.spin_count = if event_count == 0 && deadline <= time { run.spin_count + 1 } else { 0 };
         ensure!(run.spin_count < MAX_IDLE_SPIN_COUNT, Liveness, "node {} spins", self.index);
+        self.cpu.charge_poll(time, event_count, &environment.config.process, &mut environment.rng);
         let deadline = deadline.min(self.disk.get_deadline()).max(time + micros(POLL_MICROS));
         environment.scheduler.wake(self.host, deadline);
         Ok(())
@@ -249,6 +260,7 @@ impl NodeProcess {
         }
         self.stored_crashes.retain(|crash| crash.node_id == self.disk.image.node_id);
         node.add_own_crashes(self.stored_crashes.clone());
+        self.cpu.restart(time);
         self.run = Some(Run {
             node,
             incarnation,
@@ -317,6 +329,7 @@ impl Run {
         node_index: usize,
         crashing_actor: Option<ActorId>,
         wall: WallTime,
+        cpu: &Cpu,
         environment: &mut Environment,
     ) -> Result<usize, Violation> {
         let (time, max_wall) = (environment.scheduler.get_time(), self.max_wall);
@@ -343,7 +356,8 @@ impl Run {
                 std::mem::take(&mut workload.lock().turn);
             violation.map_or(Ok(()), Err)?;
             let max_time = config.process.max_turn_time;
-            let end = time + duration.unwrap_or_else(|| rng.draw_duration(max_time / 64, max_time));
+            let cpu_time = duration.unwrap_or_else(|| rng.draw_duration(max_time / 64, max_time));
+            let end = time + cpu.scale_duration(cpu_time);
             self.turns.push(RunningBatch { batch, end, is_slow: duration.is_some(), loan });
             self.finish_turns(time);
         }

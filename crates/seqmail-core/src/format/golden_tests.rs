@@ -16,6 +16,7 @@ use super::data::RunForm;
 use super::handshake::{Hello, NodeHello};
 use super::message::Message;
 use super::peer::*;
+use super::speed::SpeedMessage;
 use super::tag::{DeliveryKind, DeliveryTag, TagCodec};
 use super::waits::{FullQueue, Probe, Wait, WaitMessage};
 use super::{WIRE_VERSION, data, decode_value, encode_value};
@@ -27,7 +28,10 @@ use crate::id::{
 };
 use crate::inspection::{Activity, ActorInspection, InboundPair, StepInspection};
 use crate::journal::Lsn;
-use crate::metrics::{Counters, Delay, DelayCause, MissingVote, NodeMetrics, Severity, SlowTurn};
+use crate::metrics::{
+    Counters, Delay, DelayCause, MissingVote, NodeMetrics, NodeSpeed, Severity, SlowResource,
+    SlowTurn, Slowness,
+};
 use crate::placement::*;
 use crate::status::{ActorFault, LinkTraffic, NodeStatus, ShardStatus};
 use crate::turn::{Pacing, SendError, Timer, VoterGroups};
@@ -187,7 +191,20 @@ impl Listing {
                 cleared: vec![],
             }),
             PeerMessage::Pacing(PacingMessage::Query),
+            PeerMessage::Speed(SpeedMessage::Report(None)),
         ]);
+        let [added_delay, duration, wake_delay, write_latency, round_trip] =
+            [1, 2, 3, 4, 5].map(Duration::from_secs);
+        let resource = SlowResource::Disk;
+        let slowness = Some(Slowness { resource, factor_percent: 300, added_delay, duration });
+        let speed =
+            NodeSpeed { cpu_wait_percent: 7, wake_delay, write_latency, round_trip, slowness };
+        self.add_enum(&[
+            SpeedMessage::Probe { id: 1, speed },
+            SpeedMessage::Reply { id: 1, speed, active_millis: 6 },
+            SpeedMessage::Report(slowness),
+        ]);
+        self.add_enum(&SlowResource::ALL);
         self.add_enum(&[
             PacingMessage::Query,
             PacingMessage::Reply(vec![(3, PacingProperty::VoteTimer)]),
@@ -618,6 +635,10 @@ fn build_status() -> NodeStatus {
         uptime: DURATION,
         counters,
         work_counts: Default::default(),
+        phase_totals: Default::default(),
+        recent_phases: Default::default(),
+        speed: NodeSpeed::default(),
+        slow_nodes: Vec::new(),
         slow_turns: vec![SlowTurn { actor: ACTOR, duration: DURATION, is_running: true }],
         missing_votes: vec![missing_vote],
         delays: vec![Delay {

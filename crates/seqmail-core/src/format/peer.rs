@@ -10,6 +10,7 @@ use super::client::Administration;
 use super::codec::{Reader, Writer};
 use super::crash::CrashMessage;
 use super::handshake::NodeHello;
+use super::speed::SpeedMessage;
 use super::{DecodeError, append_value};
 use crate::frame::{Frame, FrameBytes, FrameWriter, Placeholder};
 use crate::id::{ActorId, Epoch, GroupId, Incarnation, Lsn, NodeId, Position, ShardId};
@@ -60,6 +61,7 @@ pub enum PeerMessage {
     Clock(ClockMessage),
     Crashes(CrashMessage),
     Pacing(PacingMessage),
+    Speed(SpeedMessage),
 }
 
 /// For monitoring. Losing one is harmless, since queries are repeated.
@@ -99,7 +101,11 @@ impl PeerMessage {
     pub(crate) fn is_control(&self) -> bool {
         matches!(
             self,
-            Self::Table(_) | Self::Consensus { .. } | Self::Report { .. } | Self::Administer(_)
+            Self::Table(_)
+                | Self::Consensus { .. }
+                | Self::Report { .. }
+                | Self::Administer(_)
+                | Self::Speed(SpeedMessage::Report(_))
         )
     }
 }

@@ -4,6 +4,8 @@
 
 mod delay;
 mod histogram;
+mod phases;
+mod speed;
 mod work;
 
 use std::time::Duration;
@@ -12,8 +14,11 @@ use serde::{Deserialize, Serialize};
 
 pub use self::delay::{Delay, DelayCause, Severity, WorstDelays};
 pub use self::histogram::Histogram;
+pub(crate) use self::phases::{Activity, PhaseClock};
+pub use self::phases::{Phase, PhaseTimes};
+pub use self::speed::{NodeSpeed, SlowResource, Slowness, compute_median_speed};
 pub use self::work::{Work, WorkCounts};
-use crate::id::ActorId;
+use crate::id::{ActorId, NodeId};
 use crate::types::SendError;
 
 /// The length of each list of actors in [`NodeMetrics`].
@@ -25,6 +30,12 @@ pub struct NodeMetrics {
     pub uptime: Duration,
     pub counters: Counters,
     pub work_counts: WorkCounts,
+    pub phase_totals: PhaseTimes,
+    /// Of the last 1 to 2 s.
+    pub recent_phases: PhaseTimes,
+    pub speed: NodeSpeed,
+    /// The reports that the node holds as a member of the controller.
+    pub slow_nodes: Vec<(NodeId, Slowness)>,
     /// Longest first.
     pub slow_turns: Vec<SlowTurn>,
     /// In the order of [`MissingVote::get_rank`].

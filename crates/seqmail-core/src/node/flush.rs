@@ -70,6 +70,7 @@ impl Node {
             if is_joined { evidence.floors.encode_for_peer(peer) } else { Vec::new() }
         });
         self.write_journal();
+        self.record_activity();
         self.deadline =
             self.deadline.min(self.controller.get_deadline()).min(self.links.get_deadline());
     }
@@ -126,6 +127,7 @@ impl Node {
         self.outbox.measure_held_bytes();
         self.handle_link_events();
         self.measure_load();
+        self.measure_speed();
         self.measure_backlog();
         self.expire_snapshots();
         self.continue_snapshots();

@@ -9,8 +9,9 @@ use super::Node;
 use super::turn_summary::TurnSummary;
 use crate::format::peer::{LaneMessage, PeerMessage};
 use crate::id::{ActorId, NodeId, ShardId};
+use crate::metrics::{Activity, PhaseClock, RefusalCounts, Work, WorkCounts};
 use crate::metrics::{Counters, MAX_LISTED_ACTORS, MissingVote, NodeMetrics, SlowTurn};
-use crate::metrics::{RefusalCounts, Work, WorkCounts};
+use crate::replication::CommitTimes;
 use crate::time::Instant;
 use crate::turn::TurnContext;
 
@@ -28,6 +29,9 @@ const MAX_STRIDE: u64 = 509;
 pub(super) struct Meter {
     pub counters: Counters,
     pub work_counts: WorkCounts,
+    /// The batches of turns that have started and not finished, apart from those under a loan.
+    pub running_batch_count: usize,
+    phases: PhaseClock,
     started_at: Instant,
     /// The `handled_count` of the next message to sample.
     next_sample_count: u64,
@@ -49,6 +53,26 @@ impl Node {
             let turn = SlowTurn { actor, duration, is_running: false };
             self.meter.add_slow_turn(self.now, turn);
         }
+    }
+
+    /// Reports that the driver had executed the last flush's output by `end`.
+    pub fn record_output_end(&mut self, end: Instant) {
+        self.meter.phases.record_output_end(end);
+    }
+
+    /// Call at the end of each flush.
+    pub(super) fn record_activity(&mut self) {
+        let mut replicas = self.shards.iter_present().map(|local| &local.replica);
+        let activity = if self.meter.running_batch_count > 0 || self.is_busy() {
+            Activity::Turns
+        } else if replicas.any(|replica| replica.get_uncommitted_since().is_some()) {
+            Activity::Commit
+        } else if self.outbox.can_transmit(|peer| self.links.get_backlog(peer)) {
+            Activity::Sending
+        } else {
+            Activity::Waiting
+        };
+        self.meter.phases.start_activity(self.now, activity, self.meter.counters.step_count);
     }
 
     /// Call after each change of the table. A planned move leaves the old primary's run admitted.
@@ -92,13 +116,31 @@ impl Node {
         let counters = meter.counters.clone();
         let (uptime, delays) = (now - meter.started_at, self.list_delays());
         let work_counts = self.get_work_counts();
-        NodeMetrics { uptime, counters, work_counts, slow_turns, missing_votes, delays }
+        NodeMetrics {
+            uptime,
+            counters,
+            work_counts,
+            phase_totals: meter.phases.get_totals(),
+            recent_phases: meter.phases.get_recent_times(),
+            speed: self.speed.get_own_speed(),
+            slow_nodes: self.get_slow_nodes().iter().collect(),
+            slow_turns,
+            missing_votes,
+            delays,
+        }
     }
 }
 
 impl Meter {
     pub fn new(now: Instant) -> Self {
-        Self { started_at: now, ..Self::default() }
+        Self { started_at: now, phases: PhaseClock::new(now), ..Self::default() }
+    }
+
+    pub fn record_commit(&mut self, now: Instant, times: &CommitTimes) {
+        self.counters.commit_latency.record(times.total, 1);
+        let [backup, witness] = [times.backup, times.witness].map(|it| it.map(|(_, time)| time));
+        let parts = [Some(times.own_disk), backup, witness].map(Option::unwrap_or_default);
+        self.phases.record_commit(now, parts);
     }
 
     #[inline]

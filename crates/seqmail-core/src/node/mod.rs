@@ -24,6 +24,7 @@ mod schedule;
 mod shards;
 mod snapshots;
 mod source_pacing;
+mod speed;
 mod table;
 mod turn_summary;
 mod voter_groups;
@@ -68,6 +69,7 @@ use crate::placement::{RunState, Table};
 use crate::rate_limit::RateLimit;
 use crate::replication::{Evidence, Replica, WitnessRequests};
 use crate::shard::WindowBudget;
+use crate::speed::SpeedMonitor;
 use crate::status::NodeStatus;
 use crate::storage::Storage;
 use crate::time::{Instant, Now, WallTime};
@@ -97,6 +99,7 @@ pub struct Node {
     witness_requests: WitnessRequests,
     repair_limit: RateLimit,
     meter: Meter,
+    speed: SpeedMonitor,
     clocks: PeerClocks,
     application: Arc<Application>,
     tables: TableCopy,
@@ -194,6 +197,7 @@ impl Node {
                 Duration::from_millis(100),
             ),
             meter: Meter::new(now.monotonic),
+            speed: SpeedMonitor::default(),
             clocks: PeerClocks::default(),
             application,
             tables: TableCopy::new(recovered.table, recovered.conflicts),
@@ -297,6 +301,7 @@ impl Node {
 
     /// Reports that the outstanding [`Output::Write`] is durable.
     pub fn handle_journal_synced(&mut self) {
+        self.speed.record_write(self.now, self.storage.get_pending_write());
         self.storage.handle_synced(self.now);
         let durable_end = self.storage.get_durable_end();
         // A lent shard learns of it at its next flush.
@@ -317,14 +322,18 @@ impl Node {
         let Some(admission) = &self.admission else { return false };
         // Only the crash of a single turn names its actor.
         let (limits, may_batch) = (&self.config.limits, !self.crashes.has_suspects());
-        self.shards.start_turns(self.wall_time, limits, admission, may_batch, batch)
-            && (may_batch || self.admit_turn(batch))
+        let has_started =
+            self.shards.start_turns(self.wall_time, limits, admission, may_batch, batch)
+                && (may_batch || self.admit_turn(batch));
+        self.meter.running_batch_count += usize::from(has_started);
+        has_started
     }
 
     /// Takes the effects of turns that have run. They are dropped if their shard has moved, or
     /// if the table no longer allows them.
     #[inline]
     pub fn finish_turns(&mut self, batch: &mut TurnBatch) {
+        self.meter.running_batch_count = self.meter.running_batch_count.saturating_sub(1);
         let (now, owner) = (self.get_now(), batch.get_turns()[0].owner);
         let suspects = self.crashes.has_suspects().then(|| self.crashes.list_survivors(batch));
         let mut summaries = std::mem::take(&mut self.turn_summaries);
@@ -427,6 +436,7 @@ impl Node {
                     self.outbox.handle_link_reset(peer);
                     self.evidence.handle_link_reset(peer);
                     self.witness_requests.handle_link_reset(peer);
+                    self.speed.handle_link_reset(peer);
                     self.clocks.discard_sample(peer);
                     self.deferred_acks.retain(|ack| ack.peer != peer);
                     self.probes.retain(|_, (_, prober, _)| *prober != peer);

@@ -161,6 +161,7 @@ impl Node {
                 &mut self.links,
             ),
             PeerMessage::Evidence(message) => self.handle_evidence(peer, message),
+            PeerMessage::Speed(message) => self.handle_speed_message(peer, message),
             PeerMessage::Clock(message) => self.handle_clock_message(peer, message),
             PeerMessage::Crashes(message) => self.handle_crash_message(peer, message),
             PeerMessage::Administer(request) => self.handle_peer_administration(peer, request),

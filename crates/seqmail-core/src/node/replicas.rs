@@ -57,7 +57,7 @@ impl Node {
                 }
                 Effect::Committed(position) => self.record_commit(shard, position),
                 Effect::CommitLatency(times) => {
-                    self.meter.counters.commit_latency.record(times.total, 1);
+                    self.meter.record_commit(self.now, &times);
                     self.links.pacer.record_commit(times.total);
                 }
             }

@@ -168,6 +168,11 @@ impl Storage {
         self.write_started_at
     }
 
+    /// Returns the start and the size of the outstanding write.
+    pub fn get_pending_write(&self) -> Option<(Instant, usize)> {
+        Some((self.write_started_at?, self.write_bytes))
+    }
+
     pub fn append_update(&mut self, shard: ShardId, mut update: Update, priority: Priority) -> Lsn {
         self.raise_priority(priority);
         let header = EntryHeader::Update { shard, base: update.base, end: update.end };
@@ -261,12 +266,17 @@ impl Storage {
         let end = self.journal.get_next_lsn();
         let is_idle = std::mem::replace(&mut self.idle_end, end) == end;
         if is_idle && end != self.marked_end && end == self.get_durable_end() {
-            self.journal.append([encode_value(&EntryHeader::SyncMarker).into()]);
-            self.raise_priority(Priority::Background);
-            self.marked_end = self.journal.get_next_lsn();
+            self.append_sync_marker();
             // A backlog that has drained must not keep an idle journal long.
             self.next_estimate_at = Instant::default();
         }
+    }
+
+    /// Causes a write that recovery does not need.
+    pub fn append_sync_marker(&mut self) {
+        self.journal.append([encode_value(&EntryHeader::SyncMarker).into()]);
+        self.raise_priority(Priority::Background);
+        self.marked_end = self.journal.get_next_lsn();
     }
 
     /// Lets truncation remove a replica that the node no longer holds.

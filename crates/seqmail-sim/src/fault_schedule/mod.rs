@@ -19,7 +19,7 @@ use crate::config::draw_any_timeouts;
 use crate::disk::{DiskCondition, DiskImage};
 use crate::network::HostId;
 use crate::random::{Draw, Rng, micros, millis};
-use crate::world::{Fault, World};
+use crate::world::{Fault, Slowdown, World};
 
 const MAX_NODE_COUNT: usize = 16;
 
@@ -34,6 +34,7 @@ enum Kind {
     Partition,
     BadLink,
     PacketLoss,
+    SlowMachine,
     ClockStep,
     Disk,
     Client,
@@ -67,6 +68,7 @@ const KIND_WEIGHTS: &[(Kind, usize)] = &[
     (Kind::Partition, 4),
     (Kind::BadLink, 3),
     (Kind::PacketLoss, 2),
+    (Kind::SlowMachine, 5),
     (Kind::ClockStep, 1),
     (Kind::Disk, 4),
     (Kind::Client, 3),
@@ -222,6 +224,12 @@ impl FaultSchedule<'_> {
             Kind::PowerLoss => Fault::PowerLoss(machine),
             Kind::Pause => Fault::Pause(node),
             Kind::PacketLoss => Fault::PacketLoss(host),
+            Kind::SlowMachine => {
+                // Long enough for a verdict, and for the moves that follow it.
+                let duration = duration + self.rng.draw_duration(millis(1000), millis(8000));
+                let slowdown = self.draw_slowdown();
+                return self.inject_for(Fault::SlowMachine(machine, slowdown), duration);
+            }
             Kind::ClockStep => Fault::ClockStep(machine, self.rng.i64(-5_000_000..5_000_000)),
             Kind::Disk => Fault::Disk(node, self.draw_disk_condition()),
             Kind::Drain => Fault::Drain(node),
@@ -306,6 +314,19 @@ impl FaultSchedule<'_> {
             4 => DiskCondition::Full,
             5 => DiskCondition::ShortWrite(self.rng.draw_scaled(1, 8 << 10)),
             _ => DiskCondition::Failing,
+        }
+    }
+
+    fn draw_slowdown(&mut self) -> Slowdown {
+        match self.rng.u8(..5) {
+            0 => Slowdown::Cpu(self.rng.u32(2..=10)),
+            1 => Slowdown::Disk(self.rng.draw_duration(millis(20), millis(400))),
+            2 => Slowdown::Link(self.rng.draw_scaled(20_000, 2_000_000)),
+            3 => Slowdown::Loss(self.rng.u8(5..=30)),
+            _ => {
+                let period = self.rng.draw_duration(millis(10), millis(1000));
+                Slowdown::Stops { stopped: period * self.rng.u32(3..=9) / 10, period }
+            }
         }
     }
 

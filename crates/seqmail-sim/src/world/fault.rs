@@ -10,8 +10,9 @@ use seqmail_core::id::ActorId;
 
 use super::{Environment, World};
 use crate::checker::Violation;
+use crate::cpu::CpuCondition;
 use crate::disk::{Disk, DiskCondition, DiskImage};
-use crate::network::{HostId, HostState};
+use crate::network::{HostId, HostState, LinkCondition};
 use crate::node_process::NodeProcess;
 
 /// A condition that lasts from [`World::inject`] to [`World::lift`]. Faults overlap freely.
@@ -32,6 +33,8 @@ pub enum Fault {
     PacketLoss(HostId),
     /// Each direction of each connection carries at most this many bytes a second.
     SlowLinks(usize),
+    /// Each node of the machine works, but slowly.
+    SlowMachine(usize, Slowdown),
     /// The machine's wall clock is off by this many microseconds.
     ClockStep(usize, i64),
     /// The node's disk. After an I/O error the node stays down until the fault ends.
@@ -48,6 +51,20 @@ pub enum Fault {
     /// Each turn of the actor ends its node with a signal, and the node restarts at once. The
     /// administrator resumes it when the fault ends.
     CrashingActor(ActorId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Slowdown {
+    /// Work takes this many times as long, because other processes share the cores. At least 1.
+    Cpu(u32),
+    /// Each sync takes this much longer.
+    Disk(Duration),
+    /// All connections of a node share this many bytes a second in each direction.
+    Link(usize),
+    /// This percentage of the frames in each direction waits for TCP's retransmission timeout.
+    Loss(u8),
+    /// The process does not run for `stopped` in each `period`, which must be longer.
+    Stops { stopped: Duration, period: Duration },
 }
 
 impl World {
@@ -189,8 +206,21 @@ impl World {
         for node in &mut self.nodes {
             node.is_paused = faults.contains(&Fault::Pause(node.index));
             (node.clock_offset, node.disk.condition, node.crashing_actor) = (0, None, None);
+            node.disk.added_latency = Duration::ZERO;
+            let (mut cpu, mut link) = (CpuCondition::default(), LinkCondition::default());
             for fault in faults.iter() {
                 match *fault {
+                    Fault::SlowMachine(machine, slowdown) if machine == node.machine_index => {
+                        match slowdown {
+                            Slowdown::Cpu(factor) => cpu.competitor_count = factor - 1,
+                            Slowdown::Disk(latency) => node.disk.added_latency = latency,
+                            Slowdown::Link(rate) => link.bytes_per_second = Some(rate),
+                            Slowdown::Loss(percent) => link.loss_percent = percent,
+                            Slowdown::Stops { stopped, period } => {
+                                cpu.stops = Some((stopped, period))
+                            }
+                        }
+                    }
                     Fault::ClockStep(machine, offset) if machine == node.machine_index => {
                         node.clock_offset += offset;
                     }
@@ -201,6 +231,8 @@ impl World {
                     _ => {}
                 }
             }
+            node.cpu.set_condition(time, cpu);
+            environment.network.set_link_condition(time, node.host, link);
             node.has_failed &= node.disk.condition.is_some();
             let state = if faults.contains(&Fault::PowerLoss(node.machine_index))
                 || self.destroyed_machines.contains(&node.machine_index)

@@ -30,7 +30,7 @@ use seqmail_core::turn::Application;
 
 use self::commands::Command;
 use self::creation_record::CreationRecord;
-pub use self::fault::Fault;
+pub use self::fault::{Fault, Slowdown};
 use self::operator::Operator;
 use crate::checker::bounds::Bounds;
 use crate::checker::growth::GrownShards;

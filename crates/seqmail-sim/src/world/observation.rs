@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use seqmail_core::format::peer::{PeerMessage, decode_frame};
 use seqmail_core::id::{ActorId, CreationId, ShardId};
+use seqmail_core::speed::SlowNodes;
 use seqmail_core::status::{NodeStatus, ShardStatus};
 
 use super::{Environment, World};
@@ -56,6 +57,11 @@ impl World {
     /// Returns the shard as the node runs it, whether or not the node is still its primary.
     pub fn get_shard_status(&self, node_index: usize, shard: ShardId) -> Option<ShardStatus> {
         self.get_status(node_index)?.shards.into_iter().find(|status| status.shard == shard)
+    }
+
+    /// Returns the reports that the node holds as a member of the controller, unless it is down.
+    pub fn get_slow_nodes(&self, node_index: usize) -> Option<&SlowNodes> {
+        self.nodes[node_index].get_node().map(|node| node.get_slow_nodes())
     }
 
     /// Returns the longest silence that any node would record for the process with `status`.

@@ -27,6 +27,7 @@ mod replaced_disks;
 mod schedule;
 mod slow_disks;
 mod slow_links;
+mod slow_machines;
 mod stale_disks;
 mod standbys;
 mod steps;

@@ -1,6 +1,6 @@
 //! Questions to every node. They need no quorum and no table.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
@@ -9,6 +9,7 @@ use bytes::Bytes;
 use seqmail_core::client::{NodeFailure, Reply};
 use seqmail_core::format::client::ReadKind;
 use seqmail_core::format::{decode_value, encode_value};
+use seqmail_core::metrics::Slowness;
 use seqmail_core::placement::get_generation;
 use seqmail_core::status::ShardStatus;
 
@@ -62,6 +63,19 @@ impl ClusterStatus {
     pub fn has_other_generation(&self, status: &NodeStatus) -> bool {
         let generation = get_generation(status.table_version);
         self.table.as_ref().is_some_and(|table| table.get_generation() != generation)
+    }
+
+    /// Returns the members that are up and slower than the others. For a node that has not answered,
+    /// perhaps because of its slow link, the controller's last report counts.
+    pub fn list_slow_nodes(&self) -> BTreeMap<NodeId, Slowness> {
+        let statuses = self.nodes.iter().filter_map(|node| node.status.as_ref());
+        let reports = statuses.clone().flat_map(|status| &status.metrics.slow_nodes);
+        let reports = reports.map(|(node_id, slowness)| (*node_id, Some(*slowness)));
+        let answers = statuses.map(|status| (status.node_id, status.metrics.speed.slowness));
+        let mut latest = BTreeMap::new();
+        latest.extend(reports.chain(answers));
+        latest.retain(|node_id, _| self.table.as_ref().is_some_and(|table| table.is_up(*node_id)));
+        latest.into_iter().filter_map(|(node_id, slowness)| Some((node_id, slowness?))).collect()
     }
 
     /// Whether the controller's Raft group has caught up with the table's members. Until it has, the

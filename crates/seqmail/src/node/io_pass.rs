@@ -95,6 +95,7 @@ impl Io {
         if !self.inputs.is_empty() {
             timeout = Duration::ZERO;
         }
+        let output_end = runtime.clock.get_monotonic();
         (self.transport.poll(Some(timeout), &mut CoreSink { runtime, inputs: &mut self.inputs }))
             .map_err(|error| runtime.fail(NodeError::Network(error)))?;
         let completion = (self.disk.poll_completion().transpose())
@@ -102,6 +103,7 @@ impl Io {
 
         let mut state = runtime.lock_state()?;
         state.is_poll_blocking = false;
+        state.core.record_output_end(output_end);
         state.core.set_time(runtime.clock.get_now());
         self.inputs.deliver_to(&mut state.core);
         self.transport.adopt_connections(|| state.core.accept_connection());

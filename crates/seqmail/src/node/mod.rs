@@ -3,6 +3,7 @@
 //! One thread normally does everything except the disk writes. `journal/design/handler-threads.md`
 //! explains when there are more.
 
+mod cpu_sampler;
 mod creation;
 mod io_pass;
 mod io_thread;
@@ -31,6 +32,7 @@ use seqmail_core::id::Incarnation;
 use seqmail_core::node::{Node as Core, RecoveryError};
 use seqmail_core::turn::Application;
 
+use self::cpu_sampler::run_cpu_sampler;
 use self::creation::{apply_creation_record, create_creation_feed, record_creation};
 use self::io_pass::Io;
 use self::io_thread::run_io_thread;
@@ -199,6 +201,7 @@ impl Node {
             Ok(())
         });
         node.recorder = Some(recorder.map_err(NodeError::Start)?);
+        runtime.spawn_thread("seqmail-cpu", run_cpu_sampler).map_err(NodeError::Start)?;
         let watchdog = runtime.spawn_thread("seqmail-watchdog", run_watchdog);
         node.watchdog = Some(watchdog.map_err(NodeError::Start)?);
         if app.has_global_lock {

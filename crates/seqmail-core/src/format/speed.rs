@@ -1,0 +1,15 @@
+//! The messages by which nodes compare their speed. Losing one is harmless, since all are repeated.
+
+use serde::{Deserialize, Serialize};
+
+use crate::metrics::{NodeSpeed, Slowness};
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum SpeedMessage {
+    /// Answered at once, behind the link's data.
+    Probe { id: u8, speed: NodeSpeed },
+    /// The cluster counts as active for `active_millis` more.
+    Reply { id: u8, speed: NodeSpeed, active_millis: u16 },
+    /// For each member of the controller. `None` withdraws the sender's last report.
+    Report(Option<Slowness>),
+}

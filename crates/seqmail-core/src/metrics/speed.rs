@@ -1,0 +1,88 @@
+//! How fast a node's machine is, and whether it is slower than the others.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// How a node's machine has performed recently. No figure depends on the amount of the node's work.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeSpeed {
+    /// The share of time in which the node could not have run: it was stopped, throttled or preempted.
+    pub cpu_wait_percent: u8,
+    /// The mean delay from a thread's wake-up time until it ran.
+    #[serde(with = "microseconds")]
+    pub wake_delay: Duration,
+    /// The time of a journal write, apart from its transfer.
+    #[serde(with = "microseconds")]
+    pub write_latency: Duration,
+    /// The round trip to the faster half of the probed partners.
+    #[serde(with = "microseconds")]
+    pub round_trip: Duration,
+    pub slowness: Option<Slowness>,
+}
+
+/// How much slower than its partners' median a node is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slowness {
+    pub resource: SlowResource,
+    /// The resource's time for the same work, as a percentage of the median's.
+    pub factor_percent: u32,
+    /// What it adds to one wake-up, journal write or round trip.
+    pub added_delay: Duration,
+    /// For how long the node has been slow without a break.
+    pub duration: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SlowResource {
+    /// Includes periodic stops.
+    Cpu,
+    Disk,
+    /// Includes packet loss.
+    Network,
+}
+
+impl SlowResource {
+    pub const ALL: [Self; 3] = [Self::Cpu, Self::Disk, Self::Network];
+
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Cpu => "cpu",
+            Self::Disk => "disk",
+            Self::Network => "network",
+        }
+    }
+}
+
+/// Returns the lower median of each figure, so that of two nodes one can be slow.
+pub fn compute_median_speed(speeds: impl IntoIterator<Item = NodeSpeed>) -> NodeSpeed {
+    fn find_median<T: Copy + Default + Ord>(speeds: &[NodeSpeed], get: fn(&NodeSpeed) -> T) -> T {
+        let mut values: Vec<_> = speeds.iter().map(get).collect();
+        values.sort_unstable();
+        values.get(values.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+    }
+    let speeds: Vec<_> = speeds.into_iter().collect();
+    NodeSpeed {
+        cpu_wait_percent: find_median(&speeds, |speed| speed.cpu_wait_percent),
+        wake_delay: find_median(&speeds, |speed| speed.wake_delay),
+        write_latency: find_median(&speeds, |speed| speed.write_latency),
+        round_trip: find_median(&speeds, |speed| speed.round_trip),
+        slowness: None,
+    }
+}
+
+/// Halves the size of a short duration, of which each probe has three.
+mod microseconds {
+    use std::time::Duration;
+
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(duration: &Duration, output: S) -> Result<S::Ok, S::Error> {
+        output.serialize_u32(duration.as_micros().try_into().unwrap_or(u32::MAX))
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(input: D) -> Result<Duration, D::Error> {
+        u32::deserialize(input).map(|micros| Duration::from_micros(micros.into()))
+    }
+}

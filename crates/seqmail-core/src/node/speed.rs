@@ -1,0 +1,61 @@
+//! Connects the speed monitor to the node's links, journal and driver.
+
+use super::Node;
+use crate::format::peer::PeerMessage;
+use crate::format::speed::SpeedMessage;
+use crate::id::NodeId;
+use crate::speed::{CpuSample, PeriodInput, SlowNodes};
+
+impl Node {
+    /// Call about once in each [`SPEED_PERIOD`](crate::speed::SPEED_PERIOD).
+    pub fn record_cpu_sample(&mut self, sample: CpuSample) {
+        self.speed.record_cpu_sample(sample);
+    }
+
+    /// Whether any node has recently had work. Otherwise a [`CpuSample`] has no effect.
+    pub fn is_cluster_active(&self) -> bool {
+        self.speed.is_cluster_active(self.now)
+    }
+
+    /// Empty unless this node is a member of the controller.
+    pub fn get_slow_nodes(&self) -> &SlowNodes {
+        self.speed.get_slow_nodes()
+    }
+
+    /// Call once for each tick.
+    pub(super) fn measure_speed(&mut self) {
+        let Some(table) = self.tables.table.as_ref().filter(|_| self.is_joined) else {
+            return self.speed.clear_verdict();
+        };
+        let Self { now, links, .. } = self;
+        if self.speed.is_period_over(*now) {
+            let has_uncommitted_record = (self.shards.iter_present())
+                .any(|local| local.replica.get_uncommitted_since().is_some());
+            let input = PeriodInput {
+                turn_count: self.meter.counters.turn_count,
+                has_pending_work: has_uncommitted_record
+                    || self.outbox.iter_awaited_peers().next().is_some(),
+                has_replica: self.shards.iter_ids().next().is_some(),
+                pending_write: self.storage.get_pending_write(),
+            };
+            if self.speed.finish_period(*now, table, input) {
+                self.storage.append_sync_marker();
+            }
+        }
+        let is_connected = |peer| links.get_link(peer).is_some_and(|it| it.get_hello().is_some());
+        let is_partner = |peer| links.is_partner(peer);
+        self.speed.send_probe(*now, self.config.node_id, table, is_partner, is_connected);
+        self.send_speed_messages();
+    }
+
+    pub(super) fn handle_speed_message(&mut self, peer: NodeId, message: SpeedMessage) {
+        self.speed.handle_message(self.now, peer, message);
+        self.send_speed_messages();
+    }
+
+    fn send_speed_messages(&mut self) {
+        while let Some((peer, message)) = self.speed.poll_message() {
+            self.links.send(peer, PeerMessage::Speed(message));
+        }
+    }
+}

@@ -1,0 +1,207 @@
+//! Finds the nodes whose machines are slower than the others. The result may move roles, and never
+//! decides safety. `journal/design/slow-machines.md` has the reasons for each definition.
+//!
+//! A node measures its own CPU, disk and network, and learns the figures of about ten partners from
+//! its probes. It compares itself with their median, and only an outlier reports to the controller.
+
+mod cpu_window;
+mod round_trips;
+mod slow_nodes;
+mod verdict;
+mod window;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::mem;
+use std::time::Duration;
+
+pub use self::cpu_window::CpuSample;
+use self::cpu_window::CpuWindow;
+use self::round_trips::RoundTrips;
+pub use self::slow_nodes::SlowNodes;
+use self::slow_nodes::get_report_interval;
+use self::verdict::{MIN_ADDED_DELAY, find_slowness};
+use self::window::{LatencyWindow, compute_trimmed_mean};
+use crate::format::speed::SpeedMessage;
+use crate::id::NodeId;
+use crate::metrics::compute_median_speed;
+pub use crate::metrics::{NodeSpeed, SlowResource, Slowness};
+use crate::placement::Table;
+use crate::time::Instant;
+
+/// The interval between two verdicts, and between a driver's [`CpuSample`]s.
+pub const SPEED_PERIOD: Duration = Duration::from_millis(250);
+/// Every figure covers this many periods.
+const PERIOD_COUNT: usize = 8;
+/// The partners' figures are up to this much older than the node's own. If all machines slow down
+/// together, each is an outlier for that long.
+const CONFIRMATION_TIME: Duration = SPEED_PERIOD.saturating_mul(2);
+/// The cluster counts as active for this long after any node has had work.
+const ACTIVE_DURATION: Duration = Duration::from_secs(3);
+/// An active node probes in each tick. An idle one only needs to learn that work has begun.
+const IDLE_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// A node behind a congested link must keep the figures that it last heard.
+const PEER_SPEED_LIFETIME: Duration = Duration::from_secs(30);
+/// A write's latency excludes its transfer at this rate, so that larger writes do not look slower.
+const WRITE_BYTES_PER_MICROSECOND: usize = 100;
+
+#[derive(Default)]
+pub(crate) struct SpeedMonitor {
+    cpu: CpuWindow,
+    writes: LatencyWindow,
+    round_trips: RoundTrips,
+    own_speed: NodeSpeed,
+    /// The resource in which the node is an outlier, and since when it has been one in any.
+    outlier: Option<(SlowResource, Instant)>,
+    peer_speeds: BTreeMap<NodeId, (NodeSpeed, Instant)>,
+    period_end: Instant,
+    turn_count: u64,
+    active_until: Instant,
+    last_probe_at: Instant,
+    next_report_at: Instant,
+    slow_nodes: SlowNodes,
+    messages: VecDeque<(NodeId, SpeedMessage)>,
+}
+
+/// The node's state at the end of a period.
+pub(crate) struct PeriodInput {
+    pub turn_count: u64,
+    /// Whether a record is uncommitted, or a message is unacknowledged.
+    pub has_pending_work: bool,
+    pub has_replica: bool,
+    /// The start and the size of the outstanding journal write.
+    pub pending_write: Option<(Instant, usize)>,
+}
+
+impl SpeedMonitor {
+    pub fn get_own_speed(&self) -> NodeSpeed {
+        self.own_speed
+    }
+
+    /// Empty unless this node is a member of the controller.
+    pub fn get_slow_nodes(&self) -> &SlowNodes {
+        &self.slow_nodes
+    }
+
+    pub fn is_cluster_active(&self, now: Instant) -> bool {
+        now < self.active_until
+    }
+
+    pub fn record_cpu_sample(&mut self, sample: CpuSample) {
+        self.cpu.add_sample(sample);
+    }
+
+    /// `write` is the start and the size of the journal write that has become durable.
+    pub fn record_write(&mut self, now: Instant, write: Option<(Instant, usize)>) {
+        write.into_iter().for_each(|it| self.writes.add_sample(compute_write_latency(now, it)));
+    }
+
+    pub fn handle_link_reset(&mut self, peer: NodeId) {
+        self.round_trips.discard_probes(peer);
+    }
+
+    pub fn handle_message(&mut self, now: Instant, peer: NodeId, message: SpeedMessage) {
+        match message {
+            SpeedMessage::Probe { id, speed } => {
+                self.peer_speeds.insert(peer, (speed, now));
+                let active_millis = (self.active_until - now).as_millis() as u16;
+                let reply = SpeedMessage::Reply { id, speed: self.own_speed, active_millis };
+                self.messages.push_back((peer, reply));
+            }
+            SpeedMessage::Reply { id, speed, active_millis } => {
+                self.peer_speeds.insert(peer, (speed, now));
+                // Counted from the probe, so that replies cannot extend each other's activity.
+                if let Some(sent_at) = self.round_trips.finish_probe(now, peer, id) {
+                    let active_time = Duration::from_millis(active_millis.into());
+                    self.active_until =
+                        self.active_until.max(sent_at + active_time.min(ACTIVE_DURATION));
+                }
+            }
+            SpeedMessage::Report(slowness) => self.slow_nodes.record_report(now, peer, slowness),
+        }
+    }
+
+    /// Call once for each tick. `is_partner` must not change while the table's version stays the same.
+    pub fn send_probe(
+        &mut self,
+        now: Instant,
+        node_id: NodeId,
+        table: &Table,
+        is_partner: impl Fn(NodeId) -> bool,
+        is_connected: impl Fn(NodeId) -> bool,
+    ) {
+        self.round_trips.update_targets(node_id, table, is_partner);
+        if (self.is_cluster_active(now) || now - self.last_probe_at >= IDLE_PROBE_INTERVAL)
+            && let Some((peer, id)) = self.round_trips.start_probe(now, is_connected)
+        {
+            self.last_probe_at = now;
+            self.messages.push_back((peer, SpeedMessage::Probe { id, speed: self.own_speed }));
+        }
+    }
+
+    pub fn is_period_over(&self, now: Instant) -> bool {
+        now >= self.period_end
+    }
+
+    /// Updates this node's figures and its verdict. Returns whether the journal must write
+    /// something, because a disk that is slow or has no replica is not measured otherwise.
+    pub fn finish_period(&mut self, now: Instant, table: &Table, input: PeriodInput) -> bool {
+        self.period_end = now + SPEED_PERIOD;
+        let has_run_turn = mem::replace(&mut self.turn_count, input.turn_count) < input.turn_count;
+        if has_run_turn || input.has_pending_work {
+            self.active_until = now + ACTIVE_DURATION;
+        }
+        self.peer_speeds.retain(|peer, (_, received_at)| {
+            table.is_up(*peer) && now - *received_at < PEER_SPEED_LIFETIME
+        });
+        self.slow_nodes.remove_expired_reports(now, table.members.len());
+
+        let previous = self.own_speed.slowness;
+        let (cpu_wait_percent, wake_delay) = self.cpu.compute_means();
+        let pending_latency = input.pending_write.map(|write| compute_write_latency(now, write));
+        let has_written = self.writes.finish_period(pending_latency);
+        let write_latency = compute_trimmed_mean(self.writes.get_periods());
+        let is_slow = |peer| self.peer_speeds.get(&peer).is_some_and(|it| it.0.slowness.is_some());
+        let round_trip = self.round_trips.finish_period(now, is_slow);
+        self.own_speed =
+            NodeSpeed { cpu_wait_percent, wake_delay, write_latency, round_trip, slowness: None };
+        self.update_verdict(now);
+        self.send_report(now, table, previous);
+        let is_suspect = self.writes.get_latest() >= MIN_ADDED_DELAY / 2 || !input.has_replica;
+        !has_written && is_suspect && self.is_cluster_active(now)
+    }
+
+    /// Call while the node is not admitted. Its report expires by itself.
+    pub fn clear_verdict(&mut self) {
+        (self.own_speed.slowness, self.outlier) = (None, None);
+    }
+
+    pub fn poll_message(&mut self) -> Option<(NodeId, SpeedMessage)> {
+        self.messages.pop_front()
+    }
+
+    fn update_verdict(&mut self, now: Instant) {
+        let peers = self.peer_speeds.values().map(|(speed, _)| *speed);
+        let median = compute_median_speed(peers.chain([self.own_speed]));
+        let (previous, since) = self.outlier.map_or((None, now), |(it, since)| (Some(it), since));
+        let slowness = find_slowness(&self.own_speed, &median, previous)
+            .filter(|_| self.is_cluster_active(now))
+            .map(|slowness| Slowness { duration: now - since, ..slowness });
+        self.outlier = slowness.map(|slowness| (slowness.resource, since));
+        self.own_speed.slowness = slowness.filter(|it| it.duration >= CONFIRMATION_TIME);
+    }
+
+    fn send_report(&mut self, now: Instant, table: &Table, previous: Option<Slowness>) {
+        let slowness = self.own_speed.slowness;
+        let is_changed = slowness.map(|it| it.resource) != previous.map(|it| it.resource);
+        if is_changed || (slowness.is_some() && now >= self.next_report_at) {
+            self.next_report_at = now + get_report_interval(table.members.len());
+            let members = table.controllers.iter().filter(|member| table.is_up(**member));
+            self.messages.extend(members.map(|member| (*member, SpeedMessage::Report(slowness))));
+        }
+    }
+}
+
+fn compute_write_latency(now: Instant, (started_at, byte_count): (Instant, usize)) -> Duration {
+    let transfer_time = Duration::from_micros((byte_count / WRITE_BYTES_PER_MICROSECOND) as u64);
+    (now - started_at).saturating_sub(transfer_time)
+}

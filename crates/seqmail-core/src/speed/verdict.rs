@@ -1,0 +1,115 @@
+//! Decides whether a node is slower than the median, and in which resource.
+
+use std::time::Duration;
+
+use super::{NodeSpeed, SlowResource, Slowness};
+
+/// A disk or a network that adds less delays no step noticeably, whatever its factor.
+pub(super) const MIN_ADDED_DELAY: Duration = Duration::from_millis(10);
+/// The factors from which a node is slow.
+const MIN_CPU_FACTOR_PERCENT: u32 = 150;
+const MIN_LATENCY_FACTOR_PERCENT: u32 = 300;
+/// A stop also delays the write or the probe that it interrupts. With stops for half of the time,
+/// their length is this multiple of the mean wake delay.
+const WAKE_DELAYS_PER_STOP: u32 = 4;
+/// Keeps a factor finite, and free of the noise in a very short latency.
+const MIN_MEDIAN_LATENCY: Duration = Duration::from_micros(500);
+
+/// The `previous` resource stays slow down to half of each threshold. The result has no `duration`.
+pub(super) fn find_slowness(
+    own: &NodeSpeed,
+    median: &NodeSpeed,
+    previous: Option<SlowResource>,
+) -> Option<Slowness> {
+    let added_wake_delay = own.wake_delay.saturating_sub(median.wake_delay);
+    let compare_latency = |own: Duration, median: Duration| {
+        let added_delay = own.saturating_sub(median);
+        let factor = own.div_duration_f64(median.max(MIN_MEDIAN_LATENCY));
+        ((100.0 * factor) as u32, added_delay)
+    };
+    // The CPU comes first, since its waits are part of the other two figures.
+    SlowResource::ALL.into_iter().find_map(|resource| {
+        let (factor_percent, added_delay) = match resource {
+            SlowResource::Cpu => {
+                (100 * get_cpu_percent(median) / get_cpu_percent(own), added_wake_delay)
+            }
+            SlowResource::Disk => compare_latency(own.write_latency, median.write_latency),
+            SlowResource::Network => compare_latency(own.round_trip, median.round_trip),
+        };
+        let divisor = if previous == Some(resource) { 2 } else { 1 };
+        let exceeds = |min_percent: u32| factor_percent >= 100 + (min_percent - 100) / divisor;
+        let is_slow = match resource {
+            SlowResource::Cpu => exceeds(MIN_CPU_FACTOR_PERCENT),
+            SlowResource::Disk | SlowResource::Network => {
+                exceeds(MIN_LATENCY_FACTOR_PERCENT)
+                    && added_delay.saturating_sub(added_wake_delay * WAKE_DELAYS_PER_STOP)
+                        >= MIN_ADDED_DELAY / divisor
+            }
+        };
+        let duration = Duration::ZERO;
+        is_slow.then_some(Slowness { resource, factor_percent, added_delay, duration })
+    })
+}
+
+/// Returns the share of time in which the node can run, at least 1.
+fn get_cpu_percent(speed: &NodeSpeed) -> u32 {
+    100_u32.saturating_sub(speed.cpu_wait_percent.into()).max(1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::metrics::compute_median_speed;
+
+    fn build_speed(cpu_wait_percent: u8, [wake, write, round_trip]: [u64; 3]) -> NodeSpeed {
+        let [wake_delay, write_latency, round_trip] =
+            [wake, write, round_trip].map(Duration::from_millis);
+        NodeSpeed { cpu_wait_percent, wake_delay, write_latency, round_trip, slowness: None }
+    }
+
+    fn find_factor(
+        own: NodeSpeed,
+        median: NodeSpeed,
+        previous: Option<SlowResource>,
+    ) -> Option<(SlowResource, u32)> {
+        find_slowness(&own, &median, previous).map(|it| (it.resource, it.factor_percent))
+    }
+
+    #[test]
+    fn an_outlier_is_slow_in_the_resource_that_explains_its_figures() {
+        use SlowResource::{Cpu, Disk, Network};
+        let median = build_speed(10, [0, 2, 1]);
+        for (own, expected) in [
+            (build_speed(70, [20, 90, 90]), Some((Cpu, 300))),
+            (build_speed(10, [0, 100, 1]), Some((Disk, 5000))),
+            (build_speed(10, [0, 2, 40]), Some((Network, 4000))),
+            // Too small a delay, and one that the node's stops explain.
+            (build_speed(10, [0, 11, 9]), None),
+            (build_speed(30, [10, 40, 40]), None),
+        ] {
+            assert_eq!(find_factor(own, median, None), expected, "{own:?}");
+        }
+    }
+
+    #[test]
+    fn a_node_is_not_slow_among_equally_slow_ones() {
+        let speed = build_speed(80, [30, 200, 200]);
+        assert_eq!(find_factor(build_speed(84, [40, 400, 400]), speed, None), None);
+    }
+
+    #[test]
+    fn a_slow_node_recovers_below_half_of_the_threshold() {
+        let (median, previous) = (build_speed(0, [0, 1, 1]), Some(SlowResource::Cpu));
+        let find_cpu_factor =
+            |percent, previous| find_factor(build_speed(percent, [0, 1, 1]), median, previous);
+        assert_eq!(find_cpu_factor(25, None), None);
+        assert_eq!(find_cpu_factor(25, previous), Some((SlowResource::Cpu, 133)));
+        assert_eq!(find_cpu_factor(15, previous), None);
+    }
+
+    #[test]
+    fn the_median_of_two_nodes_is_the_faster_one() {
+        let speeds = [build_speed(50, [1, 2, 30]), build_speed(5, [4, 20, 3])];
+        assert_eq!(compute_median_speed(speeds), build_speed(5, [1, 2, 3]));
+    }
+}
