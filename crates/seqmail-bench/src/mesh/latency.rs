@@ -45,6 +45,10 @@ impl Histogram {
         self.0.values().sum()
     }
 
+    pub fn count_samples_up_to(&self, max_micros: u64) -> u64 {
+        self.0.range(..=Bucket::from_micros(max_micros)).map(|(_, count)| count).sum()
+    }
+
     /// Returns `None` if the histogram is empty.
     pub fn get_quantile_millis(&self, quantile: f64) -> Option<f64> {
         let rank = (quantile * self.count_samples() as f64).ceil() as u64;

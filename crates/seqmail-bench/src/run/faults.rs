@@ -1,6 +1,6 @@
 //! `--fault`: its syntax, its validation, and its injection into a local cluster.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::fmt;
 use std::str::FromStr;
 use std::time::{Duration, Instant};
@@ -11,12 +11,16 @@ use seqmail_cli::local_cluster::{LocalCluster, MachineState};
 use serde::Serialize;
 
 use super::options::parse_seconds;
+use super::slowdowns::{Demand, SlowMachines, Slowdown};
+use super::usage::UsageTotals;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Fault {
     kind: FaultKind,
     /// From the start of the measured window.
     time: Duration,
+    /// Of a slowdown. By default it lasts until the window ends.
+    duration: Option<Duration>,
     target: Target,
 }
 
@@ -28,6 +32,11 @@ pub enum FaultKind {
     Restart,
     Wipe,
     RestartAll,
+    SlowCpu,
+    SlowDisk,
+    SlowLink,
+    PacketLoss,
+    PeriodicStops,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,8 +61,8 @@ pub struct FaultTargets {
     /// The shards and the controller have all their replicas again, since the last fault.
     pub has_recovered: bool,
     pub leader_address: Option<String>,
-    /// Each node's address, and its CPU seconds in the measured window so far.
-    pub cpu_seconds: Vec<(String, f64)>,
+    /// By address, for the measured window so far.
+    pub node_usage: HashMap<String, UsageTotals>,
 }
 
 pub struct FaultInjector {
@@ -63,10 +72,44 @@ pub struct FaultInjector {
     resumptions: Vec<(usize, Instant)>,
     /// A process has been killed, and the cluster has not recovered from that yet.
     is_recovering: bool,
+    slow_machines: SlowMachines,
+    /// Each slow machine, and when in the window it is no longer.
+    slowdown_ends: Vec<(usize, Duration)>,
+    window_duration: Duration,
     rng: fastrand::Rng,
 }
 
+impl FaultKind {
+    pub fn get_slowdown(self) -> Option<Slowdown> {
+        match self {
+            Self::SlowCpu => Some(Slowdown::Cpu),
+            Self::SlowDisk => Some(Slowdown::Disk),
+            Self::SlowLink => Some(Slowdown::Link),
+            Self::PacketLoss => Some(Slowdown::PacketLoss),
+            Self::PeriodicStops => Some(Slowdown::PeriodicStops),
+            Self::Kill | Self::Pause | Self::Restart | Self::Wipe | Self::RestartAll => None,
+        }
+    }
+}
+
+impl FaultTargets {
+    /// Returns what the machine's nodes have used in each second of `elapsed`.
+    fn compute_demand(&self, cluster: &LocalCluster, machine: usize, elapsed: Duration) -> Demand {
+        let addresses = cluster.get_addresses(machine);
+        let nodes = addresses.iter().filter_map(|address| self.node_usage.get(address));
+        let seconds = elapsed.as_secs_f64().max(f64::MIN_POSITIVE);
+        Demand {
+            cpu_seconds: nodes.clone().map(|usage| usage.cpu_seconds).sum::<f64>() / seconds,
+            sent_bytes: nodes.map(|usage| usage.network_bytes).sum::<f64>() / seconds,
+        }
+    }
+}
+
 impl Fault {
+    pub fn needs_packet_filters(&self) -> bool {
+        matches!(self.kind, FaultKind::SlowLink | FaultKind::PacketLoss)
+    }
+
     /// Iterates over this fault, and its repetitions before `end`.
     pub fn iter_repetitions(self, period: Duration, end: Duration) -> impl Iterator<Item = Self> {
         std::iter::successors(Some(self), move |fault| {
@@ -76,9 +119,25 @@ impl Fault {
 }
 
 impl FaultInjector {
-    pub fn new(faults: &[Fault], seed: u64) -> Self {
-        let (pending, rng) = (sort_by_time(faults).into(), fastrand::Rng::with_seed(seed));
-        Self { pending, resumptions: Vec::new(), is_recovering: false, rng }
+    pub fn new(
+        faults: &[Fault],
+        seed: u64,
+        window_duration: Duration,
+        slow_machines: SlowMachines,
+    ) -> Self {
+        Self {
+            pending: sort_by_time(faults).into(),
+            resumptions: Vec::new(),
+            is_recovering: false,
+            slow_machines,
+            slowdown_ends: Vec::new(),
+            window_duration,
+            rng: fastrand::Rng::with_seed(seed),
+        }
+    }
+
+    pub fn is_slow(&self, machine: usize) -> bool {
+        self.slow_machines.is_slow(machine)
     }
 
     /// Resumes the machines whose outage is over, and injects at most one fault that is due. A fault
@@ -96,25 +155,44 @@ impl FaultInjector {
                 _ => cluster.resume(machine)?,
             }
         }
+        for (machine, _) in self.slowdown_ends.extract_if(.., |(_, end)| *end <= elapsed) {
+            self.slow_machines.end_slowdown(cluster, machine)?;
+        }
+        self.slow_machines.throttle_machines(cluster)?;
         self.is_recovering &= !targets.has_recovered;
-        let Some(&Fault { kind, target, .. }) = self.pending.front().filter(|f| f.time <= elapsed)
+        let Some(&Fault { kind, target, duration, .. }) =
+            self.pending.front().filter(|f| f.time <= elapsed)
         else {
             return Ok(None);
         };
         if self.is_recovering
             && matches!(kind, FaultKind::Kill | FaultKind::Wipe)
-            && list_machines(cluster, |state| state == MachineState::Running).len() <= 3
+            && self.list_running_machines(cluster).len() <= 3
         {
             return Ok(None);
         }
         let mut machine = None;
         if kind != FaultKind::RestartAll {
-            machine = self.choose_machine(cluster, target, targets);
+            machine = self.choose_machine(cluster, target, targets, elapsed);
             if machine.is_none() {
                 return Ok(None);
             }
         }
+        let mut slowdowns = self.slowdown_ends.iter_mut();
+        if let Some((_, end)) = slowdowns.find(|(other, _)| machine.is_none_or(|it| it == *other)) {
+            // The fault follows in a later call, once the machine's slowdown has ended.
+            *end = elapsed;
+            return Ok(None);
+        }
         self.pending.pop_front();
+        let injected = InjectedFault { kind, seconds: elapsed.as_secs_f64(), machine };
+        if let Some((slowdown, machine)) = kind.get_slowdown().zip(machine) {
+            let demand = targets.compute_demand(cluster, machine, elapsed);
+            self.slow_machines.start_slowdown(cluster, machine, slowdown, demand)?;
+            let end = duration.map_or(Duration::MAX, |duration| elapsed + duration);
+            self.slowdown_ends.push((machine, end.min(self.window_duration)));
+            return Ok(Some(injected));
+        }
         self.is_recovering |= kind != FaultKind::Pause;
         match (kind, machine) {
             (FaultKind::Kill, Some(machine)) => cluster.kill(machine),
@@ -130,18 +208,26 @@ impl FaultInjector {
                 cluster.wipe(machine)?;
                 cluster.restart(machine)?;
             }
-            (FaultKind::RestartAll, _) | (_, None) => {
+            _ => {
                 let machines = list_machines(cluster, |state| state != MachineState::Killed);
                 cluster.kill_all();
                 self.resumptions.retain(|(machine, _)| !machines.contains(machine));
                 machines.into_iter().try_for_each(|machine| cluster.restart(machine))?;
             }
         }
-        Ok(Some(InjectedFault { kind, seconds: elapsed.as_secs_f64(), machine }))
+        Ok(Some(injected))
     }
 
     pub fn get_pending_fault(&self) -> Option<Fault> {
         self.pending.front().copied()
+    }
+
+    /// A slow machine counts, also while its throttle has stopped it.
+    fn list_running_machines(&self, cluster: &LocalCluster) -> Vec<usize> {
+        let is_running = |machine: &usize| {
+            cluster.get_machine_state(*machine) == MachineState::Running || self.is_slow(*machine)
+        };
+        (0..cluster.get_machine_count()).filter(is_running).collect()
     }
 
     fn choose_machine(
@@ -149,13 +235,16 @@ impl FaultInjector {
         cluster: &LocalCluster,
         target: Target,
         targets: &FaultTargets,
+        elapsed: Duration,
     ) -> Option<usize> {
-        let mut running = list_machines(cluster, |state| state == MachineState::Running);
+        let mut running = self.list_running_machines(cluster);
         match target {
             Target::Seeded => {
-                // A later fault that names a machine must still find it.
-                let is_named =
-                    |machine| self.pending.iter().any(|f| f.target == Target::Machine(machine));
+                // A later fault that names a machine must still find it, and a slow one stays slow.
+                let is_named = |machine| {
+                    self.pending.iter().any(|f| f.target == Target::Machine(machine))
+                        || self.is_slow(machine)
+                };
                 if !running.iter().all(|machine| is_named(*machine)) {
                     running.retain(|machine| !is_named(*machine));
                 }
@@ -165,11 +254,9 @@ impl FaultInjector {
                 .find_machine(targets.leader_address.as_ref()?)
                 .filter(|m| running.contains(m)),
             Target::Busiest => {
-                let mut totals = vec![0.0; cluster.get_machine_count()];
-                for (address, seconds) in &targets.cpu_seconds {
-                    totals[cluster.find_machine(address)?] += seconds;
-                }
-                running.into_iter().max_by(|left, right| totals[*left].total_cmp(&totals[*right]))
+                let get_load =
+                    |it: &usize| targets.compute_demand(cluster, *it, elapsed).cpu_seconds;
+                running.into_iter().max_by(|left, right| get_load(left).total_cmp(&get_load(right)))
             }
             Target::Machine(machine) => running.contains(&machine).then_some(machine),
         }
@@ -187,12 +274,13 @@ pub fn validate_faults(faults: &[Fault], machine_count: usize, duration: Duratio
         );
         ensure!(
             remaining_count >= MIN_MACHINES_FOR_LOSS
-                || matches!(
-                    fault.kind,
-                    FaultKind::Pause | FaultKind::Restart | FaultKind::RestartAll
-                ),
+                || !matches!(fault.kind, FaultKind::Kill | FaultKind::Wipe),
             "--fault {fault} needs {MIN_MACHINES_FOR_LOSS} machines, and the cluster has \
              {remaining_count} at that time"
+        );
+        ensure!(
+            fault.time >= MIN_BASELINE_DURATION || fault.kind.get_slowdown().is_none(),
+            "--fault {fault} must leave {MIN_BASELINE_DURATION:?} before it, to measure the normal rate"
         );
         if let Target::Machine(machine) = fault.target {
             ensure!(
@@ -217,7 +305,8 @@ impl FromStr for Fault {
     fn from_str(text: &str) -> Result<Self, String> {
         let (kind, rest) = text.split_once('@').ok_or("expected KIND@SECONDS, such as kill@8")?;
         let kind = FaultKind::from_str(kind, true).map_err(|_| {
-            format!("the kind {kind:?} is not kill, pause, restart, wipe or restart-all")
+            let names = FaultKind::value_variants().iter().map(FaultKind::to_string);
+            format!("the kind {kind:?} is not one of {}", names.collect::<Vec<_>>().join(", "))
         })?;
         let (time, target) = match rest.split_once(':') {
             None => (rest, Target::Seeded),
@@ -239,14 +328,27 @@ impl FromStr for Fault {
                 }
             },
         };
-        Ok(Self { kind, time: parse_seconds(time)?, target })
+        let (time, duration) = match time.split_once('+') {
+            None => (time, None),
+            Some(_) if kind.get_slowdown().is_none() => {
+                return Err(format!("{kind} takes no +DURATION"));
+            }
+            Some((time, duration)) => (time, Some(parse_seconds(duration)?)),
+        };
+        Ok(Self { kind, time: parse_seconds(time)?, duration, target })
+    }
+}
+
+impl fmt::Display for FaultKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.to_possible_value().expect("no kind is skipped").get_name())
     }
 }
 
 impl fmt::Display for Fault {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let kind = self.kind.to_possible_value().expect("no kind is skipped");
-        write!(formatter, "{}@{}", kind.get_name(), self.time.as_secs_f64())?;
+        write!(formatter, "{}@{}", self.kind, self.time.as_secs_f64())?;
+        self.duration.iter().try_for_each(|it| write!(formatter, "+{}", it.as_secs_f64()))?;
         match self.target {
             Target::Seeded => Ok(()),
             Target::Leader => write!(formatter, ":leader"),
@@ -269,11 +371,16 @@ impl fmt::Display for InjectedFault {
             }
             FaultKind::Wipe => write!(formatter, "restarted machine {machine} with an empty disk"),
             FaultKind::RestartAll => write!(formatter, "killed and restarted every machine"),
+            kind => {
+                let slowdown = kind.get_slowdown().map(Slowdown::describe).unwrap_or_default();
+                write!(formatter, "gave machine {machine} {slowdown}")
+            }
         }
     }
 }
 
 const OUTAGE_DURATION: Duration = Duration::from_secs(4);
+const MIN_BASELINE_DURATION: Duration = Duration::from_secs(1);
 /// Two machines must remain, for two copies and for a majority of the controller.
 const MIN_MACHINES_FOR_LOSS: usize = 3;
 

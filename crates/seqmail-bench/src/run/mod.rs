@@ -14,6 +14,7 @@ mod progress;
 mod redundancy;
 mod report;
 mod samples;
+mod slowdowns;
 mod timeline;
 mod usage;
 
@@ -31,11 +32,12 @@ use seqmail_cli::local_cluster::{LocalCluster, LocalClusterOptions, TerminationS
 use crate::mesh::workload::read_clock;
 use driver::Mesh;
 pub use driver::Outcome;
-use faults::FaultInjector;
+use faults::{Fault, FaultInjector};
 pub use monitor::Metrics;
 use monitor::Monitor;
 use options::BenchOptions;
 pub use report::Report;
+use slowdowns::{SlowMachines, enter_network_namespace};
 
 /// Runs the benchmark and prints its report. The exit status is 0 only if it is verified.
 pub fn run_benchmark(options: BenchOptions, command_line: CommandLine) -> Result<u8> {
@@ -95,6 +97,10 @@ fn print_diagnostic(line: impl Display) {
 }
 
 fn supervise_run(run: &Arc<Run>) -> Result<Report> {
+    let needs_packet_filters = run.options.faults.iter().any(Fault::needs_packet_filters);
+    if needs_packet_filters {
+        enter_network_namespace()?;
+    }
     let signals = TerminationSignals::install()?;
     if let Some(path) = &run.options.connect {
         let result = supervise_driver(run, &signals, ClusterFile::load(path)?, None);
@@ -105,9 +111,9 @@ fn supervise_run(run: &Arc<Run>) -> Result<Report> {
         }
         return result;
     }
-    let mut cluster = start_local_cluster(run)?;
+    let (mut cluster, mut injector) = start_local_cluster(run, needs_packet_filters)?;
     let cluster_file = cluster.get_cluster_file().clone();
-    let result = supervise_driver(run, &signals, cluster_file, Some(&mut cluster));
+    let result = supervise_driver(run, &signals, cluster_file, Some((&mut cluster, &mut injector)));
     let has_failed =
         result.as_ref().map_or_else(|error| !error.is::<Interrupted>(), |report| !report.verified);
     // The error for a node that has died includes the log that matters.
@@ -117,15 +123,24 @@ fn supervise_run(run: &Arc<Run>) -> Result<Report> {
     result
 }
 
-fn start_local_cluster(run: &Run) -> Result<LocalCluster> {
+fn start_local_cluster(
+    run: &Run,
+    needs_packet_filters: bool,
+) -> Result<(LocalCluster, FaultInjector)> {
     let options = &run.options;
-    let cluster = LocalCluster::start(LocalClusterOptions {
+    let cluster_options = LocalClusterOptions {
         program: run.command_line.clone(),
         node_count: options.nodes as usize,
         nodes_per_machine: options.nodes_per_machine as usize,
         parent_directory: options.data_dir.clone(),
         log_directory: options.log_dir.clone(),
-    })?;
+    };
+    let mut cluster = LocalCluster::prepare(cluster_options, 0)?;
+    let mut slow_machines = SlowMachines::default();
+    if needs_packet_filters {
+        slow_machines.install_network(&mut cluster)?;
+    }
+    (0..cluster.get_machine_count()).try_for_each(|machine| cluster.restart(machine))?;
     if cluster.is_in_memory() {
         print_diagnostic("warning: --data-dir is in memory, so the figures exclude fsync");
     }
@@ -135,42 +150,52 @@ fn start_local_cluster(run: &Run) -> Result<LocalCluster> {
         cluster.get_machine_count(),
         cluster.get_cluster_file_path().display()
     ));
-    Ok(cluster)
+    let faults = options.list_faults();
+    Ok((cluster, FaultInjector::new(&faults, options.seed, options.duration, slow_machines)))
 }
 
 fn supervise_driver(
     run: &Arc<Run>,
     signals: &TerminationSignals,
     cluster_file: ClusterFile,
-    mut cluster: Option<&mut LocalCluster>,
+    mut local: Option<(&mut LocalCluster, &mut FaultInjector)>,
 ) -> Result<Report> {
     let driver = std::thread::spawn({
         let run = Arc::clone(run);
         move || driver::drive_run(&run, &cluster_file)
     });
-    let mut injector = FaultInjector::new(&run.options.list_faults(), run.options.seed);
     let mut injected_faults = Vec::new();
     while !driver.is_finished() {
         std::thread::sleep(SUPERVISION_INTERVAL);
         if let Some(signal) = signals.poll_signal() {
             bail!(Interrupted(signal));
         }
-        let Some(cluster) = cluster.as_deref_mut() else { continue };
+        let Some((cluster, injector)) = &mut local else { continue };
         cluster.check_processes()?;
         let now = read_clock();
         let window_start = run.mesh.get().map(|mesh| mesh.workload.get_measured_window().start);
         let Some(elapsed) = window_start.and_then(|start| now.checked_sub(start)) else { continue };
         let elapsed = Duration::from_micros(elapsed);
         let targets = run.monitor.lock_metrics().get_fault_targets();
-        if let Some(fault) = injector.inject_due_fault(cluster, elapsed, &targets)? {
-            run.monitor.lock_metrics().redundancy.record_fault(now, read_clock());
+        let fault = injector.inject_due_fault(cluster, elapsed, &targets)?;
+        let mut metrics = run.monitor.lock_metrics();
+        metrics.slowdowns.record_ends(elapsed.as_secs_f64(), |machine| injector.is_slow(machine));
+        if let Some(fault) = fault {
+            match fault.kind.get_slowdown().zip(fault.machine) {
+                Some((slowdown, machine)) => {
+                    let (addresses, resource) =
+                        (cluster.get_addresses(machine), slowdown.get_resource());
+                    metrics.slowdowns.record_start(machine, addresses, resource, fault.seconds);
+                }
+                None => metrics.redundancy.record_fault(now, read_clock()),
+            }
             run.print_progress(format!("{:6.1} s  *** {fault} ***", fault.seconds));
             injected_faults.push(fault);
             run.has_pending_fault.store(injector.get_pending_fault().is_some(), Ordering::Relaxed);
         }
     }
     let outcome = driver.join().map_err(|_| anyhow!("the driver thread panicked"))??;
-    if let Some(fault) = injector.get_pending_fault() {
+    if let Some(fault) = local.and_then(|(_, injector)| injector.get_pending_fault()) {
         bail!(
             "--fault {fault} was not injected: its machine was not running, or the cluster did not recover"
         );

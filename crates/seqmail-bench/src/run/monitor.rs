@@ -13,6 +13,7 @@ use super::failures::FailureLog;
 use super::faults::FaultTargets;
 use super::redundancy::RedundancyTimer;
 use super::samples::SampleLog;
+use super::slowdowns::report::SlowdownLog;
 use super::timeline::{Footprint, Timeline};
 use super::usage::UsageMeter;
 use crate::mesh::latency::SampleKey;
@@ -33,17 +34,17 @@ pub struct Metrics {
     pub link_traffic: BTreeMap<NodeId, LinkTraffic>,
     pub samples: SampleLog,
     pub failures: FailureLog,
+    pub slowdowns: SlowdownLog,
     pub cluster: ClusterSummary,
     pub poll_count: u64,
 }
 
 impl Metrics {
     pub fn get_fault_targets(&self) -> FaultTargets {
-        let cpu_seconds = self.usage.node_cpu_seconds.clone().into_iter().collect();
         FaultTargets {
             has_recovered: self.redundancy.is_redundant() && self.cluster.is_controller_settled,
             leader_address: self.cluster.leader_address.clone(),
-            cpu_seconds,
+            node_usage: self.usage.node_totals.clone(),
         }
     }
 }
@@ -135,6 +136,8 @@ impl Monitor {
         metrics.cluster = summary;
         metrics.poll_count += 1;
         status.map_or_else(Vec::new, |status| {
+            let seconds = request_time.saturating_sub(window.start) as f64 / 1e6;
+            metrics.slowdowns.record_poll(seconds, &status);
             metrics.failures.record_poll(request_time..now, status, is_redundant)
         })
     }

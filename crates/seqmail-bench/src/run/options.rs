@@ -94,9 +94,10 @@ pub struct BenchOptions {
     #[arg(long, value_parser = value_parser!(u32).range(..=MAX_PAYLOAD_BYTES))]
     pub large_bytes: Option<u32>,
     /// A fault, SECONDS into the measured window. KIND is kill, pause, restart, wipe or
-    /// restart-all. MACHINE is a number, `leader` or `busiest`; by default the seed chooses it.
-    /// Repeatable
-    #[arg(long = "fault", value_name = "KIND@SECONDS[:MACHINE]")]
+    /// restart-all; or slow-cpu, slow-disk, slow-link, packet-loss or periodic-stops, which last
+    /// for DURATION or until the window ends. MACHINE is a number, `leader` or `busiest`; by
+    /// default the seed chooses it. Repeatable
+    #[arg(long = "fault", value_name = "KIND@SECONDS[+DURATION][:MACHINE]")]
     pub faults: Vec<Fault>,
     /// Inject each fault again at this interval, until the window ends
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds, requires = "faults")]

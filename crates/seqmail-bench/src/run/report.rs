@@ -9,6 +9,7 @@ use super::driver::Outcome;
 use super::failures::{FailureReport, merge_steady_latency};
 use super::faults::InjectedFault;
 use super::monitor::Metrics;
+use super::slowdowns::report::SlowdownReport;
 use super::timeline::{Footprint, Interval};
 use crate::mesh::workload::Profile;
 
@@ -45,6 +46,7 @@ pub struct Report {
     seed: u64,
     faults: Vec<InjectedFault>,
     failures: Vec<FailureReport>,
+    slowdowns: Vec<SlowdownReport>,
     table_changes: u64,
     is_redundant: bool,
     probe_replies: u64,
@@ -134,6 +136,7 @@ impl Report {
             seed: workload.seed,
             faults,
             failures,
+            slowdowns: metrics.slowdowns.build_reports(&workload, samples),
             table_changes: metrics.failures.count_table_changes(),
             is_redundant: metrics.redundancy.is_redundant(),
             probe_replies: probe_reply_count,
@@ -168,6 +171,7 @@ impl Report {
         rows.extend(self.list_profile_rows());
         rows.extend(self.faults.iter().map(|f| ("Fault", format!("{f} at {:.1} s", f.seconds))));
         rows.extend(self.list_failure_rows());
+        rows.extend(self.slowdowns.iter().flat_map(list_slowdown_rows));
         match self.redundancy_recovery_ms {
             Some(millis) => rows.push(("Redundancy", format!("regained after {millis:.0} ms"))),
             None if !self.is_redundant => rows.push(("Redundancy", "not regained".into())),
@@ -254,6 +258,28 @@ impl fmt::Display for Report {
         write!(formatter, "\nFAILED with {} violations:", format_count(self.violation_count))?;
         self.errors.iter().try_for_each(|error| write!(formatter, "\n  {error}"))
     }
+}
+
+fn list_slowdown_rows(report: &SlowdownReport) -> [(&'static str, String); 3] {
+    let SlowdownReport { machine, rate_before, worst_rate, rate_after, .. } = *report;
+    let [before, worst, after] = [rate_before, worst_rate, rate_after].map(format_figure);
+    let format_delay =
+        |millis: Option<f64>| millis.map_or("never".into(), |it| format!("after {it} ms"));
+    let named_percent = format_figure(report.named_share.map(|share| 100.0 * share));
+    [
+        (
+            "Slow machine",
+            format!("{machine}: {before} votes/s before, {worst} at worst, {after} after"),
+        ),
+        ("", format!("85% of the rate regained {}", format_delay(report.recovery_ms))),
+        (
+            "",
+            format!(
+                "named {}, and in {named_percent}% of the readings",
+                format_delay(report.named_after_ms)
+            ),
+        ),
+    ]
 }
 
 /// Separates thousands with commas.

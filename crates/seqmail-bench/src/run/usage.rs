@@ -16,7 +16,7 @@ pub struct UsageMeter {
     /// By the name of the operation, over all nodes.
     pub work_totals: BTreeMap<&'static str, f64>,
     /// By address.
-    pub node_cpu_seconds: HashMap<String, f64>,
+    pub node_totals: HashMap<String, UsageTotals>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -51,14 +51,13 @@ impl UsageMeter {
         // An interval that crosses an end of the window counts in proportion.
         let overlap = time.min(window.end).saturating_sub(previous_time.max(window.start));
         let weight = overlap as f64 / time.saturating_sub(previous_time).max(1) as f64;
-        let totals = &mut self.totals;
-        let cpu_seconds = weight * (usage.cpu_time - previous.cpu_time).as_secs_f64();
-        totals.cpu_seconds += cpu_seconds;
-        *self.node_cpu_seconds.entry(address.to_owned()).or_default() += cpu_seconds;
-        totals.network_bytes +=
-            weight * (usage.network_bytes_sent - previous.network_bytes_sent) as f64;
-        totals.disk_bytes +=
-            weight * (usage.disk_bytes_written - previous.disk_bytes_written) as f64;
+        for totals in [&mut self.totals, self.node_totals.entry(address.to_owned()).or_default()] {
+            totals.cpu_seconds += weight * (usage.cpu_time - previous.cpu_time).as_secs_f64();
+            totals.network_bytes +=
+                weight * (usage.network_bytes_sent - previous.network_bytes_sent) as f64;
+            totals.disk_bytes +=
+                weight * (usage.disk_bytes_written - previous.disk_bytes_written) as f64;
+        }
         for &work in Work::ALL {
             let increase = work_counts[work].saturating_sub(previous_counts[work]);
             *self.work_totals.entry(work.get_name()).or_default() += weight * increase as f64;

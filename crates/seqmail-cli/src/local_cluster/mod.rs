@@ -1,7 +1,9 @@
 //! A cluster of node processes on loopback, labelled as separate machines, with fault injection.
 
 pub(crate) mod directory;
+pub mod network;
 mod signals;
+mod tool;
 
 use std::fs;
 use std::ops::Range;
@@ -16,6 +18,7 @@ pub use crate::process::ports::{PortReservation, reserve_ports};
 use crate::process::{CRASH_LOG_LINES, CommandLine, read_log_tail};
 pub use directory::RunDirectory;
 pub use signals::TerminationSignals;
+pub use tool::run_tool;
 
 #[derive(Clone, Debug)]
 pub struct LocalClusterOptions {
@@ -144,6 +147,12 @@ impl LocalCluster {
         nodes.map(|node| node.data_directory.clone()).collect()
     }
 
+    /// Empty while the machine is killed.
+    pub fn list_process_ids(&self, machine: usize) -> Vec<u32> {
+        let nodes = self.nodes[self.get_node_range(machine)].iter();
+        nodes.filter_map(|node| Some(node.process.as_ref()?.get_id())).collect()
+    }
+
     pub fn get_machine_state(&self, machine: usize) -> MachineState {
         match &self.nodes[self.get_node_range(machine).start].process {
             None => MachineState::Killed,
@@ -242,6 +251,7 @@ impl LocalCluster {
     fn set_paused(&mut self, machine: usize, is_paused: bool) -> Result<()> {
         let range = self.get_node_range(machine);
         (self.nodes[range].iter_mut().filter_map(|node| node.process.as_mut()))
+            .filter(|process| process.is_paused() != is_paused)
             .try_for_each(|process| process.set_paused(is_paused))
             .with_context(|| format!("cannot signal machine {machine}"))
     }

@@ -10,8 +10,7 @@ use std::process::{Child, Command, Stdio};
 use anyhow::{Context, Result, ensure};
 use nix::fcntl::{FallocateFlags, fallocate};
 use nix::mount::{MntFlags, umount, umount2};
-
-use super::namespace::run_tool;
+use seqmail_cli::local_cluster::run_tool;
 
 /// Dropping it thaws and unmounts the file system, which frees the loop device.
 pub struct Disk {

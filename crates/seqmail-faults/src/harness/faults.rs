@@ -7,10 +7,10 @@ use clap::ValueEnum;
 use fastrand::Rng;
 use seqmail::{ClientError, NodeId};
 use seqmail_cli::local_cluster::MachineState;
+use seqmail_cli::local_cluster::network::{Action, CLIENTS, FilterId, list_links};
 
 use super::damage::{DiskFault, DiskSnapshot, wipe_machine};
 use super::disks::Disk;
-use super::network::{Action, CLIENTS, FilterId, list_links};
 use super::outage::run_outages;
 use super::restore::restore_run;
 use super::testbed::{SPARE_MACHINE_COUNT, Testbed};

@@ -4,7 +4,6 @@ mod damage;
 mod disks;
 mod faults;
 mod namespace;
-mod network;
 mod operator;
 mod outage;
 mod restore;

@@ -1,12 +1,12 @@
 //! Private network and mount namespaces. They end with the harness, however it ends, and take
 //! their packet filters and mounts with them.
 
-use std::io::Write;
-use std::process::{Command, Stdio};
+use std::process::Command;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use nix::mount::{MsFlags, mount};
 use nix::sched::{CloneFlags, unshare};
+use seqmail_cli::local_cluster::network::enable_loopback;
 
 /// Returns false, and says why, if this user or machine cannot inject network and disk faults. Call
 /// it before any thread starts.
@@ -23,16 +23,6 @@ pub fn try_enter_namespaces() -> Result<bool> {
     }
     mount(None::<&str>, "/", None::<&str>, MsFlags::MS_REC | MsFlags::MS_PRIVATE, None::<&str>)
         .context("cannot make the mounts private")?;
-    run_tool(Command::new("ip").args(["link", "set", "lo", "up"]), "")?;
+    enable_loopback(None)?;
     Ok(true)
-}
-
-pub fn run_tool(command: &mut Command, input: &str) -> Result<()> {
-    command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped());
-    let mut child = command.spawn().with_context(|| format!("cannot start {command:?}"))?;
-    child.stdin.take().expect("standard input is piped").write_all(input.as_bytes())?;
-    let output = child.wait_with_output()?;
-    let message = String::from_utf8_lossy(&output.stderr);
-    ensure!(output.status.success(), "{command:?} failed ({}): {message}", output.status);
-    Ok(())
 }

@@ -8,6 +8,7 @@ use std::{fmt, fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use seqmail::{ActorFault, Client, ClientError, ClusterStatus, NodeId, Table};
+use seqmail_cli::local_cluster::network::Network;
 use seqmail_cli::local_cluster::{
     LocalCluster, LocalClusterOptions, MachineState, TerminationSignals,
 };
@@ -15,7 +16,6 @@ use seqmail_cli::local_cluster::{
 use super::RunOptions;
 use super::damage::remove_old_journals;
 use super::disks::Disk;
-use super::network::Network;
 use super::operator::{Operator, run_operator};
 use crate::load::{Load, list_worker_ids};
 
