@@ -70,6 +70,7 @@ describe today's system.
 | [pair-reclamation](design/pair-reclamation.md) | The memory of a pair, and the reclamation of idle pairs | current |
 | [memory-after-backlog](design/memory-after-backlog.md) | Why resident memory stayed high after a backlog | current |
 | [memory-reserve](design/memory-reserve.md) | A reserve of resident memory against page faults | superseded by [no-memory-reserve](design/no-memory-reserve.md) |
+| [frames](design/frames.md) | Pooled and borrowed frames, shared wake-ups, and the retransmission timeout | current |
 | [no-memory-reserve](design/no-memory-reserve.md) | The reserve caused the stalls of fresh clusters, and is removed | current |
 | [steady-memory](design/steady-memory.md) | Memory growth in a steady run, whose target is not shown | current |
 

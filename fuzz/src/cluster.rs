@@ -256,6 +256,7 @@ impl Cluster {
                     (host, NetworkEvent::Drained { connection, byte_count }),
                 ]);
             }
+            NetworkCommand::SetDeferrable { .. } => {}
             NetworkCommand::Close { connection } => self.close_socket((host, connection)),
         }
     }

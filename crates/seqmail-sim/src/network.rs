@@ -237,6 +237,7 @@ impl Network {
                     self.fill_socket_buffer(scheduler, socket);
                 }
             }
+            NetworkCommand::SetDeferrable { .. } => {}
             NetworkCommand::Close { connection } => {
                 if let Some(socket) = self.hosts[host.0].sockets.remove(&connection) {
                     self.ends[socket.0].id = None;

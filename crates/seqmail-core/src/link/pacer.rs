@@ -62,6 +62,12 @@ impl FramePacer {
         if self.sweep.is_empty() { self.budget.get_ready_at() } else { Instant::NEVER }
     }
 
+    /// Cancels the wait for earlier sweeps. Call it for frames that no later ones can join, such as
+    /// a round of steps, whose successor depends on them.
+    pub fn allow_sweep(&mut self, now: Instant) {
+        self.budget.limit_debt(now, BURST);
+    }
+
     pub(super) fn add_peer(&mut self, peer: PeerIndex) {
         self.waiting.insert(peer);
     }
@@ -147,6 +153,17 @@ mod tests {
         assert_eq!(measure_wait(&[2, 2, 2, 2, 2, 2, 2, 700]), 200 * MIN_FRAME_INTERVAL);
         assert_eq!(measure_wait(&[50]), Duration::from_millis(100));
         assert_eq!(measure_wait(&[700]), 200 * MAX_FRAME_INTERVAL);
+    }
+
+    #[test]
+    fn allowed_sweep_starts_at_once_and_is_charged() {
+        let (mut pacer, now) = (FramePacer::default(), Instant(1000));
+        run_sweep(&mut pacer);
+        assert!(pacer.get_next_sweep() > now);
+        pacer.allow_sweep(now);
+        assert_eq!(pacer.get_next_sweep(), now);
+        run_sweep(&mut pacer);
+        assert_eq!(pacer.get_next_sweep(), now + 200 * MIN_FRAME_INTERVAL);
     }
 
     #[test]

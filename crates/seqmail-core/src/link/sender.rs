@@ -160,6 +160,7 @@ impl Sender {
         for &peer in partners.symmetric_difference(&previous) {
             let (index, is_partner) = (self.add_peer(peer), partners.contains(&peer));
             self.queues[index.to_index()].is_partner = is_partner;
+            self.classify_connection(index);
             if is_partner {
                 self.request_frame(index);
             }
@@ -331,6 +332,17 @@ impl Sender {
 
     pub(super) fn set_connection(&mut self, index: PeerIndex, connection: ConnectionId) {
         self.queues[index.to_index()].connection = Some((connection, Transit::default()));
+        self.classify_connection(index);
+    }
+
+    /// Every commit's messages are between partners.
+    fn classify_connection(&mut self, index: PeerIndex) {
+        if let &PeerQueue { connection: Some((connection, _)), is_partner, .. } =
+            self.get_queue(index)
+        {
+            let command = NetworkCommand::SetDeferrable { connection, is_deferrable: !is_partner };
+            self.commands.push_back(command);
+        }
     }
 
     /// Drops the peer's connection and its messages.

@@ -136,13 +136,29 @@ fn a_reused_index_has_nothing_of_its_previous_peer() {
     assert_eq!((links.sender.get_backlog(PEER), links.get_deadline()), (0, Instant::NEVER));
 }
 
+#[test]
+fn link_is_deferrable_unless_its_peer_is_a_partner() {
+    let (mut links, _) = build_links();
+    let expected_connection = accept_link(&mut links, PEER);
+    for (partner, expected) in [(PEER, false), (REPLACED, true)] {
+        links.sender.set_partners([partner].into());
+        let command = links.sender.poll_command();
+        let Some(NetworkCommand::SetDeferrable { connection, is_deferrable }) = command else {
+            panic!("unexpected command {command:?}");
+        };
+        assert_eq!((connection, is_deferrable), (expected_connection, expected));
+    }
+}
+
 /// Returns the connection of a new link, whose first frames have been written.
 fn accept_link(links: &mut Links, peer: NodeId) -> ConnectionId {
     let connection = links.accept_connection(Instant(0));
     links.identify_frame(Instant(0), connection, &build_hello(peer, Some(LOCAL)).encode(), None);
     links.flush(Instant(0), None, false, |_| Vec::new());
-    while let Some(NetworkCommand::Send { frame, .. }) = links.sender.poll_command() {
-        links.sender.handle_drained(connection, frame.get_length());
+    while let Some(command) = links.sender.poll_command() {
+        if let NetworkCommand::Send { frame, .. } = command {
+            links.sender.handle_drained(connection, frame.get_length());
+        }
     }
     connection
 }

@@ -81,6 +81,9 @@ impl Node {
         let committing = self.shards.iter_present().filter(|local| local.is_committing);
         let commit_starts = committing.filter_map(|local| local.replica.get_uncommitted_since());
         let round_end = self.schedule.poll_transmit_deadline(*now, has_data, commit_starts);
+        if self.schedule.has_unsent_step_round() {
+            links.pacer.allow_sweep(*now);
+        }
         let transmit_at = round_end.max(links.pacer.get_next_sweep());
         if *now < transmit_at {
             self.deadline = self.deadline.min(transmit_at);

@@ -371,6 +371,12 @@ impl Node {
         self.deadline
     }
 
+    /// Whether so many of a round's frames are missing that the next few cannot complete it.
+    /// Valid after [`Node::flush`].
+    pub fn is_awaiting_many_frames(&self) -> bool {
+        self.schedule.is_awaiting_many_frames(self.now, self.received_count)
+    }
+
     pub fn get_table(&self) -> Option<&Table> {
         self.tables.table.as_ref()
     }

@@ -127,6 +127,7 @@ impl Io {
             runtime.wake_workers(&mut state);
         }
         let deadline = (!state.must_skip_poll()).then(|| state.core.get_deadline());
+        self.transport.allow_deferral(state.core.is_awaiting_many_frames());
         state.is_poll_blocking = deadline.is_some();
         let cleared_crashes = state.core.take_cleared_crashes();
         drop(state);

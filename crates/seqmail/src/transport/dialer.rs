@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::vec;
 
 use mio::net::TcpStream;
-use mio::{Interest, Registry, Token};
+use mio::{Registry, Token};
 use seqmail_core::io::CloseReason;
 use socket2::{Domain, SockRef, Socket, Type};
 
@@ -95,7 +95,7 @@ fn start_connect(
         Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => return Err(error),
         _ => {}
     }
-    registry.register(&mut *stream, token, Interest::READABLE | Interest::WRITABLE)?;
+    registry.register(&mut *stream, token, super::poller::SOCKET_INTEREST)?;
     Ok(stream)
 }
 

@@ -13,6 +13,7 @@ pub(crate) mod framing;
 mod job_pool;
 mod listener;
 mod offload;
+mod poller;
 mod records;
 mod redirects;
 pub(crate) mod resolver;
@@ -37,7 +38,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use mio::{Events, Poll, Token, Waker};
+use mio::{Token, Waker};
 use rustc_hash::FxHashMap;
 use seqmail_core::id::ConnectionId;
 use seqmail_core::io::{CloseReason, NetworkCommand, NetworkEvent};
@@ -51,6 +52,7 @@ use self::job_pool::JobPool;
 use self::listener::Listener;
 pub use self::listener::bind_listener;
 use self::offload::{Exchange, read_cpu_time};
+use self::poller::Poller;
 pub(crate) use self::redirects::Redirects;
 use self::resolver::{Resolver, prefetch_addresses};
 use self::saturation::Saturation;
@@ -71,8 +73,9 @@ const LISTENER_TOKEN: Token = Token(usize::MAX - 2);
 
 /// Executes `NetworkCommand`s and reports `NetworkEvent`s. Only `poll` blocks.
 pub struct Transport {
-    poll: Poll,
-    readiness_events: Events,
+    poller: Poller,
+    /// Empty between two calls.
+    ready_tokens: Vec<(Token, Readiness)>,
     waker: Arc<Waker>,
     listener: Option<Listener>,
     resolver: Resolver,
@@ -104,16 +107,16 @@ impl Transport {
             tracing::debug!(%error, "cannot raise the limit on open files");
         }
         let descriptor_limit = rlimit::Resource::NOFILE.get_soft()?;
-        let poll = Poll::new()?;
-        let waker = Arc::new(Waker::new(poll.registry(), WAKER_TOKEN)?);
+        let poller = Poller::new()?;
+        let waker = Arc::new(Waker::new(poller.get_registry(), WAKER_TOKEN)?);
         let listener =
-            listener.map(|socket| Listener::new(socket, poll.registry(), LISTENER_TOKEN));
+            listener.map(|socket| Listener::new(socket, poller.get_registry(), LISTENER_TOKEN));
         let listener = listener.transpose()?;
         prefetch_addresses(cluster.iter_current_addresses());
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         Ok(Self {
-            poll,
-            readiness_events: Events::with_capacity(1024),
+            poller,
+            ready_tokens: Vec::new(),
             resolver: Resolver::new(waker.clone()),
             waker,
             listener,
@@ -144,6 +147,11 @@ impl Transport {
         self.bytes_sent
     }
 
+    /// Says whether `poll` may report the input of deferrable connections up to a millisecond late.
+    pub fn allow_deferral(&mut self, is_allowed: bool) {
+        self.poller.is_deferral_allowed = is_allowed;
+    }
+
     /// `Close` takes effect at once. Other commands are queued for the next `flush` or `poll`.
     pub fn execute(&mut self, command: NetworkCommand) {
         match command {
@@ -154,6 +162,12 @@ impl Transport {
                 if let Some(&index) = self.indexes.get(&connection) {
                     self.connections[index].outgoing.push_frame(frame);
                     self.schedule_connection(index);
+                }
+            }
+            NetworkCommand::SetDeferrable { connection, is_deferrable } => {
+                if let Some(&index) = self.indexes.get(&connection) {
+                    self.connections[index].is_deferrable = is_deferrable;
+                    self.schedule_write(index);
                 }
             }
             NetworkCommand::Close { connection } => {
@@ -186,13 +200,11 @@ impl Transport {
         events: &mut impl EventSink,
     ) -> io::Result<()> {
         let timeout = timeout.into_iter().chain(self.get_max_wait()).min();
-        let wait_start = (timeout != Some(Duration::ZERO)).then(Instant::now);
-        match self.poll.poll(&mut self.readiness_events, timeout) {
-            Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
-            _ => {}
+        let wait_start = Instant::now();
+        let start = self.poller.wait(wait_start, timeout)?;
+        if timeout != Some(Duration::ZERO) {
+            self.saturation.blocked_time += start - wait_start;
         }
-        let start = Instant::now();
-        self.saturation.blocked_time += start - wait_start.unwrap_or(start);
         self.handle_readiness(start);
         self.take_back_connections(start, events);
         self.update_pool(start);
@@ -249,25 +261,23 @@ impl Transport {
 
     /// Only records readiness. No connection closes here, so no event reaches a reused index.
     fn handle_readiness(&mut self, now: Instant) {
-        // An `Events` without capacity does not allocate.
-        let readiness_events =
-            std::mem::replace(&mut self.readiness_events, Events::with_capacity(0));
-        for event in &readiness_events {
-            let Token(index) = event.token();
-            if let (LISTENER_TOKEN, Some(listener)) = (event.token(), &mut self.listener) {
+        let mut ready_tokens = std::mem::take(&mut self.ready_tokens);
+        ready_tokens.extend(self.poller.iter_events().map(|event| (event.token(), event.into())));
+        for (token @ Token(index), new_readiness) in ready_tokens.drain(..) {
+            if let (LISTENER_TOKEN, Some(listener)) = (token, &mut self.listener) {
                 listener.handle_event(now);
             } else if let Some(connection) = self.connections.get_mut(index) {
                 match &mut connection.state {
                     State::Connected(stream) => {
-                        stream.add_readiness(event.into());
+                        stream.add_readiness(new_readiness);
                         self.schedule_connection(index);
                     }
-                    State::Lent { readiness, .. } => readiness.merge(event.into()),
-                    State::Resolving { .. } | State::Dialing(_) => self.schedule_dial(index),
+                    State::Lent { readiness, .. } => readiness.merge(new_readiness),
+                    State::Resolving { .. } | State::Dialing(_) => self.schedule_write(index),
                 }
             }
         }
-        self.readiness_events = readiness_events;
+        self.ready_tokens = ready_tokens;
     }
 
     fn read_next(&mut self, now: Instant, events: &mut impl EventSink) {
@@ -337,6 +347,9 @@ impl Transport {
         events: &mut impl EventSink,
     ) -> Result<(), CloseReason> {
         let connection = &mut self.connections[index];
+        if let State::Connected(stream) = &mut connection.state {
+            stream.set_deferrable(&self.poller, Token(index), connection.is_deferrable)?;
+        }
         if let Connection { state: State::Connected(stream), outgoing, .. } = connection
             && stream.can_write(outgoing)
         {
@@ -419,6 +432,8 @@ struct Connection {
     outgoing: FrameQueue,
     /// Frames that were received and not yet reported. They stay here until adoption, or a loan's end.
     incoming: Vec<Bytes>,
+    /// Applied before the next write.
+    is_deferrable: bool,
     is_read_queued: bool,
     is_write_queued: bool,
 }
@@ -432,6 +447,7 @@ impl Connection {
             inbound_read_time: None,
             outgoing: FrameQueue::default(),
             incoming: Vec::new(),
+            is_deferrable: false,
             is_read_queued: false,
             is_write_queued: false,
         }

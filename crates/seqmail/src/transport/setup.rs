@@ -2,12 +2,13 @@
 
 use std::time::{Duration, Instant};
 
+use mio::Token;
 use mio::net::TcpStream;
-use mio::{Interest, Token};
 use seqmail_core::id::ConnectionId;
 use seqmail_core::io::CloseReason;
 
 use super::dialer::{DialProgress, Dialer};
+use super::poller::SOCKET_INTEREST;
 use super::resolver::Resolution;
 use super::stream::{Stream, describe_error};
 use super::{CloseOnFork, Connection, EventSink, State, Transport};
@@ -49,10 +50,10 @@ impl Transport {
         let index = self.connections.insert(Connection::new(Some(id), state));
         assert!(self.indexes.insert(id, index).is_none(), "{id:?} is already open");
         self.set_deadline(index, Some(Instant::now() + self.limits.handshake_timeout));
-        self.schedule_dial(index);
+        self.schedule_write(index);
     }
 
-    pub(super) fn schedule_dial(&mut self, index: usize) {
+    pub(super) fn schedule_write(&mut self, index: usize) {
         if !std::mem::replace(&mut self.connections[index].is_write_queued, true) {
             self.write_queue.push_back(index);
         }
@@ -61,7 +62,7 @@ impl Transport {
     pub(super) fn advance_dial(&mut self, index: usize) -> Result<(), CloseReason> {
         let state = &mut self.connections[index].state;
         let State::Dialing(dialer) = state else { return Ok(()) };
-        let timeout = match dialer.advance(self.poll.registry(), Token(index))? {
+        let timeout = match dialer.advance(self.poller.get_registry(), Token(index))? {
             DialProgress::Waiting => return Ok(()),
             DialProgress::Started if dialer.has_untried_address() => self.limits.fallback_timeout,
             DialProgress::Started => self.limits.handshake_timeout,
@@ -89,7 +90,7 @@ impl Transport {
             match resolution.result.clone() {
                 Ok(addresses) => {
                     self.connections[index].state = State::Dialing(Dialer::new(addresses));
-                    self.schedule_dial(index);
+                    self.schedule_write(index);
                 }
                 Err(message) => self.fail_connection(index, CloseReason::Failed(message), events),
             }
@@ -110,8 +111,10 @@ impl Transport {
             self.fail_connection(index, CloseReason::Failed(reason), events);
         }
         let token = Token(self.connections.vacant_key());
-        let interest = Interest::READABLE | Interest::WRITABLE;
-        self.poll.registry().register(&mut *socket, token, interest).map_err(describe_error)?;
+        self.poller
+            .get_registry()
+            .register(&mut *socket, token, SOCKET_INTEREST)
+            .map_err(describe_error)?;
         let stream = Stream::new(socket, self.tls_config.start_server()?)?;
         let index = self.connections.insert(Connection::new(None, State::Connected(stream.into())));
         self.set_deadline(index, Some(now + self.limits.handshake_timeout));
@@ -148,7 +151,7 @@ impl Transport {
                 State::Dialing(dialer) => {
                     dialer.handle_timeout();
                     self.set_deadline(index, None);
-                    self.schedule_dial(index);
+                    self.schedule_write(index);
                     continue;
                 }
                 State::Resolving { address } => format!("cannot resolve {address}: timed out"),

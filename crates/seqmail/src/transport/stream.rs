@@ -3,12 +3,14 @@
 use std::io::{self, Read, Write};
 
 use bytes::{Buf, Bytes};
+use mio::Token;
 use mio::event::Event;
 use mio::net::TcpStream;
 use seqmail_core::io::{CloseReason, Frame};
 
 use super::CloseOnFork;
 use super::framing::{FrameDecoder, FrameList, FrameQueue};
+use super::poller::Poller;
 use super::records::{MAX_SEALED_BYTES, RECORD_BYTES};
 use super::session::Session;
 use super::socket_options::configure_socket;
@@ -68,6 +70,7 @@ pub struct Stream {
     remainder: Vec<u8>,
     /// Ciphertext that the socket has not accepted.
     backlog: Bytes,
+    is_deferrable: bool,
     has_received: bool,
     is_readable: bool,
     is_writable: bool,
@@ -88,6 +91,7 @@ impl Stream {
             decoder: FrameDecoder::default(),
             remainder: Vec::new(),
             backlog: client_hello.into(),
+            is_deferrable: false,
             has_received: false,
             is_readable: true,
             is_writable: true,
@@ -122,6 +126,18 @@ impl Stream {
     /// Returns the bytes that wait in the kernel.
     pub fn get_unread_bytes(&self) -> usize {
         rustix::io::ioctl_fionread(&*self.socket).unwrap_or(0) as usize
+    }
+
+    pub fn set_deferrable(
+        &mut self,
+        poller: &Poller,
+        token: Token,
+        is_deferrable: bool,
+    ) -> Result<(), CloseReason> {
+        if std::mem::replace(&mut self.is_deferrable, is_deferrable) == is_deferrable {
+            return Ok(());
+        }
+        poller.move_socket(&mut *self.socket, token, is_deferrable).map_err(describe_error)
     }
 
     pub fn add_readiness(&mut self, readiness: Readiness) {

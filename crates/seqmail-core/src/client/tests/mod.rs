@@ -240,6 +240,7 @@ impl Script {
                     request => self.requests.push((connection, request)),
                 }
             }
+            NetworkCommand::SetDeferrable { .. } => {}
             NetworkCommand::Close { connection } => {
                 self.connections.remove(&connection);
             }

@@ -53,6 +53,10 @@ impl<K: Eq + Hash> Barrier<K> {
         self.missing_count -= usize::from(mem::take(&mut source.is_missing));
     }
 
+    pub fn get_missing_count(&self) -> usize {
+        self.missing_count
+    }
+
     /// Returns when the round is complete at the latest, which may be in the past.
     pub fn get_deadline(&self) -> Instant {
         if self.missing_count == 0 { Instant(0) } else { self.end }

@@ -54,6 +54,8 @@ const CLEANUP_SEAL_DELAY: Duration = Duration::from_millis(500);
 const BACKGROUND_WRITE_DELAY: Duration = Duration::from_millis(120);
 /// A node that has run a round this recently expects another.
 const ROUND_EXPECTATION_TIME: Duration = Duration::from_millis(250);
+/// Handling this many frames takes about as long as the transport may defer them.
+const MANY_FRAME_COUNT: usize = 16;
 /// Nothing of an older round is remembered.
 const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -166,6 +168,17 @@ impl Schedule {
         } else {
             self.frames.get_deadline().min(since + self.get_timer_wait())
         }
+    }
+
+    /// Whether the round lacks `MANY_FRAME_COUNT` frames, or the votes of as many average ones.
+    pub fn is_awaiting_many_frames(&self, now: Instant, received_count: u64) -> bool {
+        if !self.is_step_round {
+            return self.frames.get_missing_count() >= MANY_FRAME_COUNT
+                && now < self.frames.get_deadline();
+        }
+        let frame_size =
+            self.round_sizes[0].max(self.round_sizes[1]) / self.get_peer_count().max(1);
+        self.steps.are_votes_missing(received_count + (frame_size * MANY_FRAME_COUNT) as u64)
     }
 
     pub fn handle_arrivals_released(&mut self) {
@@ -318,6 +331,11 @@ impl Schedule {
             None if self.round_shards.is_empty() => now,
             None => pending_since + timeout,
         }
+    }
+
+    /// Whether a committed round of steps waits for its transmission.
+    pub fn has_unsent_step_round(&self) -> bool {
+        self.has_unsent_round && self.is_step_round
     }
 
     /// Call after a transmission. What it has left waits for no further round.

@@ -175,3 +175,43 @@ fn write_waits_for_the_records_of_its_round_and_never_with_a_witness_entry() {
         schedule.handle_write_started();
     }
 }
+
+#[test]
+fn last_frames_of_a_round_are_not_deferred() {
+    let is_deferring = |schedule: &Schedule, time, received_count| {
+        schedule.is_awaiting_many_frames(to_instant(time), received_count)
+    };
+    let mut schedule = build_schedule();
+    run_timers(&mut schedule, 1000, 4000);
+    end_round(&mut schedule, 1001);
+    receive_frames(&mut schedule, 1010, 0..40);
+    assert!(!is_deferring(&schedule, 1010, 0));
+    run_timers(&mut schedule, 1100, 4000);
+    end_round(&mut schedule, 1101);
+    receive_frames(&mut schedule, 1110, 0..24);
+    assert!(is_deferring(&schedule, 1110, 0) && !is_deferring(&schedule, 2000, 0));
+    receive_frames(&mut schedule, 1111, 24..25);
+    assert!(!is_deferring(&schedule, 1111, 0));
+
+    // A frame has 100 votes.
+    start_step(&mut schedule, 1200, 4000);
+    assert!(is_deferring(&schedule, 1210, 2399) && !is_deferring(&schedule, 1210, 2400));
+}
+
+#[test]
+fn only_a_committed_round_of_steps_bypasses_the_pacer() {
+    for is_step in [false, true] {
+        let mut schedule = build_schedule();
+        match is_step {
+            true => start_step(&mut schedule, 1000, 0),
+            false => run_timers(&mut schedule, 1000, 4000),
+        }
+        end_round(&mut schedule, 1001);
+        poll_transmit_time(&mut schedule, 1002, &[1001]);
+        assert!(!schedule.has_unsent_step_round());
+        poll_transmit_time(&mut schedule, 1003, &[]);
+        assert_eq!(schedule.has_unsent_step_round(), is_step);
+        schedule.handle_transmitted(to_instant(1003), false);
+        assert!(!schedule.has_unsent_step_round());
+    }
+}

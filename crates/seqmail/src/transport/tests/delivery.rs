@@ -266,3 +266,22 @@ fn steady_frames_allocate_nothing() {
     assert_eq!(allocation_counter::measure(|| (0..50).for_each(|_| send_next())).count_total, 0);
     assert_eq!(sink.recycled_count, 100);
 }
+
+#[test]
+fn delivers_in_order_while_a_connection_becomes_deferrable_and_back() {
+    let mut pair = Pair::new();
+    let (outbound, inbound) = pair.open_connection();
+    let expected: Vec<_> = (0..40).map(|seed| generate_bytes(seed, 400_001)).collect();
+    for (index, frame) in expected.iter().enumerate() {
+        pair.client.send_frame(outbound, frame.clone());
+        pair.client.run_step();
+        for (endpoint, connection) in [(&mut pair.client, outbound), (&mut pair.server, inbound)] {
+            let is_deferrable = index % 3 < 2;
+            endpoint.transport.allow_deferral(index % 2 == 1);
+            endpoint.transport.execute(NetworkCommand::SetDeferrable { connection, is_deferrable });
+            endpoint.run_step();
+        }
+    }
+    pair.run_until(|_, server| server.received.len() == expected.len());
+    assert!(pair.server.get_frames() == expected);
+}
