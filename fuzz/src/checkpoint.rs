@@ -31,7 +31,13 @@ pub fn fuzz_checkpoint_file(input: &[u8]) {
     let edited_file = apply_edits(&edits, valid_file.clone());
     assert!(restore_file(&edited_file).is_none() || edited_file == valid_file);
     restore_file(&build_file(&apply_edits(&edits, manifest.clone()), &records));
-    restore_file(&build_file(&manifest, &apply_edits(&edits, records)));
+    restore_file(&build_file(&manifest, &apply_edits(&edits, records.clone())));
+    // One detached state of 3 bytes, which belongs to a first record with an empty state.
+    let actor = ActorRecord { state: Some(Bytes::new()), ..ActorRecord::default() };
+    let section = [vec![1, 0, 3], encode_value(&Record::Actor(actor)), records].concat();
+    assert!(restore_file(&build_extent_file(&manifest, &section, |block| block)).is_some());
+    restore_file(&build_extent_file(&manifest, &section, |block| apply_edits(&edits, block)));
+    restore_file(&build_extent_file(&manifest, &apply_edits(&edits, section), |block| block));
 }
 
 /// Returns `None` if the file is rejected.
@@ -56,12 +62,40 @@ fn restore_file(file: &[u8]) -> Option<()> {
 
 /// Follows `docs/checkpoints.md`, and shares no code with the writer.
 fn build_file(manifest: &[u8], records: &[u8]) -> Vec<u8> {
+    build_blocks(manifest, (2, records), |_| {})
+}
+
+fn build_extent_file(
+    manifest: &[u8],
+    section: &[u8],
+    edit_block: impl Fn(Vec<u8>) -> Vec<u8>,
+) -> Vec<u8> {
+    let fields =
+        [0, section.len() + 19, section.len(), 3].map(|field| (field as u32).to_le_bytes());
+    build_blocks(manifest, (4, &edit_block(fields.concat())), |file| {
+        let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
+        digest.update(&[1, file.len() as u64].map(u64::to_le_bytes).concat());
+        for part in [section, b"abc"] {
+            digest.update(part);
+            file.extend(part.iter().chain(&digest.finalize().to_le_bytes()));
+        }
+    })
+}
+
+fn build_blocks(
+    manifest: &[u8],
+    middle: (u8, &[u8]),
+    append_extent: impl Fn(&mut Vec<u8>),
+) -> Vec<u8> {
     let (mut file, mut digest) = (HEADER.to_vec(), Digest::new(CrcAlgorithm::Crc64Nvme));
     digest.update(HEADER);
-    for (kind, content) in [(1, manifest), (2, records), (3, &[][..])] {
+    for (kind, content) in [(1, manifest), middle, (3, &[][..])] {
         let block = [&[kind], &(content.len() as u32).to_le_bytes()[..], content].concat();
         digest.update(&block);
         file.extend(block.into_iter().chain(digest.finalize().to_le_bytes()));
+        if kind == 4 {
+            append_extent(&mut file);
+        }
     }
     file
 }

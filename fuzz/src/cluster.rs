@@ -212,6 +212,10 @@ impl Cluster {
                 disk.write(&write);
                 node.handle_journal_synced();
             }
+            Output::File(job) => {
+                let file = std::io::Cursor::new(Vec::new());
+                node.handle_finished_file_job(job.run(Ok(file)));
+            }
             Output::Query { connection, request_id, body } => {
                 node.answer_query(connection, request_id, body);
             }

@@ -6,7 +6,7 @@ use std::mem;
 use std::rc::Rc;
 use std::time::Duration;
 
-use seqmail_core::checkpoint::{CheckpointWriter, ImportRouter, Manifest};
+use seqmail_core::checkpoint::{CheckpointWriter, ImportRouter, Manifest, SharedFile};
 use seqmail_core::client::{
     ClientConfig, ClientCore, Event, OperationId, Output, SnapshotKind, SnapshotStep,
 };
@@ -19,6 +19,7 @@ use crate::checker::checkpoints::Checkpoint;
 use crate::checker::{Violation, ensure};
 use crate::network::{HostId, HostState, Input};
 use crate::random::{Draw, Rng, micros, millis};
+use crate::shared_file::FileHandle;
 use crate::world::{CLUSTER_ID, Environment};
 
 const LIVE: SnapshotKind = SnapshotKind::Live(SnapshotContent::Everything);
@@ -42,6 +43,8 @@ pub(crate) struct CheckpointProcess {
     has_requested_start: bool,
     /// The operation that the task waits for.
     awaited: Option<OperationId>,
+    /// A node has failed to read an extent.
+    is_file_unreadable: bool,
 }
 
 pub(crate) enum Goal {
@@ -72,7 +75,7 @@ struct SnapshotTask {
     operation_id: OperationId,
     kind: SnapshotKind,
     min_turn_counts: BTreeMap<ActorId, usize>,
-    writer: Option<CheckpointWriter<Vec<u8>>>,
+    writer: Option<CheckpointWriter<FileHandle>>,
     /// Of a `Final` snapshot, its own result. Of a `Live` one, what it must equal.
     stored: Option<Checkpoint>,
 }
@@ -94,6 +97,7 @@ impl CheckpointProcess {
             suspended_time: Duration::ZERO,
             has_requested_start: false,
             awaited: None,
+            is_file_unreadable: false,
         }
     }
 
@@ -130,7 +134,13 @@ impl CheckpointProcess {
                     Output::Network(command) => {
                         environment.network.execute(&mut environment.scheduler, self.host, command)
                     }
-                    Output::Event(Event::Completed { operation_id, .. }) => {
+                    Output::Event(Event::Completed { operation_id, result }) => {
+                        if matches!(result, Ok(seqmail_core::client::Reply::Unreadable))
+                            && self.awaited == Some(operation_id)
+                        {
+                            core.cancel(operation_id);
+                            (self.task, self.is_file_unreadable) = (Task::Idle, true);
+                        }
                         self.awaited.take_if(|awaited| *awaited == operation_id);
                     }
                     Output::Event(_) => {}
@@ -242,8 +252,20 @@ impl CheckpointProcess {
                 SnapshotStep::Started { description, shard_map } => {
                     let (checkpoint_id, created_at) = (self.rng.u64(..), 0);
                     let manifest = Manifest { checkpoint_id, created_at, description, shard_map };
-                    task.writer = CheckpointWriter::new(Vec::new(), &manifest).ok();
+                    environment.shared_file = FileHandle::default();
+                    task.writer =
+                        CheckpointWriter::new(environment.shared_file.clone(), &manifest).ok();
+                    core.share_snapshot_file(task.operation_id, build_shared_file(&manifest));
                 }
+                SnapshotStep::Prepared { shard, size } => {
+                    let extent = task.writer.as_mut().expect(IN_MEMORY).reserve_extent(size, 64);
+                    core.write_extent(task.operation_id, shard, extent.expect(IN_MEMORY));
+                    if self.rng.draw_bool(0.03) {
+                        self.delay_action(1000, environment);
+                        break;
+                    }
+                }
+                SnapshotStep::Written { .. } => {}
                 SnapshotStep::Records(records) => {
                     task.writer
                         .as_mut()
@@ -257,10 +279,11 @@ impl CheckpointProcess {
                     }
                 }
                 SnapshotStep::Complete => {
-                    let file = task.writer.take().expect(IN_MEMORY).finish().expect(IN_MEMORY);
+                    task.writer.take().expect(IN_MEMORY).finish().expect(IN_MEMORY);
+                    let file = environment.shared_file.clone();
                     let workload = &mut environment.workload.lock();
                     let checkpoint =
-                        Checkpoint::read_and_check(&file, &task.min_turn_counts, workload)?;
+                        Checkpoint::read_and_check(file, &task.min_turn_counts, workload)?;
                     tracing::info!("has a {:?} checkpoint", task.kind);
                     self.checkpoint_count += 1;
                     if task.kind == LIVE {
@@ -316,13 +339,30 @@ impl CheckpointProcess {
             self.awaited = Some(core.administer(Administration::SetRunPhase { expected, phase }));
             return Ok(Task::Idle);
         }
-        let round = &remaining[..self.rng.usize(1..=remaining.len())];
-        round.iter().for_each(|record| router.add_record(record));
-        let record_count = record_count + round.len();
+        let (end, mut record_count) =
+            (record_count + self.rng.usize(1..=remaining.len()), record_count);
+        while record_count < end {
+            // A repeated restore then has other batches for the same items.
+            match checkpoint.extents.get(&record_count) {
+                Some(&(extent, count)) if !self.is_file_unreadable && self.rng.draw_bool(0.8) => {
+                    let records = &checkpoint.records[record_count..][..count];
+                    router.add_extent(&build_shared_file(&checkpoint.manifest), extent, records);
+                    record_count += count;
+                }
+                _ => {
+                    router.add_record(&checkpoint.records[record_count]);
+                    record_count += 1;
+                }
+            }
+        }
         self.awaited = Some(core.import(router.take_batches()));
         self.delay_action(1000, environment);
         Ok(Task::Import { router, record_count })
     }
+}
+
+fn build_shared_file(manifest: &Manifest) -> SharedFile {
+    SharedFile { path: "/checkpoint".into(), checkpoint_id: manifest.checkpoint_id }
 }
 
 fn start_snapshot(
@@ -334,7 +374,7 @@ fn start_snapshot(
     let workload = environment.workload.lock();
     let get_bound = |actor: &ActorId| (*actor, workload.history.get_confirmed_turn_count(*actor));
     let min_turn_counts = workload.actors.iter().map(get_bound).collect();
-    let operation_id = core.start_snapshot(kind);
+    let operation_id = core.start_snapshot_to_file(kind);
     Task::Snapshot(Box::new(SnapshotTask {
         operation_id,
         kind,

@@ -18,6 +18,8 @@ pub struct WorldConfig {
     pub node_counts: Vec<usize>,
     /// The rack of each machine, repeated for further machines. Empty without labels.
     pub racks: Vec<usize>,
+    /// What each node reports as the duration of its journal's replay, which takes no simulated time.
+    pub reported_recovery_duration: Duration,
     pub client_count: usize,
     pub limits: Limits,
     pub timeouts: Timeouts,
@@ -91,6 +93,7 @@ impl WorldConfig {
             seed,
             node_counts: vec![1; machine_count],
             racks: Vec::new(),
+            reported_recovery_duration: Duration::ZERO,
             client_count: 2,
             // Every simulated file is held in memory, so the journal is far smaller than usual.
             limits: Limits {
@@ -152,6 +155,7 @@ impl WorldConfig {
                 .map(|_| 1 + usize::from(rng.draw_bool(shared_probability)))
                 .collect(),
             racks: Vec::new(),
+            reported_recovery_duration: Duration::ZERO,
             client_count: rng.usize(1..=3),
             limits: draw_limits(rng),
             timeouts: draw_timeouts(rng),

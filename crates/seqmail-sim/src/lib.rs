@@ -24,6 +24,7 @@ mod random;
 mod runner;
 mod scale;
 mod scheduler;
+mod shared_file;
 mod slow_link_schedule;
 mod step_model;
 mod step_schedule;

@@ -187,7 +187,7 @@ impl NodeProcess {
         let cleared_crashes = run.node.take_cleared_crashes();
         self.stored_crashes.retain(|crash| !cleared_crashes.contains(crash));
         run.check_table(environment)?;
-        let Environment { network, scheduler, rng, .. } = environment;
+        let Environment { network, scheduler, rng, shared_file, .. } = environment;
         while let Some(output) = run.node.poll_output() {
             match output {
                 Output::Network(command) => {
@@ -198,6 +198,11 @@ impl NodeProcess {
                 }
                 Output::Write(write) => {
                     scheduler.add_to_digest(self.disk.submit(&write, time, rng))
+                }
+                Output::File(job) => {
+                    let file = rng.draw_bool(0.99).then(|| shared_file.clone());
+                    let file = file.ok_or_else(|| std::io::Error::other("a simulated I/O error"));
+                    run.node.handle_finished_file_job(job.run(file));
                 }
                 Output::Query { connection, request_id, body } => {
                     run.node.answer_query(connection, request_id, body);
@@ -258,6 +263,7 @@ impl NodeProcess {
         {
             node.set_recorded_creation(creation_id);
         }
+        node.set_recovery_duration(environment.config.reported_recovery_duration);
         self.stored_crashes.retain(|crash| crash.node_id == self.disk.image.node_id);
         node.add_own_crashes(self.stored_crashes.clone());
         self.cpu.restart(time);

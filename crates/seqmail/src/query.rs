@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use seqmail_core::checkpoint::{Extent, SharedFile};
 use serde::{Deserialize, Serialize};
 
 use crate::events::EventCursor;
@@ -45,4 +46,6 @@ pub(crate) enum Query {
     ProcessCheck,
     /// Answered by no bytes. The node repeats the message for `OUTAGE_RETENTION`.
     StorageOutage(String),
+    /// Answered by whether the node has read them without an error, as `postcard`.
+    CheckExtents(SharedFile, Vec<Extent>),
 }

@@ -12,7 +12,7 @@ use seqmail::{
     Actor, ActorId, Address, App, Checkpoint, CheckpointError, Client, Context, Limits, Placement,
     RunLimits, RunPhase, SendFailure, Timer, TrackedBuffer,
 };
-use seqmail_core::checkpoint::{CheckpointReader, CheckpointWriter, Record};
+use seqmail_core::checkpoint::{CheckpointReader, CheckpointWriter, Entry, Extent, Record};
 use seqmail_core::format::encode_value;
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
@@ -454,4 +454,87 @@ fn run_limits_outlast_a_stop_and_a_continuation() {
     client.write_checkpoint_and_stop(directory.path()).unwrap();
     client.set_run_limits(&RunLimits::NONE).unwrap();
     assert_eq!((get_phase(&client), get_limits()), (RunPhase::Stopped, RunLimits::NONE));
+}
+
+const LARGE_ACTOR_COUNT: u64 = 60;
+const GROW: Command = Command::Grow(20_000);
+
+fn start_large_actors() -> (TestCluster, Client) {
+    let cluster = TestCluster::start(build_app());
+    let client = cluster.connect("source");
+    for key in 0..LARGE_ACTOR_COUNT {
+        client.send(Address::<Recorder>::new(key), &GROW).unwrap();
+    }
+    check_large_actors(&client);
+    (cluster, client)
+}
+
+fn check_large_actors(client: &Client) {
+    for key in 0..LARGE_ACTOR_COUNT {
+        assert!(wait_for_commands(client, key, &[GROW]).weights.iter().copied().eq(0..20_000));
+    }
+    assert!(client.audit().unwrap().is_balanced());
+}
+
+fn list_extents(checkpoint: &Checkpoint) -> Vec<Extent> {
+    let file = fs::File::open(checkpoint.get_path()).unwrap();
+    let (mut reader, _) = CheckpointReader::new(file).unwrap();
+    let entries = std::iter::from_fn(|| reader.skip_to_entry().unwrap());
+    entries
+        .filter_map(|entry| if let Entry::Extent(it) = entry { Some(it) } else { None })
+        .collect()
+}
+
+#[test]
+fn nodes_write_and_restore_their_own_parts_while_they_crash() {
+    let ((mut cluster, client), directory) = (start_large_actors(), TempDir::new().unwrap());
+    let write_checkpoints = || [(); 4].map(|()| client.write_checkpoint(directory.path()).unwrap());
+    let checkpoints = cluster.run_with_crashes(1, write_checkpoints);
+    checkpoints.iter().for_each(|checkpoint| checkpoint.validate(&build_app()).unwrap());
+    let checkpoint = client.write_checkpoint_and_stop(directory.path()).unwrap();
+    assert_eq!(list_file_names(directory.path()).len(), 5);
+    let state_bytes = list_extents(&checkpoint).into_iter().map(|extent| extent.size.state_bytes);
+    assert!(u64::from(state_bytes.sum::<u32>()) >= LARGE_ACTOR_COUNT * 160_000);
+    drop(cluster);
+    check_large_actors(&restore(&checkpoint, 2).connect("reader"));
+
+    let mut cluster = start_empty_nodes(4);
+    let file = cluster.file.clone();
+    std::thread::scope(|scope| {
+        let restore =
+            scope.spawn(|| Client::restore_cluster(&file, &build_app(), &checkpoint, TIMEOUT));
+        let client = Client::connect_anonymous(&file).unwrap();
+        wait_until("every node has a table", || {
+            let status = client.get_status().ok()?;
+            let has_table = |node: &seqmail::NodeReport| {
+                node.status.as_ref().is_some_and(|status| status.table_version > 1)
+            };
+            status.nodes.iter().all(has_table).then_some(())
+        });
+        cluster.stop_node(1);
+        cluster.start_node(1);
+        restore.join().unwrap().unwrap();
+    });
+    check_large_actors(&cluster.connect("reader"));
+}
+
+#[test]
+fn damaged_state_in_any_extent_is_found_before_the_cluster_is_created() {
+    let ((cluster, client), directory) = (start_large_actors(), TempDir::new().unwrap());
+    let checkpoint = client.write_checkpoint_and_stop(directory.path()).unwrap();
+    drop(cluster);
+    let (cluster, content) = (start_empty_nodes(3), fs::read(checkpoint.get_path()).unwrap());
+    let restore = || Client::restore_cluster(&cluster.file, &cluster.app, &checkpoint, TIMEOUT);
+    let extents = list_extents(&checkpoint);
+    assert!(extents.len() > 16);
+    for extent in extents {
+        let mut damaged = content.clone();
+        damaged[(extent.offset + 100_000) as usize] ^= 1;
+        fs::write(checkpoint.get_path(), damaged).unwrap();
+        assert!(matches!(restore(), Err(CheckpointError::File { .. })));
+        assert!(checkpoint.validate(&cluster.app).is_err() && checkpoint.audit().is_err());
+    }
+    fs::write(checkpoint.get_path(), content).unwrap();
+    restore().unwrap();
+    check_large_actors(&cluster.connect("reader"));
 }

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use super::{Delivery, DeliveryKind, ImportBatch, PART_BYTES, Record};
 use crate::format::append_value;
 use crate::format::chunk::MIN_SHARED_BYTES;
+use crate::format::client::{Extent, ImportContent, SharedFile};
 use crate::id::{ActorId, ShardId};
 use crate::placement::ShardMap;
 
@@ -53,6 +54,31 @@ impl ImportRouter {
                     self.add_parked_message(shard, *sender, payload, deliveries);
                 }
             }
+        }
+    }
+
+    /// Like `add_record` for each of `records`, which are those of `extent` with or without their
+    /// states. The primaries then read it themselves.
+    pub fn add_extent(&mut self, file: &SharedFile, extent: Extent, records: &[Record]) {
+        let mut item_counts = BTreeMap::<ShardId, u64>::new();
+        for record in records {
+            let is_parked = matches!(record, Record::Parked { .. });
+            let item_count = if is_parked { 1 } else { record.get_item_count() };
+            for owner in record.iter_owners() {
+                *item_counts.entry(self.shard_map.get_shard(owner)).or_default() += item_count;
+            }
+        }
+        for (shard, item_count) in item_counts {
+            self.encode_last_parked(shard);
+            self.close_batch(shard);
+            let batch = &mut self.open_batches[shard.to_index()];
+            batch.item_count += item_count;
+            self.full_batches.push(ImportBatch {
+                checkpoint_id: self.checkpoint_id,
+                shard,
+                previous_item_count: mem::replace(&mut batch.previous_item_count, batch.item_count),
+                content: ImportContent::Extent(file.clone(), extent),
+            });
         }
     }
 
@@ -126,7 +152,7 @@ impl ImportRouter {
                 checkpoint_id: self.checkpoint_id,
                 shard,
                 previous_item_count: mem::replace(previous_item_count, *item_count),
-                records: mem::take(records).into(),
+                content: ImportContent::Records(mem::take(records).into()),
             });
         }
     }

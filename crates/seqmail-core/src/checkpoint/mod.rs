@@ -6,6 +6,7 @@
 mod audit;
 mod backlog;
 mod conversion;
+mod extent;
 mod file;
 mod import;
 mod migration;
@@ -20,14 +21,17 @@ mod voter_group_change;
 pub use audit::{AuditReport, Auditor, Mismatch};
 pub use backlog::{Backlog, BacklogCounter, Queue};
 pub use conversion::{Conversion, ConversionBuilder};
-pub use file::{CheckpointReader, CheckpointWriter, FileError, Manifest};
+pub use extent::read_extent;
+pub(crate) use extent::{ExtentContent, validate_extent};
+pub(crate) use file::has_checkpoint_id;
+pub use file::{CheckpointReader, CheckpointWriter, Entry, FileError, Manifest};
 pub use import::ImportRouter;
 pub(crate) use migration::StoredKinds;
 pub use queued_messages::QueuedMessageCheck;
 pub use record::{ActorRecord, Delivery, Record, decode_records};
 pub use validation::{Inventory, ValidationError};
 
-pub use crate::format::client::{ImportBatch, RunDescription};
+pub use crate::format::client::{Extent, ExtentSize, ImportBatch, RunDescription, SharedFile};
 pub use crate::format::tag::DeliveryKind;
 
 /// A part of a snapshot, or a batch of an import, ends with the record that reaches this size.

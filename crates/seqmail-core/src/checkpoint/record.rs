@@ -8,7 +8,8 @@ use crate::format::client::NameOwner;
 use crate::format::codec::Reader;
 use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::format::{DecodeError, decode_value};
-use crate::id::{ActorId, CLIENT_GROUP, SequenceNumber};
+use crate::id::{ActorId, CLIENT_GROUP, SequenceNumber, ShardId};
+use crate::placement::ShardMap;
 use crate::turn::{EdgeHistory, StepOrigin, StepProgress, Timer, VoteHistory};
 
 /// Pair tables and delivery tags store 46 bits.
@@ -133,6 +134,15 @@ impl Record {
     /// An item is an actor or a delivery. A shard's image shows how many it has imported.
     pub(crate) fn get_item_count(&self) -> u64 {
         self.get_deliveries().len().max(1) as u64
+    }
+
+    /// Returns the part of the record that `shard` stores, if any.
+    pub(crate) fn select_shard(mut self, shard_map: &ShardMap, shard: ShardId) -> Option<Self> {
+        if let Self::Parked { deliveries, .. } = &mut self {
+            deliveries.retain(|delivery| shard_map.get_shard(delivery.recipient) == shard);
+        }
+        let owner = self.iter_owners().next()?;
+        (shard_map.get_shard(owner) == shard).then_some(self)
     }
 
     /// Returns the record without its first `item_count` items, or `None` if it has no others.

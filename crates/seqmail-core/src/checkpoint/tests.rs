@@ -1,7 +1,10 @@
+use std::io::{Cursor, Seek};
+
 use bytes::Bytes;
 
 use super::DeliveryKind::{Close, First, Next};
 use super::*;
+use crate::format::client::SnapshotContent;
 use crate::format::encode_value;
 use crate::id::{ActorId, ShardId};
 use crate::placement::ShardMap;
@@ -306,4 +309,61 @@ fn resized_graph_is_balanced_and_keeps_its_order() {
             "{sizes:?}"
         );
     }
+}
+
+/// Returns a file with a block, two extents and another block, and its records and extents.
+fn write_file_with_extents() -> (Vec<u8>, Vec<Record>, Vec<Extent>) {
+    let build_actor = |key, state_bytes| {
+        let state = Some(vec![key as u8; state_bytes].into());
+        Record::Actor(ActorRecord { id: ActorId { group: 1, key }, state, ..Default::default() })
+    };
+    let records: Vec<_> = (1..)
+        .zip([5, 1500, 10, 1500, 10, 5])
+        .map(|(key, length)| build_actor(key, length))
+        .collect();
+    let (_, manifest) = CheckpointReader::new(&write_file(&[])[..]).unwrap();
+    let mut writer = CheckpointWriter::new(Cursor::new(Vec::new()), &manifest).unwrap();
+    writer.write_records(&encode_value(&records[0])).unwrap();
+    let reserve_extent = |records: &[Record]| {
+        let mut content = ExtentContent::default();
+        records.iter().for_each(|record| content.add_record(record));
+        (writer.reserve_extent(content.get_size(), 64).unwrap(), content)
+    };
+    let contents: Vec<_> = records[1..5].chunks(2).map(reserve_extent).collect();
+    writer.write_records(&encode_value(&records[5])).unwrap();
+    let mut file = writer.finish().unwrap();
+    for (extent, content) in contents.iter().rev() {
+        file.set_position(extent.offset);
+        content.write(manifest.checkpoint_id, *extent, &mut file).unwrap();
+    }
+    (file.into_inner(), records, contents.into_iter().map(|(extent, _)| extent).collect())
+}
+
+#[test]
+fn file_with_extents_rejects_every_changed_byte_truncation_and_swap() {
+    let (file, records, extents) = write_file_with_extents();
+    assert_eq!(read_file(&file).unwrap(), records);
+    for index in 0..file.len() {
+        let mut damaged = file.clone();
+        damaged[index] ^= 0x10;
+        assert!(read_file(&damaged).is_err() && read_file(&file[..index]).is_err(), "{index}");
+    }
+    let (mut swapped, length) = (file.clone(), extents[0].length as usize);
+    let (first, second) = swapped.split_at_mut(extents[1].offset as usize);
+    first[extents[0].offset as usize..][..length].swap_with_slice(&mut second[..length]);
+    assert!(matches!(read_file(&swapped), Err(FileError::Damaged { .. })));
+}
+
+#[test]
+fn records_of_an_extent_are_read_without_its_large_states() {
+    let (file, _, extents) = write_file_with_extents();
+    let mut input = Cursor::new(file);
+    input.set_position(extents[0].offset);
+    let records = read_extent(1, extents[0], SnapshotContent::Counters, &mut input).unwrap();
+    let get_state_length = |record: &Record| match record {
+        Record::Actor(actor) => actor.state.as_ref().map(Bytes::len),
+        _ => None,
+    };
+    assert_eq!(records.iter().map(get_state_length).collect::<Vec<_>>(), [Some(0), Some(10)]);
+    assert!(input.stream_position().unwrap() - extents[0].offset < 100);
 }

@@ -6,11 +6,12 @@ use std::mem;
 use std::sync::Arc;
 
 use super::SnapshotStep;
+use super::extent_writes::{ExtentWrites, WriteOutcome};
 use super::links::Links;
 use super::routing::{Route, Routing};
 use crate::checkpoint::RunDescription;
 use crate::format::client::{
-    HOLD_TIMEOUT, Request, RequestId, SnapshotContent, SnapshotReply, SnapshotRequest,
+    HOLD_TIMEOUT, Request, RequestId, SharedFile, SnapshotContent, SnapshotReply, SnapshotRequest,
 };
 use crate::id::{ConnectionId, ShardId};
 use crate::placement::Table;
@@ -38,6 +39,10 @@ pub(super) struct Cut {
     description: RunDescription,
     stage_started_at: Instant,
     max_part_bytes: usize,
+    /// Nothing is read until `share_file`.
+    pub is_file_awaited: bool,
+    /// Its shards are in neither `awaited` nor `unread`.
+    pub extent_writes: Option<ExtentWrites>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -83,6 +88,8 @@ impl Cut {
             description: RunDescription::default(),
             stage_started_at: links.now,
             max_part_bytes: 0,
+            is_file_awaited: false,
+            extent_writes: None,
         };
         // An older table may lack the pause or the step limit. A running cluster needs no particular table.
         let is_unlimited = table.run.is_running() && table.limits.value.is_unlimited();
@@ -96,7 +103,19 @@ impl Cut {
     }
 
     pub fn iter_awaited_shards(&self) -> impl Iterator<Item = ShardId> {
-        self.awaited.iter().copied()
+        let writing = self.extent_writes.iter().flat_map(ExtentWrites::iter_shards);
+        self.awaited.iter().copied().chain(writing)
+    }
+
+    /// Asks each primary to write its own parts of `file`.
+    pub fn share_file(&mut self, now: Instant, file: SharedFile) {
+        if self.stage == Stage::Reading && mem::take(&mut self.is_file_awaited) {
+            self.extent_writes = Some(ExtentWrites::start(now, file, self.unread.drain(..)));
+        }
+    }
+
+    pub fn has_failed_write(&self, now: Instant) -> bool {
+        self.extent_writes.as_ref().is_some_and(|writes| writes.has_failed(now))
     }
 
     /// Iterates over the shards that the attempt still depends on, with their connections.
@@ -141,7 +160,15 @@ impl Cut {
             let (description, shard_map) = (self.description.clone(), table.shard_map.clone());
             steps.push_back(SnapshotStep::Started { description, shard_map });
         }
-        if self.stage == Stage::Reading {
+        if let Some(writes) = &mut self.extent_writes {
+            for (shard, request) in writes.take_requests(links.now) {
+                self.send_request(shard, request, links);
+            }
+        }
+        if self.has_failed_write(links.now) {
+            return Err(self.iter_awaited_shards().collect());
+        }
+        if self.stage == Stage::Reading && !self.is_file_awaited {
             let part_count = MAX_BUFFERED_BYTES.checked_div(self.max_part_bytes).unwrap_or(0);
             let part_count = part_count.clamp(MIN_BUFFERED_PARTS, MAX_BUFFERED_PARTS);
             while self.awaited.len() + steps.len() < part_count
@@ -149,7 +176,7 @@ impl Cut {
             {
                 self.request(shard, SnapshotRequest::Read, links);
             }
-            if self.awaited.is_empty() && self.unread.is_empty() {
+            if self.iter_awaited_shards().next().is_none() && self.unread.is_empty() {
                 self.stage = Stage::Complete;
                 steps.push_back(SnapshotStep::Complete);
             }
@@ -164,6 +191,14 @@ impl Cut {
         reply: SnapshotReply,
         steps: &mut VecDeque<SnapshotStep>,
     ) -> bool {
+        if let Some(writes) = self.extent_writes.as_mut().filter(|it| it.has_shard(shard)) {
+            match writes.handle_reply(shard, reply, steps) {
+                WriteOutcome::Handled => {}
+                WriteOutcome::Unwritable => self.unread.push_back(shard),
+                WriteOutcome::Failed => return false,
+            }
+            return true;
+        }
         if !self.awaited.remove(&shard) {
             return false;
         }
@@ -199,11 +234,15 @@ impl Cut {
 
     fn request_all(&mut self, request: SnapshotRequest, links: &mut Links) {
         (0..self.sources.len() as u16)
-            .for_each(|shard| self.request(ShardId(shard), request, links));
+            .for_each(|shard| self.request(ShardId(shard), request.clone(), links));
     }
 
     fn request(&mut self, shard: ShardId, request: SnapshotRequest, links: &mut Links) {
         self.awaited.insert(shard);
+        self.send_request(shard, request, links);
+    }
+
+    fn send_request(&self, shard: ShardId, request: SnapshotRequest, links: &mut Links) {
         let request = Request::Snapshot { snapshot_id: self.snapshot_id, shard, request };
         links.send(self.sources[shard.to_index()].0, &request);
     }

@@ -51,6 +51,10 @@ impl Imports {
         });
     }
 
+    pub fn count_batches(&self, operation_id: OperationId) -> usize {
+        self.remaining_counts.get(&operation_id).copied().unwrap_or(0)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.remaining_counts.is_empty()
     }
@@ -98,6 +102,15 @@ impl Imports {
             self.queues.remove(&shard);
         }
         *self.remaining_counts.get_mut(&operation_id).expect("cancel removes all batches") -= 1;
+    }
+
+    pub fn handle_unreadable(&mut self, request_id: RequestId, events: &mut VecDeque<Event>) {
+        if let Some((_, queue)) = self.end_transmission(request_id) {
+            // No later batch can follow the missing one.
+            queue.retry_time = Instant::NEVER;
+            let operation_id = queue.batches[0].0;
+            events.push_back(Event::Completed { operation_id, result: Ok(Reply::Unreadable) });
+        }
     }
 
     pub fn handle_not_primary(&mut self, request_id: RequestId, now: Instant) {

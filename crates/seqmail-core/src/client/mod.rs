@@ -8,6 +8,7 @@ mod administration;
 mod creation;
 mod cut;
 mod error;
+mod extent_writes;
 mod imports;
 mod links;
 mod node_calls;
@@ -273,6 +274,11 @@ impl ClientCore {
         self.links.get_creation_conflict()
     }
 
+    /// Returns how many batches of an import have not committed.
+    pub fn count_import_batches(&self, operation_id: OperationId) -> usize {
+        self.imports.count_batches(operation_id)
+    }
+
     /// Returns the shards that a read, a resume, a snapshot or an import is waiting for.
     pub fn get_pending_shards(&self, operation_id: OperationId) -> Vec<ShardId> {
         let mut shards = self.reads.get_pending_shards(operation_id);
@@ -451,6 +457,9 @@ impl ClientCore {
             }
             Response::Receiving => {}
             Response::Clock(clock) => self.administrations.record_clock(connection, clock),
+            Response::Unreadable { request_id } => {
+                self.imports.handle_unreadable(request_id, events);
+            }
             Response::Imported { request_id } => self.imports.handle_imported(request_id),
             Response::Snapshot { snapshot_id, shard, reply } => {
                 for snapshot in self.snapshots.values_mut() {

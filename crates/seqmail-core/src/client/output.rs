@@ -59,6 +59,8 @@ pub enum Reply {
     Values(Vec<Option<Bytes>>),
     Status(Box<NodeStatus>),
     Query(Bytes),
+    /// A primary cannot read an extent. Cancel every import, and repeat the restore with the records.
+    Unreadable,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

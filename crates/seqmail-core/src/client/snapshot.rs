@@ -13,7 +13,9 @@ use super::pause_renewal::PauseRenewal;
 use super::routing::Routing;
 use super::{ClientCore, OperationId};
 use crate::checkpoint::RunDescription;
-use crate::format::client::{Administration, RequestId, SnapshotContent, SnapshotReply};
+use crate::format::client::{
+    Administration, Extent, ExtentSize, RequestId, SharedFile, SnapshotContent, SnapshotReply,
+};
 use crate::id::{ConnectionId, ShardId};
 use crate::placement::{RunPhase, RunState, ShardMap};
 use crate::time::Instant;
@@ -37,6 +39,10 @@ pub enum SnapshotStep {
     Started { description: RunDescription, shard_map: ShardMap },
     /// Whole, encoded `Record`s.
     Records(Bytes),
+    /// Reserve an extent at the end of the file, and call [`ClientCore::write_extent`].
+    Prepared { shard: ShardId, size: ExtentSize },
+    /// The extent is durable, and ends with `checksum`.
+    Written { extent: Extent, checksum: u64 },
     /// All records of the cut have been returned.
     Complete,
     /// The cluster has not run since the cut, and will not.
@@ -59,6 +65,8 @@ pub(super) struct Snapshot {
     initial_run: Option<RunState>,
     run_change: Option<Change>,
     renewal: Option<PauseRenewal>,
+    /// The primaries of the next cut are asked to write their own parts.
+    should_share_file: bool,
 }
 
 impl ClientCore {
@@ -78,9 +86,52 @@ impl ClientCore {
             initial_run: None,
             run_change: None,
             renewal: None,
+            should_share_file: false,
         };
         self.snapshots.insert(operation_id, snapshot);
         operation_id
+    }
+
+    /// Like [`ClientCore::start_snapshot`], but nodes that can write the caller's file do so. Call
+    /// [`ClientCore::share_snapshot_file`] after each `Started`.
+    pub fn start_snapshot_to_file(&mut self, kind: SnapshotKind) -> OperationId {
+        let operation_id = self.start_snapshot(kind);
+        self.snapshots.entry(operation_id).and_modify(|it| it.should_share_file = true);
+        operation_id
+    }
+
+    /// `file` must be a new one for each cut, because a node of an earlier cut may still write to
+    /// its own. Its manifest must be visible to other hosts.
+    pub fn share_snapshot_file(&mut self, operation_id: OperationId, file: SharedFile) {
+        let now = self.links.now;
+        if let Some(cut) = self.find_started_cut(operation_id) {
+            cut.share_file(now, file);
+        }
+    }
+
+    /// Answers [`SnapshotStep::Prepared`].
+    pub fn write_extent(&mut self, operation_id: OperationId, shard: ShardId, extent: Extent) {
+        let cut = self.find_started_cut(operation_id);
+        if let Some(writes) = cut.and_then(|cut| cut.extent_writes.as_mut()) {
+            writes.write_extent(shard, extent);
+        }
+    }
+
+    /// Takes a new cut, all of which comes as [`SnapshotStep::Records`].
+    pub fn restart_snapshot_without_file(&mut self, operation_id: OperationId) {
+        if let Some(snapshot) = self.snapshots.get_mut(&operation_id) {
+            snapshot.should_share_file = false;
+            snapshot.discard_cut(&mut self.links);
+            self.needs_flush = true;
+        }
+    }
+
+    /// Returns the cut unless the caller has yet to take its `Started`, and so means an earlier one.
+    fn find_started_cut(&mut self, operation_id: OperationId) -> Option<&mut Cut> {
+        self.needs_flush = true;
+        let snapshot = self.snapshots.get_mut(&operation_id)?;
+        let is_newer = matches!(snapshot.steps.front(), Some(SnapshotStep::Started { .. }));
+        snapshot.cut.as_mut().filter(|_| !is_newer)
     }
 
     /// Returns the next step. Only a few are read ahead.
@@ -127,7 +178,7 @@ impl Snapshot {
         }
         if self.cut.is_none() && links.now >= self.retry_time {
             match Cut::start(table, content, links, routing) {
-                Ok(cut) => self.cut = Some(cut),
+                Ok(cut) => self.cut.insert(cut).is_file_awaited = self.should_share_file,
                 Err(shards) => self.failed_shards = shards,
             }
         }
@@ -170,6 +221,7 @@ impl Snapshot {
     }
 
     fn fail_attempt(&mut self, shards: Vec<ShardId>, links: &mut Links) {
+        self.should_share_file &= !self.cut.iter().any(|cut| cut.has_failed_write(links.now));
         self.discard_cut(links);
         self.failed_shards = shards;
         self.retry_time = links.now + self.retry_delay;

@@ -83,6 +83,8 @@ pub(crate) struct Controller {
     /// Each node extends the wait of a cold start once, however often it restarts.
     join_requesters: BTreeSet<NodeId>,
     last_new_join_at: Instant,
+    /// How long this node took to replay its journal.
+    pub recovery_duration: Duration,
     last_membership_change_at: Instant,
     last_change_at: Instant,
     is_plan_due: bool,
@@ -399,7 +401,8 @@ impl Controller {
         let relay_timeout =
             config.timeouts.failure * NON_PARTNER_TIMEOUT_FACTOR * has_relays.into();
         if is_cold_start(table, &reports, config, links)
-            && now - self.last_new_join_at < config.timeouts.cold_start + relay_timeout
+            && now - self.last_new_join_at
+                < config.timeouts.cold_start + relay_timeout + self.recovery_duration
         {
             return;
         }

@@ -95,7 +95,8 @@ pub enum Request {
     DiscardSnapshot {
         snapshot_id: RequestId,
     },
-    /// Answered by `Response::Imported` once the batch has committed, or by `NotPrimary`.
+    /// Answered by `Response::Imported` once the batch has committed, by `NotPrimary`,
+    /// or by `Unreadable`.
     Import {
         request_id: RequestId,
         batch: ImportBatch,
@@ -104,7 +105,7 @@ pub enum Request {
     Receiving,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SnapshotRequest {
     /// Copies the shard, and withholds all of its later output.
     Take { content: SnapshotContent, min_table_version: u64 },
@@ -112,6 +113,35 @@ pub enum SnapshotRequest {
     Confirm,
     /// Removes the next part of the copy.
     Read,
+    /// Like `Read`, but a large part stays on the node until `Write`. Answered by `Part`,
+    /// `Prepared` or `Unwritable`.
+    Prepare(SharedFile),
+    /// Writes the prepared part durably. Answered by `Written` or `Unwritable`.
+    Write(Extent),
+}
+
+/// A checkpoint file that nodes may see too. A node uses it only if its manifest has this id.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SharedFile {
+    /// Absolute.
+    pub path: Bytes,
+    pub checkpoint_id: u64,
+}
+
+/// A range of a checkpoint file that one node has written, and that can be read by itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub offset: u64,
+    /// With its checksums and padding.
+    pub length: u32,
+    pub size: ExtentSize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExtentSize {
+    /// Without the large states.
+    pub record_bytes: u32,
+    pub state_bytes: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -132,9 +162,20 @@ pub enum SnapshotReply {
     /// The copy is committed, and no primary released later output before the `Confirm`.
     Confirmed,
     /// Whole `Record`s.
-    Part { records: Bytes, is_last: bool },
+    Part {
+        records: Bytes,
+        is_last: bool,
+    },
     /// The whole cut must be taken again.
     Failed,
+    Prepared(ExtentSize),
+    /// `checksum` is the extent's last field.
+    Written {
+        checksum: u64,
+        is_last: bool,
+    },
+    /// The node cannot write the file. After `Prepare`, `Read` still returns that part.
+    Unwritable,
 }
 
 /// The application and the settings of the node that had shard 0.
@@ -158,7 +199,15 @@ pub struct ImportBatch {
     pub shard: ShardId,
     /// The number of the shard's items before this batch.
     pub previous_item_count: u64,
-    pub records: Bytes,
+    pub content: ImportContent,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ImportContent {
+    /// Whole `Record`s.
+    Records(Bytes),
+    /// The primary reads it, and takes its shard's items.
+    Extent(SharedFile, Extent),
 }
 
 /// Identifies the `OpenSession` that opened a session.
@@ -319,5 +368,9 @@ pub enum Response {
     /// The session has received messages from a history that the cluster does not continue.
     SessionDiverged {
         attempt: u64,
+    },
+    /// The node cannot read the extent of an `Import`.
+    Unreadable {
+        request_id: RequestId,
     },
 }

@@ -20,9 +20,10 @@ use super::speed::SpeedMessage;
 use super::tag::{DeliveryKind, DeliveryTag, TagCodec};
 use super::waits::{FullQueue, Probe, Wait, WaitMessage};
 use super::{WIRE_VERSION, data, decode_value, encode_value};
-use crate::checkpoint::{ImportBatch, RunDescription};
+use crate::checkpoint::{Extent, ExtentSize, ImportBatch, RunDescription, SharedFile};
 use crate::consensus::format as raft;
 use crate::consensus::membership::{Membership, MembershipChange};
+use crate::format::client::ImportContent;
 use crate::id::{
     ActorId, CreationId, Epoch, Incarnation, NodeId, Position, SequenceNumber, ShardId,
 };
@@ -48,6 +49,7 @@ const FRAGMENT_ID: FragmentId = FragmentId { transfer: 8, index: 9 };
 const END: Position = Position { epoch: Epoch(0x18), index: 0x19 };
 const LOST_RECORDS: LostRecords = LostRecords { shard: SHARD, end: END, is_committed: true };
 const CLOCK: NodeClock = NodeClock { incarnation: INCARNATION, microseconds: 4 };
+const EXTENT_SIZE: ExtentSize = ExtentSize { record_bytes: 2, state_bytes: 3 };
 const BODY: Bytes = Bytes::from_static(b"\xaa\xbb");
 const DURATION: Duration = Duration::new(0x1a, 0x1b);
 
@@ -340,7 +342,11 @@ impl Listing {
             min_machine_count: 0,
             sequence: 2,
         };
-        let batch = ImportBatch { checkpoint_id: 2, shard, previous_item_count: 3, records: BODY };
+        let file = SharedFile { path: BODY, checkpoint_id: 2 };
+        let extent = Extent { offset: 4, length: 5, size: EXTENT_SIZE };
+        let content = ImportContent::Records(BODY);
+        self.add_enum(&[content.clone(), ImportContent::Extent(file.clone(), extent)]);
+        let batch = ImportBatch { checkpoint_id: 2, shard, previous_item_count: 3, content };
         self.add_enum(&[
             Request::GetTable { known_version: u64::MAX },
             Request::Create(build_table().into()),
@@ -395,6 +401,8 @@ impl Listing {
             SnapshotRequest::Take { content: SnapshotContent::Counters, min_table_version: 2 },
             SnapshotRequest::Confirm,
             SnapshotRequest::Read,
+            SnapshotRequest::Prepare(file),
+            SnapshotRequest::Write(extent),
         ]);
         self.add_enum(&[SnapshotContent::Everything, SnapshotContent::Counters]);
     }
@@ -421,6 +429,7 @@ impl Listing {
             Response::Receiving,
             Response::Clock(CLOCK),
             Response::SessionDiverged { attempt },
+            Response::Unreadable { request_id },
         ]);
         let description = RunDescription {
             application_name: "a".into(),
@@ -437,6 +446,9 @@ impl Listing {
             SnapshotReply::Confirmed,
             SnapshotReply::Part { records: BODY, is_last: true },
             SnapshotReply::Failed,
+            SnapshotReply::Prepared(EXTENT_SIZE),
+            SnapshotReply::Written { checksum: 4, is_last: true },
+            SnapshotReply::Unwritable,
         ]);
         self.add_enum(&[
             SendError::OutboxFull,

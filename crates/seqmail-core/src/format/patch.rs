@@ -66,9 +66,8 @@ pub fn apply_patches(state: &mut Vec<u8>, reader: &mut Reader<'_>) -> Result<(),
             None => {
                 state.truncate(offset);
                 if length > state.capacity() {
-                    // Only a state that has grown is likely to grow again.
-                    let spare_bytes = if state.capacity() == 0 { 0 } else { length / 16 };
-                    state.reserve_exact(length + spare_bytes - offset);
+                    // Three replicas hold the spare capacity.
+                    state.reserve_exact(length + length / 64 - offset);
                 }
                 state.extend_from_slice(bytes);
             }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::actor_copy::CopyHandle;
 use super::{ActorImage, EdgeChange, SavedState, ShardImage, ShardLog};
-use crate::checkpoint::{ActorRecord, Delivery, DeliveryKind, PART_BYTES, Record};
+use crate::checkpoint::{ActorRecord, Delivery, DeliveryKind, ExtentContent, PART_BYTES, Record};
 use crate::format::chunk::{ChunkView, ChunkWriter};
 use crate::format::client::SnapshotContent;
 use crate::format::message::Message;
@@ -57,17 +57,34 @@ impl ShardSnapshot {
     pub fn take_part(&mut self) -> Bytes {
         let mut part = Vec::new();
         while part.len() < PART_BYTES {
-            if let Some(record) = self.records.pop_front() {
-                append_value(&mut part, &record);
-            } else if !self.is_copying()
-                && let Some((is_outbox, chunk)) = self.chunks.pop_front()
-            {
-                self.decode_chunk(is_outbox, &chunk);
-            } else {
-                break;
-            }
+            let Some(record) = self.pop_record() else { break };
+            append_value(&mut part, &record);
         }
         part.into()
+    }
+
+    /// Removes about `max_bytes` of records. It copies no large state, and at most a part of the rest.
+    pub fn take_extent(&mut self, max_bytes: usize) -> (ExtentContent, Vec<Record>) {
+        let (mut content, mut records) = (ExtentContent::default(), Vec::new());
+        while content.get_total_bytes() < max_bytes && content.get_record_bytes() < PART_BYTES {
+            let Some(record) = self.pop_record() else { break };
+            content.add_record(&record);
+            records.push(record);
+        }
+        (content, records)
+    }
+
+    /// Undoes the last `take_extent`.
+    pub fn return_records(&mut self, records: Vec<Record>) {
+        records.into_iter().rev().for_each(|record| self.records.push_front(record));
+    }
+
+    fn pop_record(&mut self) -> Option<Record> {
+        while self.records.is_empty() && !self.is_copying() {
+            let (is_outbox, chunk) = self.chunks.pop_front()?;
+            self.decode_chunk(is_outbox, &chunk);
+        }
+        self.records.pop_front()
     }
 
     fn decode_chunk(&mut self, is_outbox: bool, chunk: &Bytes) {

@@ -6,8 +6,9 @@
 use std::collections::VecDeque;
 
 use super::Node;
-use crate::checkpoint::{ImportBatch, decode_records};
-use crate::format::client::{RequestId, Response};
+use super::file_jobs::FileTask;
+use crate::checkpoint::{ImportBatch, Record, decode_records};
+use crate::format::client::{ImportContent, RequestId, Response};
 use crate::format::{DecodeError, encode_value};
 use crate::id::{ConnectionId, Epoch, RecordIndex};
 use crate::placement::RunPhase;
@@ -26,6 +27,43 @@ impl Node {
         connection: ConnectionId,
         request_id: RequestId,
         batch: &ImportBatch,
+    ) -> Result<(), DecodeError> {
+        match (&batch.content, &self.tables.table) {
+            (ImportContent::Records(records), _) => {
+                let records = decode_records(records).collect::<Result<_, _>>()?;
+                self.import_records(connection, request_id, batch, records)?;
+            }
+            (ImportContent::Extent(file, extent), Some(table)) => {
+                let (batch, shard_map) = (batch.clone(), table.shard_map.clone());
+                let task = FileTask::Import { request_id, batch, extent: *extent, shard_map };
+                self.start_file_job(connection, file.clone(), task);
+            }
+            (_, None) => self.respond(connection, &Response::NotPrimary { request_id }),
+        }
+        Ok(())
+    }
+
+    /// `records` is `None` if the extent could not be read.
+    pub(super) fn finish_extent_import(
+        &mut self,
+        connection: ConnectionId,
+        request_id: RequestId,
+        batch: &ImportBatch,
+        records: Option<Vec<Record>>,
+    ) {
+        match records.map(|records| self.import_records(connection, request_id, batch, records)) {
+            Some(Ok(())) => {}
+            Some(Err(error)) => self.reject_connection(connection, error),
+            None => self.respond(connection, &Response::Unreadable { request_id }),
+        }
+    }
+
+    fn import_records(
+        &mut self,
+        connection: ConnectionId,
+        request_id: RequestId,
+        batch: &ImportBatch,
+        batch_records: Vec<Record>,
     ) -> Result<(), DecodeError> {
         let phase = RunPhase::Restoring { checkpoint_id: batch.checkpoint_id };
         let table = self.tables.table.as_ref().filter(|table| table.run.phase == phase);
@@ -47,8 +85,7 @@ impl Node {
             return Err(DecodeError("an import batch follows items that the shard lacks"));
         }
         let (mut item_count, mut records) = (batch.previous_item_count, Vec::new());
-        for record in decode_records(&batch.records) {
-            let record = record?;
+        for record in batch_records {
             if record.iter_owners().any(|owner| table.shard_map.get_shard(owner) != batch.shard) {
                 return Err(DecodeError("an import batch has a record of another shard"));
             }

@@ -11,6 +11,7 @@ mod creation;
 mod delays;
 mod dispatch;
 pub(crate) mod divergence;
+mod file_jobs;
 mod flush;
 mod imports;
 mod lendable;
@@ -42,6 +43,7 @@ pub use crate::storage::RecoveryError;
 
 use self::clocks::PeerClocks;
 use self::crashes::Crashes;
+pub use self::file_jobs::{FileJob, FinishedFileJob};
 use self::imports::ShardImport;
 use self::load::LoadMeter;
 use self::loan::DeferredAck;
@@ -81,6 +83,8 @@ pub enum Output {
     Network(NetworkCommand),
     /// Write and fsync, then call [`Node::handle_journal_synced`]. After an error, stop the node.
     Write(JournalWrite),
+    /// Run it on another thread, then call [`Node::handle_finished_file_job`].
+    File(Box<FileJob>),
     /// Answer with [`Node::answer_query`].
     Query {
         connection: ConnectionId,
@@ -252,6 +256,12 @@ impl Node {
         self.now = self.now.max(now.monotonic);
         self.wall_time = now.wall;
         self.detect_clock_step(now);
+    }
+
+    /// Reports how long [`Node::recover`] took. After a restart of all nodes, the controller waits
+    /// that much longer for the others, whose journals have similar sizes.
+    pub fn set_recovery_duration(&mut self, duration: Duration) {
+        self.controller.recovery_duration = duration;
     }
 
     /// Registers an inbound connection.

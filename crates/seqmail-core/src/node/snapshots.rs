@@ -4,8 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Node;
+use super::file_jobs::FileTask;
 use super::shards::{LocalShard, Shards};
-use crate::checkpoint::RunDescription;
+use crate::checkpoint::{
+    Extent, ExtentContent, PART_BYTES, Record, RunDescription, SharedFile, validate_extent,
+};
 use crate::format::client::{
     HOLD_TIMEOUT, RequestId, Response, SnapshotContent, SnapshotReply, SnapshotRequest,
 };
@@ -19,17 +22,33 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
 const ACTOR_RECORD_BYTES: usize = 2 << 10;
 /// The most actors that one request or one tick copies.
 const MAX_PASS_ACTOR_COUNT: usize = 8192;
+/// An extent ends with the record that reaches this many times `part_bytes`.
+const EXTENT_PART_COUNT: usize = 16;
+/// A smaller fraction of `part_bytes` is not worth a write of its own, and goes to the client.
+const MIN_EXTENT_DIVISOR: usize = 8;
+
+pub(super) type SnapshotKey = (RequestId, ShardId);
 
 /// The unread snapshots of one connection. Once their actors are copied, they outlive a move of their shard.
 #[derive(Default)]
 pub(super) struct ClientSnapshots {
     pub last_request_at: Instant,
-    snapshots: BTreeMap<(RequestId, ShardId), PrimarySnapshot>,
+    snapshots: BTreeMap<SnapshotKey, PrimarySnapshot>,
 }
 
 struct PrimarySnapshot {
     primary_epoch: Epoch,
     content: ShardSnapshot,
+    prepared_extent: Option<PreparedExtent>,
+    /// The node has opened the client's file once.
+    is_file_probed: bool,
+}
+
+struct PreparedExtent {
+    file: SharedFile,
+    content: ExtentContent,
+    /// They return to the snapshot if the node cannot open the file.
+    records: Vec<Record>,
 }
 
 impl PrimarySnapshot {
@@ -59,6 +78,7 @@ impl Node {
         shard: ShardId,
         request: SnapshotRequest,
     ) {
+        let key = (snapshot_id, shard);
         let reply = match request {
             // The client learns of a conflict only from the table.
             SnapshotRequest::Take { min_table_version, .. }
@@ -77,10 +97,43 @@ impl Node {
                 }
                 None
             }
-            SnapshotRequest::Read => self.read_snapshot(connection, (snapshot_id, shard)),
+            SnapshotRequest::Read => self.read_snapshot(connection, key),
+            SnapshotRequest::Prepare(file) => return self.prepare_extent(connection, key, file),
+            SnapshotRequest::Write(extent) => return self.write_extent(connection, key, extent),
         };
-        let reply = reply.unwrap_or(SnapshotReply::Failed);
-        self.respond(connection, &Response::Snapshot { snapshot_id, shard, reply });
+        self.send_snapshot_reply(connection, key, reply);
+    }
+
+    pub(super) fn finish_probe(
+        &mut self,
+        connection: ConnectionId,
+        key: SnapshotKey,
+        is_writable: bool,
+    ) {
+        let reply = self.find_snapshot(connection, key).and_then(|snapshot| {
+            snapshot.is_file_probed = is_writable;
+            if is_writable {
+                let size = snapshot.prepared_extent.as_ref()?.content.get_size();
+                return Some(SnapshotReply::Prepared(size));
+            }
+            snapshot.content.return_records(snapshot.prepared_extent.take()?.records);
+            Some(SnapshotReply::Unwritable)
+        });
+        self.send_snapshot_reply(connection, key, reply);
+    }
+
+    /// `checksum` is `None` if the write has failed.
+    pub(super) fn finish_write(
+        &mut self,
+        connection: ConnectionId,
+        key: SnapshotKey,
+        checksum: Option<u64>,
+    ) {
+        let reply = self.remove_snapshot_if_empty(connection, key).map(|is_last| match checksum {
+            Some(checksum) => SnapshotReply::Written { checksum, is_last },
+            None => SnapshotReply::Unwritable,
+        });
+        self.send_snapshot_reply(connection, key, reply);
     }
 
     /// Frees the selected snapshots, and releases the output that they withhold.
@@ -126,7 +179,15 @@ impl Node {
         client.last_request_at = now;
         let (primary_epoch, mut content) = (host.primary_epoch, ShardSnapshot::start(log, content));
         let byte_count = content.copy_actors(MAX_PASS_ACTOR_COUNT, log) * ACTOR_RECORD_BYTES;
-        client.snapshots.insert((snapshot_id, shard), PrimarySnapshot { primary_epoch, content });
+        client.snapshots.insert(
+            (snapshot_id, shard),
+            PrimarySnapshot {
+                primary_epoch,
+                content,
+                prepared_extent: None,
+                is_file_probed: false,
+            },
+        );
         self.count_copied_bytes(connection, byte_count);
         let description = (shard == ShardId(0)).then(|| Box::new(self.description.clone()));
         let (table_version, voter_groups) =
@@ -137,17 +198,86 @@ impl Node {
     fn read_snapshot(
         &mut self,
         connection: ConnectionId,
-        key: (RequestId, ShardId),
+        key: SnapshotKey,
     ) -> Option<SnapshotReply> {
-        let snapshots = &mut self.snapshots.get_mut(&connection)?.snapshots;
-        let snapshot = snapshots.get_mut(&key)?;
+        let records = self.fill_snapshot(connection, key)?.content.take_part();
+        let is_last = self.remove_snapshot_if_empty(connection, key)?;
+        Some(SnapshotReply::Part { records, is_last })
+    }
+
+    fn prepare_extent(&mut self, connection: ConnectionId, key: SnapshotKey, file: SharedFile) {
+        let part_bytes = self.config.limits.part_bytes.min(PART_BYTES);
+        let Some(snapshot) = self.fill_snapshot(connection, key) else {
+            return self.send_snapshot_reply(connection, key, None);
+        };
+        let (content, records) = snapshot.content.take_extent(EXTENT_PART_COUNT * part_bytes);
+        if content.get_total_bytes() <= part_bytes / MIN_EXTENT_DIVISOR {
+            snapshot.content.return_records(records);
+            let reply = self.read_snapshot(connection, key);
+            return self.send_snapshot_reply(connection, key, reply);
+        }
+        snapshot.prepared_extent = Some(PreparedExtent { file: file.clone(), content, records });
+        match snapshot.is_file_probed {
+            true => self.finish_probe(connection, key, true),
+            false => self.start_file_job(connection, file, FileTask::Probe(key)),
+        }
+    }
+
+    fn write_extent(&mut self, connection: ConnectionId, key: SnapshotKey, extent: Extent) {
+        let snapshot = self.find_snapshot(connection, key);
+        match snapshot.and_then(|snapshot| snapshot.prepared_extent.take()) {
+            Some(PreparedExtent { file, content, .. })
+                if content.get_size() == extent.size && validate_extent(extent).is_ok() =>
+            {
+                self.start_file_job(connection, file, FileTask::Write(key, extent, content));
+            }
+            _ => self.send_snapshot_reply(connection, key, None),
+        }
+    }
+
+    fn find_snapshot(
+        &mut self,
+        connection: ConnectionId,
+        key: SnapshotKey,
+    ) -> Option<&mut PrimarySnapshot> {
+        self.snapshots.get_mut(&connection)?.snapshots.get_mut(&key)
+    }
+
+    /// Copies more actors if the snapshot has none. Returns `None` if it cannot be read now.
+    fn fill_snapshot(
+        &mut self,
+        connection: ConnectionId,
+        key: SnapshotKey,
+    ) -> Option<&mut PrimarySnapshot> {
+        let snapshot = self.snapshots.get_mut(&connection)?.snapshots.get_mut(&key)?;
         if snapshot.content.is_copying() && !snapshot.content.has_record() {
             snapshot.copy_actors(key.1, MAX_PASS_ACTOR_COUNT, &mut self.shards)?;
         }
-        let (records, is_last) = (snapshot.content.take_part(), snapshot.content.is_empty());
-        if is_last {
+        snapshot.prepared_extent.is_none().then_some(snapshot)
+    }
+
+    /// Returns whether it was empty, or `None` if there is no such snapshot.
+    fn remove_snapshot_if_empty(
+        &mut self,
+        connection: ConnectionId,
+        key: SnapshotKey,
+    ) -> Option<bool> {
+        let snapshots = &mut self.snapshots.get_mut(&connection)?.snapshots;
+        let is_empty = snapshots.get(&key)?.content.is_empty();
+        if is_empty {
             snapshots.remove(&key);
         }
-        Some(SnapshotReply::Part { records, is_last })
+        Some(is_empty)
+    }
+
+    /// `None` makes the client take the whole cut again.
+    fn send_snapshot_reply(
+        &mut self,
+        connection: ConnectionId,
+        (snapshot_id, shard): SnapshotKey,
+        reply: Option<SnapshotReply>,
+    ) {
+        let reply = reply.unwrap_or(SnapshotReply::Failed);
+        self.respond(connection, &Response::Snapshot { snapshot_id, shard, reply });
     }
 }

@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 
 use seqmail_core::checkpoint::{
-    ActorRecord, Auditor, CheckpointReader, Inventory, Manifest, Record,
+    ActorRecord, Auditor, CheckpointReader, Entry, Extent, FileError, Inventory, Manifest, Record,
 };
+use seqmail_core::format::client::SnapshotContent;
 use seqmail_core::id::{ActorId, CLIENT_GROUP};
 
 use super::{Violation, ensure, violation};
+use crate::shared_file::FileHandle;
 use crate::workload::Workload;
 use crate::workload::pacing::remove_relative_due;
 
@@ -16,18 +18,23 @@ pub(crate) struct Checkpoint {
     pub manifest: Manifest,
     pub records: Vec<Record>,
     pub inventory: Inventory,
+    pub file: FileHandle,
+    /// Each with its number of records, by the index of its first. Empty once `records` have changed.
+    pub extents: BTreeMap<usize, (Extent, usize)>,
 }
 
 impl Checkpoint {
     /// Checks that the file passes its audit, and that each state is one that a read could have
     /// returned. When the cut was requested, each actor had `min_turn_counts` confirmed turns.
     pub fn read_and_check(
-        file: &[u8],
+        file: FileHandle,
         min_turn_counts: &BTreeMap<ActorId, usize>,
         workload: &mut Workload,
     ) -> Result<Self, Violation> {
         let describe = |error: &dyn std::error::Error| violation!(Checkpoint, "{error}");
-        let (reader, manifest) = CheckpointReader::new(file).map_err(|error| describe(&error))?;
+        let content = file.get_content();
+        let (reader, manifest) =
+            CheckpointReader::new(&content[..]).map_err(|error| describe(&error))?;
         let records: Vec<_> = reader.collect::<Result<_, _>>().map_err(|error| describe(&error))?;
         let (mut auditor, mut inventory) = (Auditor::default(), Inventory::default());
         for record in &records {
@@ -36,7 +43,8 @@ impl Checkpoint {
         }
         let mismatches = auditor.finish().mismatches;
         ensure!(mismatches.is_empty(), Checkpoint, "the audit found {mismatches:?}");
-        let checkpoint = Self { manifest, records, inventory };
+        let extents = index_extents(&content).map_err(|error| describe(&error))?;
+        let checkpoint = Self { manifest, records, inventory, file, extents };
         let actors = checkpoint.index_actors();
         for actor in workload.actors.clone().into_iter().filter(|id| id.group != CLIENT_GROUP) {
             let bytes = actors.get(&actor).and_then(|record| record.state.as_deref());
@@ -74,4 +82,18 @@ impl Checkpoint {
         });
         actors.collect()
     }
+}
+
+fn index_extents(content: &[u8]) -> Result<BTreeMap<usize, (Extent, usize)>, FileError> {
+    let (mut reader, _) = CheckpointReader::new(std::io::Cursor::new(content))?;
+    let (mut extents, mut index) = (BTreeMap::new(), 0);
+    while let Some(entry) = reader.skip_to_entry()? {
+        let mut record_count = 1;
+        if let Entry::Extent(extent) = entry {
+            record_count = reader.read_extent(extent, SnapshotContent::Counters)?.len();
+            extents.insert(index, (extent, record_count));
+        }
+        index += record_count;
+    }
+    Ok(extents)
 }

@@ -55,6 +55,7 @@ impl World {
         }
         self.commands = previous.commands;
         self.next_inspection_time = previous.next_inspection_time;
+        environment.shared_file = checkpoint.file.clone();
         let goal = Goal::Restore { checkpoint: checkpoint.into(), turn_count };
         self.checkpoints.insert(CheckpointProcess::new(goal, environment)).checkpoint_count =
             checkpoint_count;
@@ -78,7 +79,8 @@ impl World {
 
     /// Converts the checkpoint for the current voter groups, as `restore` does. A refusal changes nothing.
     pub(crate) fn convert_checkpoint(&mut self) -> Result<(), ValidationError> {
-        let Checkpoint { manifest, records, .. } = get_restored_checkpoint(&mut self.checkpoints);
+        let Checkpoint { manifest, records, extents, .. } =
+            get_restored_checkpoint(&mut self.checkpoints);
         let mut builder = ConversionBuilder::new(&self.environment.application, manifest);
         records.iter().for_each(|record| builder.add_record(record));
         let conversion = builder.finish();
@@ -86,6 +88,7 @@ impl World {
             records.iter().for_each(|record| check.add_record(record));
             check.finish()?;
         }
+        extents.clear();
         records.iter_mut().for_each(|record| conversion.convert_record(record));
         manifest.description.voter_groups = conversion.voter_groups;
         Ok(())

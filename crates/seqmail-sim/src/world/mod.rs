@@ -46,6 +46,7 @@ use crate::node_process::NodeProcess;
 use crate::payload::MessageId;
 use crate::random::{Rng, millis};
 use crate::scheduler::{Event, Scheduler};
+use crate::shared_file::FileHandle;
 use crate::workload::reduction::REDUCER_GROUP;
 use crate::workload::steps::STEP_GROUP;
 use crate::workload::{GRAPH_GROUP, HASH_GROUP, Reaction, SharedWorkload};
@@ -89,6 +90,8 @@ pub(crate) struct Environment {
     /// The machine index of each node.
     pub node_machines: Vec<usize>,
     pub creation_record: CreationRecord,
+    /// The checkpoint that is being written or restored.
+    pub shared_file: FileHandle,
     tables: TableChecker,
 }
 
@@ -119,6 +122,7 @@ impl World {
             workload,
             seed_addresses: Vec::new(),
             node_machines: Vec::new(),
+            shared_file: FileHandle::default(),
             creation_record: CreationRecord::default(),
             tables: TableChecker::default(),
             config: config.clone(),

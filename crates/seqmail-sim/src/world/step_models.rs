@@ -62,7 +62,7 @@ impl World {
                 Some(SnapshotStep::Started { .. }) => counter = BacklogCounter::new(&application),
                 Some(SnapshotStep::Records(records)) => decode_records(&records)
                     .for_each(|record| counter.add_record(&record.expect("a node has encoded it"))),
-                Some(SnapshotStep::Complete | SnapshotStep::Stopped) => break,
+                Some(_) => break,
                 None => {
                     ensure!(self.get_time() < deadline, Liveness, "no cut has completed");
                     self.run_for(millis(5))?;

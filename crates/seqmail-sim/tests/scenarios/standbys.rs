@@ -2,7 +2,7 @@
 
 use seqmail_core::format::peer::{PeerMessage, ReplicationMessage};
 use seqmail_core::id::ShardId;
-use seqmail_sim::{CapturedMessage, Reaction, assert_scenario};
+use seqmail_sim::{CapturedMessage, Fault, Reaction, WorldConfig, assert_scenario};
 
 use super::support::*;
 
@@ -53,6 +53,25 @@ fn standby_keeps_up_with_ten_times_the_repair_rate() {
             let lag = world.get_shard_status(world.get_primary(actor), shard).unwrap().standby_lag;
             assert!(lag < seconds(2), "{index}: {lag:?}");
         }
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn node_with_a_slower_replay_keeps_its_shards_after_a_power_loss() {
+    let build_config =
+        |seed| WorldConfig { reported_recovery_duration: seconds(10), ..build_five_machines(seed) };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let actor = world.add_actor(ShardId(0));
+        let primary = world.get_primary(actor);
+        world.inject_all((0..5).map(Fault::PowerLoss))?;
+        (0..5)
+            .filter(|machine| *machine != primary)
+            .try_for_each(|machine| world.lift(&Fault::PowerLoss(machine)))?;
+        world.run_for(seconds(8))?;
+        assert_eq!(world.get_primary(actor), primary);
+        world.lift(&Fault::PowerLoss(primary))?;
         world.check_convergence()
     });
 }

@@ -1,14 +1,17 @@
 //! Numbers the checkpoints of a directory, and publishes each atomically.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, BufWriter, ErrorKind, IntoInnerError, Seek};
+use std::io::{self, BufWriter, ErrorKind, IntoInnerError, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use seqmail_core::checkpoint::{CheckpointWriter, Manifest};
-use tempfile::NamedTempFile;
+use seqmail_core::checkpoint::{
+    CheckpointReader, CheckpointWriter, Entry, Extent, ExtentSize, FileError, Manifest, SharedFile,
+};
+use tempfile::{NamedTempFile, TempPath};
 
-use super::Checkpoint;
+use super::{Checkpoint, build_shared_file};
 use crate::data_directory::{PathContext, create_directory, sync_path};
 
 const PREFIX: &str = "checkpoint-";
@@ -16,13 +19,20 @@ const EXTENSION: &str = "seqmail";
 const PARTIAL_EXTENSION: &str = "partial";
 /// A partial file that has not changed for this long has lost its writer.
 const ABANDONED_FILE_AGE: Duration = Duration::from_secs(600);
+/// The largest page size. An NFS client may write a whole page, so no two hosts share one.
+const EXTENT_ALIGNMENT: u64 = 64 << 10;
+const CUT_STARTED: &str = "a cut has started";
 
 /// A checkpoint that is being written. Dropping it removes its file.
 pub(crate) struct PendingCheckpoint {
-    file: NamedTempFile,
+    partial_path: TempPath,
     number: u64,
     path: PathBuf,
-    cut: Option<(CheckpointWriter<BufWriter<File>>, Manifest)>,
+    /// `None` before the first cut, and after `finish_cut`.
+    writer: Option<CheckpointWriter<BufWriter<File>>>,
+    manifest: Option<Manifest>,
+    /// What the nodes have reported, by the extent's offset.
+    extent_checksums: BTreeMap<u64, u64>,
 }
 
 impl PendingCheckpoint {
@@ -40,35 +50,75 @@ impl PendingCheckpoint {
             // Another writer may have published this number since the listing.
             let path = build_path(directory, number);
             if !path.try_exists().with_path("read", &path)? {
-                return Ok(Self { file, number, path, cut: None });
+                return Ok(Self {
+                    partial_path: file.into_temp_path(),
+                    number,
+                    path,
+                    writer: None,
+                    manifest: None,
+                    extent_checksums: BTreeMap::new(),
+                });
             }
         }
     }
 
-    /// Discards the records of any earlier cut.
-    pub fn start_cut(&mut self, manifest: Manifest) -> io::Result<()> {
-        self.cut = None;
-        let writer = self.file.as_file().try_clone().and_then(|mut file| {
-            file.set_len(0)?;
-            file.rewind()?;
-            CheckpointWriter::new(BufWriter::new(file), &manifest)
+    /// Replaces the file of any earlier cut, to which a delayed node may still write.
+    pub fn start_cut(&mut self, manifest: Manifest) -> io::Result<SharedFile> {
+        self.writer = None;
+        self.extent_checksums.clear();
+        let directory = self.path.parent().expect("a file path has a parent");
+        let writer = NamedTempFile::new_in(directory).and_then(|file| {
+            let file = file.persist(&self.partial_path)?;
+            let mut writer = CheckpointWriter::new(BufWriter::new(file), &manifest)?;
+            // Other hosts must see the manifest.
+            writer.get_output().flush()?;
+            writer.get_output().get_ref().sync_data().map(|()| writer)
         });
-        self.cut = Some((writer.with_path("write", &self.path)?, manifest));
-        Ok(())
+        self.writer = Some(writer.with_path("write", &self.path)?);
+        build_shared_file(&self.partial_path, self.manifest.insert(manifest))
     }
 
     pub fn write_records(&mut self, records: &[u8]) -> io::Result<()> {
-        let (writer, _) = self.cut.as_mut().expect("a cut has started");
+        let writer = self.writer.as_mut().expect(CUT_STARTED);
         writer.write_records(records).with_path("write", &self.path)
     }
 
-    /// Gives the file its final name, durably. It never replaces another file.
+    pub fn reserve_extent(&mut self, size: ExtentSize) -> io::Result<Extent> {
+        let writer = self.writer.as_mut().expect(CUT_STARTED);
+        writer.reserve_extent(size, EXTENT_ALIGNMENT).with_path("write", &self.path)
+    }
+
+    pub fn add_written_extent(&mut self, extent: Extent, checksum: u64) {
+        self.extent_checksums.insert(extent.offset, checksum);
+    }
+
+    /// Makes the file durable. Returns false if it lacks what the nodes have written, as on a file
+    /// system where each writer uploads the whole file.
+    pub fn finish_cut(&mut self) -> io::Result<bool> {
+        let result =
+            self.writer.take().expect(CUT_STARTED).finish().and_then(|output| {
+                output.into_inner().map_err(IntoInnerError::into_error)?.sync_all()
+            });
+        result.with_path("write", &self.path)?;
+        Ok(self.extent_checksums.is_empty()
+            || self.read_extent_checksums().is_ok_and(|found| found == self.extent_checksums))
+    }
+
+    fn read_extent_checksums(&self) -> Result<BTreeMap<u64, u64>, FileError> {
+        let (mut reader, _) = CheckpointReader::new(File::open(&self.partial_path)?)?;
+        let mut checksums = BTreeMap::new();
+        while let Some(entry) = reader.skip_to_entry()? {
+            if let Entry::Extent(extent) = entry {
+                checksums.insert(extent.offset, reader.read_extent_checksum(extent)?);
+            }
+        }
+        Ok(checksums)
+    }
+
+    /// Gives the finished file its final name, durably. It never replaces another file.
     pub fn publish(self) -> io::Result<Checkpoint> {
-        let (path, (writer, manifest)) = (&self.path, self.cut.expect("a cut has started"));
-        let result = writer.finish().and_then(|output| {
-            output.into_inner().map_err(IntoInnerError::into_error)?.sync_all()?;
-            Ok(self.file.persist_noclobber(path)?)
-        });
+        let (path, manifest) = (&self.path, self.manifest.expect(CUT_STARTED));
+        let result = self.partial_path.persist_noclobber(path).map_err(io::Error::from);
         result.with_path("write", path)?;
         let directory = path.parent().expect("a file path has a parent");
         sync_path(directory)?;
@@ -151,19 +201,32 @@ mod tests {
 
     use super::*;
 
+    fn build_manifest(checkpoint_id: u64) -> Manifest {
+        let shard_map = ShardMap { shard_count: 16, graphs: Default::default() };
+        Manifest { checkpoint_id, created_at: 0, description: Default::default(), shard_map }
+    }
+
+    #[test]
+    fn extent_that_is_reported_but_absent_from_the_file_is_detected() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut pending = PendingCheckpoint::create(directory.path()).unwrap();
+        pending.start_cut(build_manifest(1)).unwrap();
+        let extent =
+            pending.reserve_extent(ExtentSize { record_bytes: 1, state_bytes: 0 }).unwrap();
+        pending.add_written_extent(extent, 7);
+        assert!(!pending.finish_cut().unwrap());
+    }
+
     #[test]
     fn later_cut_replaces_an_earlier_one_and_keeps_its_number() {
         let directory = tempfile::tempdir().unwrap();
         let mut pending = PendingCheckpoint::create(directory.path()).unwrap();
-        let build_manifest = |checkpoint_id| Manifest {
-            checkpoint_id,
-            created_at: 0,
-            description: Default::default(),
-            shard_map: ShardMap { shard_count: 16, graphs: Default::default() },
-        };
         pending.start_cut(build_manifest(1)).unwrap();
         pending.write_records(&vec![0xff; 8 << 20]).unwrap();
+        let mut delayed_node = File::options().write(true).open(&pending.partial_path).unwrap();
         pending.start_cut(build_manifest(2)).unwrap();
+        delayed_node.write_all(&[0xff; 1000]).unwrap();
+        assert!(pending.finish_cut().unwrap());
         assert_eq!(pending.publish().unwrap().path, build_path(directory.path(), 1));
         let checkpoint = Checkpoint::open(directory.path()).unwrap();
         assert_eq!(checkpoint.manifest.checkpoint_id, 2);

@@ -4,20 +4,22 @@ mod directory;
 mod error;
 
 use std::fs::File;
-use std::io::BufReader;
-use std::path::{Path, PathBuf};
+use std::io::{self, BufReader};
+use std::os::unix::ffi::OsStringExt;
+use std::path::{self, Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use seqmail_core::checkpoint::{
-    CheckpointReader, Conversion, ConversionBuilder, FileError, Inventory, Manifest, Record,
-    RunDescription,
+    CheckpointReader, Conversion, ConversionBuilder, Entry, Extent, FileError, Inventory, Manifest,
+    Record, RunDescription, SharedFile,
 };
+use seqmail_core::format::client::SnapshotContent;
 use seqmail_core::turn::{Application, VoterGroups};
 use serde_json::{Value, json};
 
 pub(crate) use self::directory::{PendingCheckpoint, prepare_directory};
 pub use self::error::CheckpointError;
-use crate::data_directory::CodeEntry;
+use crate::data_directory::{CodeEntry, PathContext};
 use crate::render::{convert_to_plain_json, render_value};
 use crate::{App, NodeOptions};
 
@@ -26,6 +28,34 @@ use crate::{App, NodeOptions};
 pub struct Checkpoint {
     path: PathBuf,
     pub(crate) manifest: Manifest,
+}
+
+/// Reads a checkpoint's entries, and as much of each extent as the caller needs.
+pub(crate) struct EntryReader<'a> {
+    path: &'a Path,
+    reader: CheckpointReader<BufReader<File>>,
+}
+
+impl EntryReader<'_> {
+    pub fn read_entry(&mut self) -> Result<Option<Entry>, CheckpointError> {
+        self.reader.skip_to_entry().map_err(|error| describe_file_error(self.path, error))
+    }
+
+    pub fn read_extent(
+        &mut self,
+        extent: Extent,
+        content: SnapshotContent,
+    ) -> Result<Vec<Record>, CheckpointError> {
+        self.reader
+            .read_extent(extent, content)
+            .map_err(|error| describe_file_error(self.path, error))
+    }
+
+    /// Verifies all checksums of `extents`.
+    pub fn check_extents(&mut self, extents: &[Extent]) -> Result<(), CheckpointError> {
+        let content = SnapshotContent::Everything;
+        extents.iter().try_for_each(|extent| self.read_extent(*extent, content).map(drop))
+    }
 }
 
 impl Checkpoint {
@@ -60,20 +90,24 @@ impl Checkpoint {
     /// Reads the whole file, and checks that `app` can resume it. Any version of `app` can,
     /// unless it changes a voter group whose messages are queued.
     pub fn validate(&self, app: &App) -> Result<(), CheckpointError> {
-        self.prepare_restore(app, &app.build_application()).map(drop)
+        let (_, _, extents) = self.prepare_restore(app, &app.build_application(), |_| {})?;
+        self.open_entries()?.check_extents(&extents)
     }
 
-    /// `application` is that of `app`.
+    /// `application` is that of `app`. It calls `visit` with each record, and returns the extents,
+    /// whose large states it has not read.
     pub(crate) fn prepare_restore<'a>(
         &'a self,
         app: &App,
         application: &'a Application,
-    ) -> Result<(Inventory, Conversion<'a>), CheckpointError> {
+        mut visit: impl FnMut(&Record),
+    ) -> Result<(Inventory, Conversion<'a>, Vec<Extent>), CheckpointError> {
         check_application_name(app, self.get_description())?;
         let describe = |error| CheckpointError::Invalid { path: self.path.clone(), error };
         let mut inventory = Inventory::default();
         let mut builder = ConversionBuilder::new(application, &self.manifest);
-        self.visit_records(|record| {
+        let extents = self.visit_entries(SnapshotContent::Counters, |record| {
+            visit(&record);
             builder.add_record(&record);
             inventory.add_record(&record).map_err(describe)
         })?;
@@ -81,7 +115,7 @@ impl Checkpoint {
             inventory.check_application(application, &self.manifest.shard_map).map_err(describe)?;
         let conversion = builder.finish();
         if let Some(mut queue_check) = conversion.start_queue_check() {
-            self.visit_records(|record| {
+            self.visit_entries(SnapshotContent::Counters, |record| {
                 queue_check.add_record(&record);
                 Ok(())
             })?;
@@ -94,23 +128,49 @@ impl Checkpoint {
                 self.path.display()
             );
         }
-        Ok((inventory, conversion))
+        Ok((inventory, conversion, extents))
     }
 
     /// Calls `visit` with each record, in order. Only `Ok` means that the file is intact.
     pub(crate) fn visit_records(
         &self,
-        mut visit: impl FnMut(Record) -> Result<(), CheckpointError>,
+        visit: impl FnMut(Record) -> Result<(), CheckpointError>,
     ) -> Result<(), CheckpointError> {
+        self.visit_entries(SnapshotContent::Everything, visit).map(drop)
+    }
+
+    /// Like `visit_records`, with only `content` of the extents, which it returns.
+    pub(crate) fn visit_entries(
+        &self,
+        content: SnapshotContent,
+        mut visit: impl FnMut(Record) -> Result<(), CheckpointError>,
+    ) -> Result<Vec<Extent>, CheckpointError> {
+        let (mut reader, mut extents) = (self.open_entries()?, Vec::new());
+        while let Some(entry) = reader.read_entry()? {
+            match entry {
+                Entry::Record(record) => visit(record)?,
+                Entry::Extent(extent) => {
+                    extents.push(extent);
+                    reader.read_extent(extent, content)?.into_iter().try_for_each(&mut visit)?;
+                }
+            }
+        }
+        Ok(extents)
+    }
+
+    pub(crate) fn open_entries(&self) -> Result<EntryReader<'_>, CheckpointError> {
         let (reader, manifest) = open_reader(&self.path)?;
         if manifest != self.manifest {
             return Err(CheckpointError::Replaced(self.path.clone()));
         }
-        for record in reader {
-            visit(record.map_err(|error| describe_file_error(&self.path, error))?)?;
-        }
-        Ok(())
+        Ok(EntryReader { path: &self.path, reader })
     }
+}
+
+/// Returns how nodes find the checkpoint at `path`.
+pub(crate) fn build_shared_file(path: &Path, manifest: &Manifest) -> io::Result<SharedFile> {
+    let path = path::absolute(path).with_path("resolve", path)?.into_os_string().into_vec();
+    Ok(SharedFile { path: path.into(), checkpoint_id: manifest.checkpoint_id })
 }
 
 pub(crate) fn check_application_name(

@@ -55,7 +55,9 @@ impl Checkpoint {
     pub fn measure_backlog(&self, app: &App) -> Result<Backlog, CheckpointError> {
         let application = app.build_application();
         let mut counter = BacklogCounter::new(&application);
-        self.visit_records(|record| count_record(&mut counter, &record))?;
+        self.visit_entries(SnapshotContent::Counters, |record| {
+            count_record(&mut counter, &record)
+        })?;
         Ok(counter.finish())
     }
 }

@@ -7,7 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use seqmail_core::checkpoint::{Manifest, Record, RunDescription, decode_records};
-use seqmail_core::client::{SnapshotKind, SnapshotStep};
+use seqmail_core::client::{ClientCore, OperationId, SnapshotKind, SnapshotStep};
 use seqmail_core::format::client::{Administration, SnapshotContent};
 use seqmail_core::format::decode_value;
 use seqmail_core::placement::{Divergence, ShardMap};
@@ -109,8 +109,9 @@ impl Client {
         start: impl Fn(&Manifest) -> Result<T, CheckpointError>,
         add_record: impl Fn(&mut T, &Record) -> Result<(), CheckpointError>,
     ) -> Result<T, CheckpointError> {
-        let (mut reader, mut value) =
-            (self.start_snapshot(name, SnapshotKind::Live(content)), None);
+        let mut reader =
+            self.start_snapshot(name, |core| core.start_snapshot(SnapshotKind::Live(content)));
+        let mut value = None;
         loop {
             match reader.read_step()? {
                 SnapshotStep::Started { description, shard_map } => {
@@ -122,6 +123,9 @@ impl Client {
                         let record = record.map_err(CheckpointError::MalformedSnapshot)?;
                         add_record(value.as_mut().expect(STARTED_FIRST), &record)?;
                     }
+                }
+                SnapshotStep::Prepared { .. } | SnapshotStep::Written { .. } => {
+                    unreachable!("the snapshot has no file")
                 }
                 SnapshotStep::Complete | SnapshotStep::Stopped => {
                     return Ok(value.expect(STARTED_FIRST));
@@ -162,8 +166,12 @@ impl Client {
         }
     }
 
-    fn start_snapshot(&self, name: &'static str, kind: SnapshotKind) -> SnapshotReader<'_> {
-        let operation = self.shared.start_operation(|core| core.start_snapshot(kind));
+    fn start_snapshot(
+        &self,
+        name: &'static str,
+        start: impl FnOnce(&mut ClientCore) -> OperationId,
+    ) -> SnapshotReader<'_> {
+        let operation = self.shared.start_operation(start);
         SnapshotReader {
             client: self,
             name,
@@ -186,7 +194,8 @@ impl Client {
         if kind != SnapshotKind::Final {
             pending = Some(PendingCheckpoint::create(directory)?);
         }
-        let mut reader = self.start_snapshot("write_checkpoint", kind);
+        let mut reader =
+            self.start_snapshot("write_checkpoint", |core| core.start_snapshot_to_file(kind));
         loop {
             match reader.read_step()? {
                 SnapshotStep::Started { description, shard_map } => {
@@ -196,12 +205,29 @@ impl Client {
                         pending = Some(PendingCheckpoint::create(directory)?);
                     }
                     let manifest = build_manifest(description, shard_map)?;
-                    pending.as_mut().expect(STARTED_FIRST).start_cut(manifest)?;
+                    let file = pending.as_mut().expect(STARTED_FIRST).start_cut(manifest)?;
+                    reader.update_core(|core, id| core.share_snapshot_file(id, file));
+                }
+                SnapshotStep::Prepared { shard, size } => {
+                    let extent = pending.as_mut().expect(STARTED_FIRST).reserve_extent(size)?;
+                    reader.update_core(|core, id| core.write_extent(id, shard, extent));
+                }
+                SnapshotStep::Written { extent, checksum } => {
+                    pending.as_mut().expect(STARTED_FIRST).add_written_extent(extent, checksum);
                 }
                 SnapshotStep::Records(records) => {
                     pending.as_mut().expect(STARTED_FIRST).write_records(&records)?
                 }
                 SnapshotStep::Complete => {
+                    if !pending.as_mut().expect(STARTED_FIRST).finish_cut()? {
+                        tracing::warn!(
+                            "the file system of {} has lost the nodes' writes, so this process \
+                             writes the checkpoint again",
+                            directory.display()
+                        );
+                        reader.update_core(ClientCore::restart_snapshot_without_file);
+                        continue;
+                    }
                     self.check_processes()?;
                     self.check_fence()?;
                     // A restore would forget the loss.
@@ -215,9 +241,7 @@ impl Client {
                         return Ok(checkpoint);
                     }
                     published = Some(checkpoint);
-                    let operation_id = reader.operation.id;
-                    let state = self.shared.lock();
-                    self.shared.update(state, |state| state.core.stop_after_snapshot(operation_id));
+                    reader.update_core(ClientCore::stop_after_snapshot);
                 }
                 SnapshotStep::Stopped => return Ok(published.expect(STARTED_FIRST)),
             }
@@ -226,6 +250,11 @@ impl Client {
 }
 
 impl SnapshotReader<'_> {
+    fn update_core(&self, update: impl FnOnce(&mut ClientCore, OperationId)) {
+        let shared = &self.client.shared;
+        shared.update(shared.lock(), |state| update(&mut state.core, self.operation.id));
+    }
+
     fn read_step(&mut self) -> Result<SnapshotStep, CheckpointError> {
         let step = self.wait_for_step()?;
         if matches!(step, SnapshotStep::Started { .. }) {

@@ -53,7 +53,7 @@ pub(super) struct State {
     session_error: Option<SessionError>,
     /// Why the thread has stopped, or must stop.
     stop_reason: Option<ClientError>,
-    results: FxHashMap<OperationId, Result<Reply, OperationError>>,
+    pub results: FxHashMap<OperationId, Result<Reply, OperationError>>,
     /// Whether the thread has been woken since it last flushed.
     is_woken: bool,
 }

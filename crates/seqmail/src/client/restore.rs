@@ -1,26 +1,38 @@
 //! Creates a cluster from a checkpoint.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use seqmail_core::checkpoint::{Conversion, ImportRouter};
-use seqmail_core::format::client::Administration;
+use seqmail_core::checkpoint::{
+    Auditor, Conversion, Entry, Extent, ImportRouter, Record, SharedFile,
+};
+use seqmail_core::client::{NodeFailure, Reply};
+use seqmail_core::format::client::{Administration, SnapshotContent};
+use seqmail_core::format::{decode_value, encode_value};
 use seqmail_core::placement::SHARDS_PER_NODE;
 
-use super::driver::Operation;
+use super::diagnosis::describe_shards;
+use super::driver::{Deadline, Operation};
 use super::graph::DIGEST_ENTRY_COUNT;
 use super::{Client, ClientError};
+use crate::checkpoint::build_shared_file;
+use crate::query::Query;
 use crate::{
     App, Checkpoint, CheckpointError, ClusterFile, CreationError, RunLimits, RunPhase, Table,
 };
 
 /// The file is read in rounds of this size, each while the previous one is being committed.
 const ROUND_BYTES: usize = 32 << 20;
+/// How many extents one query asks a node to check.
+const CHECKED_EXTENT_COUNT: usize = 8;
+/// After this long, a node's file system is taken to hang.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(20);
 
 impl Client {
     /// Like [`Client::create_cluster`], with the actors and messages of `checkpoint`. The nodes can
     /// be any number, and must have empty data directories.
     ///
-    /// The whole file is validated before a node is contacted. No actor runs until all of it is
+    /// The whole file is validated before a node is changed. No actor runs until all of it is
     /// committed. After an interruption, call it again. `timeout` applies to each step.
     ///
     /// If the checkpoint fails its audit, so does this call, and the restored cluster stays stopped
@@ -45,16 +57,20 @@ impl Client {
         let manifest = &checkpoint.manifest;
         let shard_count = cluster.get_addresses().len() * SHARDS_PER_NODE;
         let application = app.build_application();
-        let (inventory, conversion) = checkpoint.prepare_restore(app, &application)?;
+        let mut auditor = Auditor::default();
+        let (inventory, conversion, extents) =
+            checkpoint.prepare_restore(app, &application, |record| auditor.add_record(record))?;
         let shard_map = inventory.resize_shard_map(
             &manifest.shard_map,
             // Creation refuses that many nodes.
             shard_count.try_into().unwrap_or(u16::MAX),
             DIGEST_ENTRY_COUNT,
         );
-        let audit = checkpoint.audit()?;
+        let audit = auditor.finish();
         let client = Self::start(cluster, Some(app.get_identity()), None)?;
         client.set_timeout(timeout);
+        let file = build_shared_file(checkpoint.get_path(), manifest)?;
+        let is_shared = client.check_extents(checkpoint, &file, &extents)?;
         let creation = (client.shared).start_operation(|core| {
             core.create_cluster_for_restore(
                 manifest.checkpoint_id,
@@ -77,7 +93,9 @@ impl Client {
             _ => return Err(CheckpointError::ClusterExists(path)),
         }
         cluster.get_creation_record().save_id(table.creation_id).map_err(ClientError::from)?;
-        client.import_records(checkpoint, &conversion, &table)?;
+        if !(is_shared && client.import_records(checkpoint, Some(&file), &conversion, &table)?) {
+            client.import_records(checkpoint, None, &conversion, &table)?;
+        }
         if table.limits.value != *limits {
             client.set_run_limits(limits)?;
         }
@@ -94,34 +112,104 @@ impl Client {
         })
     }
 
+    /// Verifies `extents`, on all nodes in parallel. Returns false if a node cannot read the file.
+    fn check_extents(
+        &self,
+        checkpoint: &Checkpoint,
+        file: &SharedFile,
+        extents: &[Extent],
+    ) -> Result<bool, CheckpointError> {
+        let (mut reader, mut addresses) =
+            (checkpoint.open_entries()?, self.shared.seed_addresses.clone());
+        let mut unchecked: VecDeque<_> = extents.chunks(CHECKED_EXTENT_COUNT).collect();
+        while let Some(own_extents) = unchecked.pop_front() {
+            let start_check = |(address, extents): (&String, &[Extent])| {
+                let query = encode_value(&Query::CheckExtents(file.clone(), extents.to_vec()));
+                self.shared.start_operation(|core| core.query(address, query.into(), CHECK_TIMEOUT))
+            };
+            let round: Vec<_> = unchecked.drain(..addresses.len().min(unchecked.len())).collect();
+            let checks: Vec<_> =
+                addresses.iter().zip(round.iter().copied()).map(start_check).collect();
+            // This process takes a share too, so the check ends even without any node.
+            reader.check_extents(own_extents)?;
+            for (index, (check, extents)) in checks.into_iter().zip(round).enumerate().rev() {
+                match check.wait(Deadline::new("restore_cluster", 2 * CHECK_TIMEOUT)) {
+                    Ok(Reply::Query(body)) if decode_value(&body) == Ok(true) => continue,
+                    // It may still be starting.
+                    Err(ClientError::Node { failure, .. }) if failure != NodeFailure::Silent => {}
+                    Ok(_) | Err(ClientError::Node { .. }) => drop(addresses.remove(index)),
+                    Err(error) => return Err(error.into()),
+                }
+                unchecked.push_front(extents);
+            }
+        }
+        Ok(addresses.len() == self.shared.seed_addresses.len())
+    }
+
+    /// With `file`, each primary reads its own extents. Returns false if one cannot.
     fn import_records(
         &self,
         checkpoint: &Checkpoint,
+        file: Option<&SharedFile>,
         conversion: &Conversion<'_>,
         table: &Table,
-    ) -> Result<(), CheckpointError> {
+    ) -> Result<bool, CheckpointError> {
         let mut router =
             ImportRouter::new(checkpoint.manifest.checkpoint_id, table.shard_map.clone());
-        let wait_for_round = |round: Option<Operation>| {
-            let deadline = self.shared.start_deadline("restore_cluster").allow_transfers();
-            round.map(|round| round.wait(deadline)).transpose().map(drop)
-        };
         let mut last_round = None;
         let mut start_round = |router: &mut ImportRouter| {
-            let batches = router.take_batches();
-            wait_for_round(
-                last_round.replace(self.shared.start_operation(|core| core.import(batches))),
-            )
+            let round = self.shared.start_operation(|core| core.import(router.take_batches()));
+            last_round.replace(round).map_or(Ok(true), |round| self.wait_for_import(round))
         };
-        checkpoint.visit_records(|mut record| {
-            conversion.convert_record(&mut record);
-            router.add_record(&record);
-            if router.get_buffered_bytes() >= ROUND_BYTES {
-                start_round(&mut router)?;
+        let mut reader = checkpoint.open_entries()?;
+        while let Some(entry) = reader.read_entry()? {
+            let records = match (entry, file) {
+                (Entry::Record(record), _) => vec![record],
+                (Entry::Extent(extent), Some(file))
+                    if let records = reader.read_extent(extent, SnapshotContent::Counters)?
+                        && records.iter().all(|record| is_unchanged(record, conversion)) =>
+                {
+                    router.add_extent(file, extent, &records);
+                    continue;
+                }
+                (Entry::Extent(extent), _) => {
+                    reader.read_extent(extent, SnapshotContent::Everything)?
+                }
+            };
+            for mut record in records {
+                conversion.convert_record(&mut record);
+                router.add_record(&record);
             }
-            Ok(())
-        })?;
-        start_round(&mut router)?;
-        Ok(wait_for_round(last_round)?)
+            if router.get_buffered_bytes() >= ROUND_BYTES && !start_round(&mut router)? {
+                return Ok(false);
+            }
+        }
+        Ok(start_round(&mut router)?
+            && last_round.map_or(Ok(true), |round| self.wait_for_import(round))?)
     }
+
+    /// Returns false if a primary cannot read an extent. The timeout restarts with each commit.
+    fn wait_for_import(&self, round: Operation<'_>) -> Result<bool, ClientError> {
+        let (shared, id) = (&self.shared, round.id);
+        loop {
+            let batch_count = shared.lock().core.count_import_batches(id);
+            let result = shared.wait_until(
+                shared.start_deadline("restore_cluster").allow_transfers(),
+                |state| match state.results.remove(&id) {
+                    None => (state.core.count_import_batches(id) < batch_count).then_some(None),
+                    result => Some(result),
+                },
+                |core| describe_shards(core, &core.get_pending_shards(id), &shared.seed_addresses),
+            )?;
+            if let Some(result) = result {
+                return Ok(!matches!(result?, Reply::Unreadable));
+            }
+        }
+    }
+}
+
+fn is_unchanged(record: &Record, conversion: &Conversion<'_>) -> bool {
+    let mut converted = record.clone();
+    conversion.convert_record(&mut converted);
+    converted == *record
 }

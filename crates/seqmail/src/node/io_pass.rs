@@ -12,6 +12,7 @@ use seqmail_core::io::{Frame, FrameBytes, NetworkEvent};
 use seqmail_core::node::{Node as Core, Output};
 
 use super::NodeError;
+use super::checkpoint_files::FileWork;
 use super::creation::CreationFeed;
 use super::queries::{ApplicationQuery, QueryQueue, measure_usage};
 use super::runtime::{Runtime, StateGuard, Stopped};
@@ -138,6 +139,8 @@ impl Io {
             match output {
                 Output::Network(command) => self.transport.execute(command),
                 Output::Write(write) => self.disk.submit(write),
+                // The thread ends only when the node stops.
+                Output::File(job) => drop(self.queries.files.send(FileWork::Job(job))),
                 Output::Query { connection, request_id, body } => {
                     self.handle_query(connection, request_id, &body);
                 }
@@ -179,6 +182,10 @@ impl Io {
                 if self.queries.process_checks.try_send(query).is_err() {
                     tracing::warn!("dropped a process check, because earlier ones have not ended");
                 }
+            }
+            Ok(Query::CheckExtents(file, extents)) => {
+                let check = FileWork::Check { connection, request_id, file, extents };
+                drop(self.queries.files.send(check));
             }
             Ok(Query::StorageOutage(message)) => {
                 self.storage_outage = Some((Instant::now(), message));

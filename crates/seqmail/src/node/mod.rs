@@ -3,6 +3,7 @@
 //! One thread normally does everything except the disk writes. `journal/design/handler-threads.md`
 //! explains when there are more.
 
+mod checkpoint_files;
 mod cpu_sampler;
 mod creation;
 mod io_pass;
@@ -148,6 +149,7 @@ impl Node {
         let location = Location { machine: machine.clone(), address: address.clone() };
         let (mut core, clock) =
             recover_core(config, &application, &mut directory, options.data_directory.clone())?;
+        core.set_recovery_duration(std::time::Duration::from_micros(clock.get_monotonic().0));
         let creation_record = cluster.get_creation_record().clone();
         apply_creation_record(&mut core, &creation_record, &options.data_directory)?;
         let code_history = directory.record_program(app, &core, &code, code_history)?;

@@ -4,7 +4,7 @@ use std::fs;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::mpsc::{Receiver, Sender, SyncSender, channel, sync_channel};
 
 use rustix::time::{ClockId, clock_gettime};
 use seqmail_core::format::client::RequestId;
@@ -12,6 +12,7 @@ use seqmail_core::format::encode_value;
 use seqmail_core::id::ConnectionId;
 
 use super::NodeError;
+use super::checkpoint_files::{FileWork, serve_files};
 use super::runtime::{Runtime, Stopped};
 use crate::app::QueryHandlers;
 use crate::{DiskSpace, Usage};
@@ -28,23 +29,30 @@ pub(super) struct ApplicationQuery {
 pub(super) struct QueryQueue {
     pub application: SyncSender<ApplicationQuery>,
     pub process_checks: SyncSender<ApplicationQuery>,
+    /// A client waits for each shard's job before it requests another.
+    pub files: Sender<FileWork>,
 }
 
-pub(super) fn create_query_queue() -> (QueryQueue, [Receiver<ApplicationQuery>; 2]) {
+pub(super) type QueryReceivers = ([Receiver<ApplicationQuery>; 2], Receiver<FileWork>);
+
+pub(super) fn create_query_queue() -> (QueryQueue, QueryReceivers) {
     let [(application, queries), (process_checks, checks)] =
         [(); 2].map(|()| sync_channel(MAX_QUEUED_QUERY_COUNT));
-    (QueryQueue { application, process_checks }, [queries, checks])
+    let (files, file_work) = channel();
+    (QueryQueue { application, process_checks, files }, ([queries, checks], file_work))
 }
 
 /// The body of the query thread. Returns when the node stops.
 pub(super) fn serve_queries(
     runtime: &Arc<Runtime>,
-    [queries, checks]: [Receiver<ApplicationQuery>; 2],
+    ([queries, checks], file_work): QueryReceivers,
     QueryHandlers { application, process_check }: QueryHandlers,
 ) -> Result<(), Stopped> {
     // An `App::on_query` function that does not return must not prevent a checkpoint.
     let check = move |_: &[u8]| encode_value(&process_check.as_ref().map_or(Ok(()), |run| run()));
     (runtime.spawn_thread("seqmail-check", |runtime| answer_queries(runtime, checks, check)))
+        .map_err(|error| runtime.fail(NodeError::Start(error)))?;
+    (runtime.spawn_thread("seqmail-files", |runtime| serve_files(runtime, file_work)))
         .map_err(|error| runtime.fail(NodeError::Start(error)))?;
     answer_queries(runtime, queries, |body| {
         application.as_ref().map(|handler| handler(body)).unwrap_or_default()

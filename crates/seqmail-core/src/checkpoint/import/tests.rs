@@ -50,7 +50,8 @@ fn restore_records(records: &[Record], shard_count: u16) -> (Vec<Record>, usize)
     let mut logs: Vec<_> = (0..shard_count).map(|_| ShardLog::new(Default::default())).collect();
     for batch in router.take_batches() {
         let log = &mut logs[batch.shard.to_index()];
-        let records: Vec<_> = decode_records(&batch.records).map(Result::unwrap).collect();
+        let ImportContent::Records(records) = &batch.content else { panic!("{batch:?}") };
+        let records: Vec<_> = decode_records(records).map(Result::unwrap).collect();
         let mut owners = records.iter().flat_map(Record::iter_owners);
         assert!(owners.all(|owner| shard_map.get_shard(owner) == batch.shard));
         assert_eq!(batch.previous_item_count, log.image.count_items());
