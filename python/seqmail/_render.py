@@ -1,5 +1,6 @@
 """An actor or an output as JSON, for the `inspect` and `export` subcommands."""
 
+import base64
 import enum
 import json
 import math
@@ -26,6 +27,8 @@ _MAX_KEY_DEPTH = 8
 # A mapping with one of these keys would be read as another value.
 _RESERVED_KEYS = frozenset({"$float", "$dtype", "$text", "$class", "$ref", "$segments"})
 _NUMERIC_TYPE_CODES = "?bBhHiIlLqQefd"
+# An array with this many elements is passed as its bytes.
+_MIN_PACKED_LENGTH = 1024
 _BUILTIN_TYPES = frozenset({str, int, float, bytes, list, tuple, dict})
 # Repeated objects may add this many items, and this factor times the items of the distinct ones.
 _MIN_REPEATED_ITEMS = 10_000
@@ -67,7 +70,14 @@ class _TypedArray:
 
     def describe_array(self) -> dict[str, Any]:
         array = self.array
-        return {"$dtype": array.dtype.name, "$shape": array.shape, "$data": self.list_elements()}
+        data = self.list_elements() if array.size < _MIN_PACKED_LENGTH else self._pack_elements()
+        return {"$dtype": array.dtype.name, "$shape": array.shape, "$data": data}
+
+    def _pack_elements(self) -> dict[str, Any]:
+        """Returns the form that `crates/seqmail/src/packed_array.rs` reads."""
+        name = "float32" if self.array.dtype.name == "float16" else self.array.dtype.name
+        content = base64.b64encode(np.ascontiguousarray(self.array, name).data)
+        return {"$dtype": name, "$shape": self.array.shape, "$bytes": content.decode()}
 
     def list_elements(self) -> Any:
         if (is_finite := np.isfinite(self.array)).all():

@@ -293,7 +293,7 @@ impl App {
         const { assert!(A::GROUP != CLIENT_GROUP, "Actor::GROUP must not be 0, the client group") };
         let entry = Registration {
             info: GroupInfo { voter_groups: voter_groups.to_vec(), ..GroupInfo::of::<A>() },
-            render_state: Arc::new(|_, bytes| load_state::<A>(bytes)?.0.render()),
+            render_state: Arc::new(|_, bytes| load_state::<A>(bytes)?.0.render_packed()),
             build_group: Arc::new(move |voted_groups| {
                 let step_functions = build_step_functions.map(|build| build());
                 let role = Arc::new(Role { step_functions, voted_groups });

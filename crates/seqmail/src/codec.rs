@@ -37,6 +37,12 @@ pub trait State: Sized {
     fn render(&self) -> Result<serde_json::Value, CodecError> {
         Err(CodecError(format!("{} does not implement State::render", type_name::<Self>())))
     }
+
+    /// Like `render`, in a form that only the runtime reads, which is smaller for large buffers.
+    #[doc(hidden)]
+    fn render_packed(&self) -> Result<serde_json::Value, CodecError> {
+        self.render()
+    }
 }
 
 /// A message or a state could not be encoded or decoded.
@@ -97,6 +103,10 @@ impl<T: Serialize + DeserializeOwned> State for T {
 
     fn render(&self) -> Result<serde_json::Value, CodecError> {
         crate::render::render_value(self)
+    }
+
+    fn render_packed(&self) -> Result<serde_json::Value, CodecError> {
+        crate::packed_array::allow_packing(|| self.render())
     }
 }
 

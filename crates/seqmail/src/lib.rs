@@ -20,6 +20,7 @@ pub mod events;
 mod export;
 mod group;
 mod node;
+mod packed_array;
 mod query;
 mod random;
 mod reduction;

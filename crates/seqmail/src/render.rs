@@ -7,6 +7,7 @@ use serde_content::{Data, Number, Serializer, Value as Content};
 use serde_json::Value;
 
 use crate::CodecError;
+use crate::packed_array::{PACKED_STRUCT_NAME, PackedArray, build_packed_array};
 
 /// The only key of an object that stands for a float that is not finite.
 const FLOAT_KEY: &str = "$float";
@@ -15,8 +16,8 @@ const FLOAT_KEY: &str = "$float";
 const SOME_KEY: &str = "$some";
 
 /// The keys of an object that stands for an array or a scalar with a declared element type.
-const DTYPE_KEY: &str = "$dtype";
-const SHAPE_KEY: &str = "$shape";
+pub(crate) const DTYPE_KEY: &str = "$dtype";
+pub(crate) const SHAPE_KEY: &str = "$shape";
 const DATA_KEY: &str = "$data";
 
 /// The keys of an object that stands for a value of another type that is shown as text.
@@ -26,7 +27,7 @@ const TYPE_KEY: &str = "$type";
 /// The key for the class of a Python object. It is shown only where classes differ.
 pub(crate) const CLASS_KEY: &str = "$class";
 
-/// The parts of a typed array. `data` is nested lists.
+/// The parts of a typed array. `data` is nested lists, or a `PackedArray`.
 pub(crate) struct TypedArray<'a> {
     pub dtype: &'a str,
     pub shape: &'a [Value],
@@ -72,22 +73,44 @@ pub(crate) fn claim_name(mut name: String, names: &mut BTreeSet<String>) -> Stri
 
 /// Replaces each typed array by its data, and each value that is shown as text by that text.
 pub(crate) fn convert_to_plain_json(value: Value) -> Value {
-    remove_types(value, false)
+    let json = UntypedJson { value: &value, keeps_tags: false };
+    serde_json::to_value(json).expect("JSON converts to JSON")
 }
 
-pub(crate) fn remove_types(mut value: Value, keeps_tags: bool) -> Value {
-    let convert_item = |item| remove_types(item, keeps_tags);
-    if let Some((text, _)) = parse_text(&value).filter(|_| !keeps_tags) {
-        return text.into();
-    }
-    match value {
-        _ if parse_typed_array(&value).is_some() => convert_item(value[DATA_KEY].take()),
-        Value::Array(elements) => elements.into_iter().map(convert_item).collect(),
-        Value::Object(fields) => {
-            let fields = fields.into_iter().filter(|(name, _)| keeps_tags || name != CLASS_KEY);
-            fields.map(|(name, field)| (name, convert_item(field))).collect()
+/// Serializes `value` with nested lists for its arrays. Without `keeps_tags`, it also omits the
+/// types of objects and of values that are shown as text.
+pub(crate) struct UntypedJson<'a> {
+    pub value: &'a Value,
+    pub keeps_tags: bool,
+}
+
+impl Serialize for UntypedJson<'_> {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { value, keeps_tags } = *self;
+        let convert_item = |value| Self { value, keeps_tags };
+        let find_text = |value: &Value| Some(parse_text(value).filter(|_| !keeps_tags)?.0.into());
+        if let Some((text, _)) = parse_text(value).filter(|_| !keeps_tags) {
+            return text.serialize(serializer);
+        } else if let Some(array) = parse_typed_array(value) {
+            return convert_item(array.data).serialize(serializer);
+        } else if let Some(array) = PackedArray::parse(value) {
+            return array.serialize_lists(|item| find_text(&item).unwrap_or(item), serializer);
         }
-        _ => value,
+        match value {
+            Value::Array(elements) => serializer.collect_seq(elements.iter().map(convert_item)),
+            Value::Object(fields) => {
+                let fields = fields.iter().filter(|(name, _)| keeps_tags || *name != CLASS_KEY);
+                serializer.collect_map(fields.map(|(name, field)| (name, convert_item(field))))
+            }
+            _ => value.serialize(serializer),
+        }
+    }
+}
+
+pub(crate) fn render_float(float: f64) -> Value {
+    match float.is_finite() {
+        true => float.into(),
+        false => serde_json::json!({FLOAT_KEY: float.to_string().replace("inf", "Infinity")}),
     }
 }
 
@@ -138,6 +161,9 @@ fn convert_value(value: Content<'_>) -> Value {
             elements.into_iter().map(convert_value).collect()
         }
         Content::Map(entries) => convert_map(entries),
+        Content::Struct(content) if content.name == PACKED_STRUCT_NAME => {
+            build_packed_array(convert_data(content.data))
+        }
         Content::Struct(content) => convert_data(content.data),
         Content::Enum(content) => match content.data {
             Data::Unit => content.variant.into(),
@@ -159,10 +185,8 @@ fn convert_data(data: Data<'_>) -> Value {
 
 fn convert_number(number: Number) -> Value {
     match number {
-        Number::F32(float) => convert_number(Number::F64(float.into())),
-        Number::F64(float) if !float.is_finite() => {
-            serde_json::json!({FLOAT_KEY: float.to_string().replace("inf", "Infinity")})
-        }
+        Number::F32(float) => render_float(float.into()),
+        Number::F64(float) => render_float(float),
         // Only an integer beyond 64 bits has JSON text and no `Value`.
         _ => serde_json::to_value(number).unwrap_or_else(|_| {
             convert_large_integer(serde_json::to_string(&number).expect("an integer has digits"))

@@ -5,7 +5,9 @@ use std::path::Path;
 
 use parquet::file::reader::SerializedFileReader;
 use seqmail::testing::{TestCluster, wait_until};
-use seqmail::{Actor, ActorId, Address, App, Checkpoint, Context, ReplyTo, RunDescription};
+use seqmail::{
+    Actor, ActorId, Address, App, Checkpoint, Context, ReplyTo, RunDescription, TrackedBuffer,
+};
 use seqmail_core::checkpoint::{
     ActorRecord, CheckpointWriter, Delivery, DeliveryKind, Manifest, Record,
 };
@@ -204,4 +206,66 @@ fn very_deep_state_is_exported_as_its_bytes() {
     let rows = read_rows(&directory.path().join(&table.path));
     let is_encoded: Vec<_> = rows.iter().map(|row| row.contains("encoded_hex: \"")).collect();
     assert_eq!(is_encoded, [false, true], "{rows:?}");
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Buffers<Bytes, Floats> {
+    bytes: Bytes,
+    floats: Vec<Floats>,
+    mixed: Vec<(String, Floats)>,
+}
+
+type Tracked = Buffers<TrackedBuffer<u8>, TrackedBuffer<f32>>;
+type Plain = Buffers<Vec<u8>, Vec<f32>>;
+
+impl<Bytes: FromIterator<u8>, Floats: FromIterator<f32>> Buffers<Bytes, Floats> {
+    fn build(length: u64) -> Self {
+        let build_floats = || (0..length).map(|index| 1.0 / index as f32).collect();
+        Self {
+            bytes: (0..length).map(|index| index as u8).collect(),
+            floats: vec![build_floats(), build_floats()],
+            mixed: vec![("label".into(), build_floats())],
+        }
+    }
+}
+
+impl Actor for Tracked {
+    const GROUP: u16 = 3;
+    const NAME: Option<&str> = Some("Tracked");
+    type Message = ();
+
+    fn create(key: u64) -> Self {
+        Self::build(key)
+    }
+
+    fn handle(&mut self, _: &mut Context, _: ActorId, _: &()) {}
+}
+
+impl Actor for Plain {
+    const GROUP: u16 = 4;
+    const NAME: Option<&str> = Some("Plain");
+    type Message = ();
+
+    fn create(key: u64) -> Self {
+        Self::build(key)
+    }
+
+    fn handle(&mut self, _: &mut Context, _: ActorId, _: &()) {}
+}
+
+#[test]
+fn large_tracked_buffers_are_exported_like_vectors() {
+    let cluster = TestCluster::start(build_app().register::<Tracked>().register::<Plain>());
+    let (client, directory) = (cluster.connect("poses"), TempDir::new().unwrap());
+    for key in [3, 40_001] {
+        client.send(Address::<Tracked>::new(key), &()).unwrap();
+        client.send(Address::<Plain>::new(key), &()).unwrap();
+    }
+    wait_until("every message is handled", || {
+        (client.audit().unwrap().queued_count == 0).then_some(())
+    });
+    client.export_results(&cluster.app, directory.path()).unwrap();
+    let [actual, expected] = ["Tracked", "Plain"]
+        .map(|name| read_rows(&directory.path().join(format!("states/{name}.parquet"))));
+    assert!(actual.len() == 2 && actual == expected);
 }

@@ -12,7 +12,8 @@ use parquet::schema::types::Type;
 use serde_json::{Value, json};
 
 use super::shape::{ColumnType, ScalarType};
-use crate::render::{parse_non_finite, parse_text, parse_typed_array, remove_types};
+use crate::packed_array::PackedArray;
+use crate::render::{UntypedJson, parse_non_finite, parse_text, parse_typed_array};
 
 pub(super) struct Column {
     name: String,
@@ -111,6 +112,10 @@ impl Column {
         let value = parse_typed_array(value).map_or(value, |array| array.data);
         let is_scalar = depth == self.column_type.list_depth;
         match value {
+            _ if !is_scalar && let Some(array) = PackedArray::parse(value) => {
+                let mut elements = array.iter_elements();
+                return self.push_packed(&array.lengths, &mut elements, depth, repetition_level);
+            }
             Value::Array(elements) if !is_scalar && !elements.is_empty() => {
                 for (index, element) in elements.iter().enumerate() {
                     let level = if index == 0 { repetition_level } else { depth + 1 };
@@ -123,6 +128,23 @@ impl Column {
         }
         self.definition_levels.push(2 * depth + i16::from(!value.is_null()));
         self.repetition_levels.push(repetition_level);
+    }
+
+    /// Like `push_nested` for a list with the axes `lengths`, whose elements it takes.
+    fn push_packed(
+        &mut self,
+        lengths: &[usize],
+        elements: &mut impl Iterator<Item = Value>,
+        depth: i16,
+        repetition_level: i16,
+    ) {
+        let Some((&length, rest)) = lengths.split_first() else {
+            return self.push_nested(&elements.next().unwrap_or_default(), depth, repetition_level);
+        };
+        for index in 0..length {
+            let level = if index == 0 { repetition_level } else { depth + 1 };
+            self.push_packed(rest, elements, depth + 1, level);
+        }
     }
 
     fn push_scalar(&mut self, value: &Value) {
@@ -140,8 +162,8 @@ impl Column {
             }
             ScalarType::Text => self.texts.extend(parse_text(value).map(|(text, _)| text.into())),
             scalar @ (ScalarType::Json | ScalarType::TaggedJson) => {
-                let json = remove_types(value.clone(), scalar == ScalarType::TaggedJson);
-                self.texts.push(json.to_string().into_bytes().into())
+                let json = UntypedJson { value, keeps_tags: scalar == ScalarType::TaggedJson };
+                self.texts.push(serde_json::to_vec(&json).expect("JSON converts to JSON").into())
             }
         }
     }

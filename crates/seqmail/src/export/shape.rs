@@ -8,6 +8,7 @@ use rustc_hash::FxBuildHasher;
 use serde_json::Value;
 
 use super::source::{ColumnSource, Property, iter_fields};
+use crate::packed_array::PackedArray;
 use crate::render::{CLASS_KEY, TypedArray, parse_non_finite, parse_text, parse_typed_array};
 
 /// An object with more distinct keys or columns than this is a map, and is not split into columns.
@@ -135,7 +136,27 @@ impl Shape {
         }
     }
 
+    /// Like `add_plain_value` for the nested lists, of which `lengths` are the remaining axes.
+    fn add_packed_array(&mut self, array: &PackedArray<'_>, lengths: &[usize], is_declared: bool) {
+        let Some((&first, rest)) = lengths.split_first() else {
+            return array.iter_elements().for_each(|item| self.add_plain_value(&item, is_declared));
+        };
+        if let Kind::Null = self.kind {
+            self.kind = Kind::List(Box::default(), Common::Unset);
+        }
+        if let Kind::List(element, length) = &mut self.kind {
+            length.add_value(Some(first as u64));
+            element.add_packed_array(array, rest, is_declared);
+        } else {
+            self.mark_mixed();
+            array.iter_elements().for_each(|item| self.add_types(&item));
+        }
+    }
+
     fn add_plain_value(&mut self, value: &Value, is_declared: bool) {
+        if let Some(array) = PackedArray::parse(value) {
+            return self.add_packed_array(&array, &array.lengths, is_declared);
+        }
         let non_finite = parse_non_finite(value);
         let is_text = parse_text(value).is_some();
         if let Kind::Null = self.kind {
@@ -187,6 +208,9 @@ impl Shape {
     }
 
     fn add_types(&mut self, value: &Value) {
+        if let Some(array) = PackedArray::parse(value) {
+            return array.iter_elements().for_each(|item| self.add_types(&item));
+        }
         match (parse_text(value), value) {
             (Some((_, name)), _) => self.text_type.add_value(Some(FxBuildHasher.hash_one(name))),
             (_, Value::Array(items)) => items.iter().for_each(|item| self.add_types(item)),

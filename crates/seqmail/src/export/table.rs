@@ -9,10 +9,11 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
+use parquet::basic::{Encoding, Type as PhysicalType};
 use parquet::file::metadata::KeyValue;
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
-use parquet::schema::types::Type;
+use parquet::schema::types::{SchemaDescriptor, Type};
 use serde_json::{Value, json};
 
 use super::column::Column;
@@ -51,7 +52,6 @@ pub(super) fn check_depth(value: Value) -> Result<Value, CodecError> {
 pub(super) struct Spool {
     file: BufWriter<File>,
     length: u64,
-    buffer: Vec<u8>,
 }
 
 /// Where a row is in the spool.
@@ -70,23 +70,22 @@ pub(super) struct Table {
 impl Spool {
     pub fn create(directory: &Path) -> io::Result<Self> {
         let file = BufWriter::new(tempfile::tempfile_in(directory)?);
-        Ok(Self { file, length: 0, buffer: Vec::new() })
+        Ok(Self { file, length: 0 })
     }
 
     fn append_row(&mut self, row: (&[Value], &Value)) -> io::Result<RowLocation> {
-        self.buffer.clear();
-        rmp_serde::encode::write(&mut self.buffer, &row).map_err(io::Error::other)?;
-        self.file.write_all(&self.buffer)?;
-        let location = RowLocation { offset: self.length, length: self.buffer.len() };
-        self.length += self.buffer.len() as u64;
+        let bytes = rmp_serde::to_vec(&row).map_err(io::Error::other)?;
+        self.file.write_all(&bytes)?;
+        let location = RowLocation { offset: self.length, length: bytes.len() };
+        self.length += bytes.len() as u64;
         Ok(location)
     }
 
     fn read_row(&mut self, location: RowLocation) -> io::Result<(Vec<Value>, Value)> {
         self.file.flush()?;
-        self.buffer.resize(location.length, 0);
-        self.file.get_ref().read_exact_at(&mut self.buffer, location.offset)?;
-        rmp_serde::from_slice(&self.buffer).map_err(io::Error::other)
+        let mut bytes = vec![0; location.length];
+        self.file.get_ref().read_exact_at(&mut bytes, location.offset)?;
+        rmp_serde::from_slice(&bytes).map_err(io::Error::other)
     }
 }
 
@@ -115,10 +114,11 @@ impl Table {
     ) -> io::Result<()> {
         let (sources, mut columns) = self.build_columns();
         let fields = columns.iter().map(Column::build_schema).collect::<Result<_, _>>()?;
-        let schema = Type::group_type_builder("schema").with_fields(fields).build()?;
-        let properties = WriterProperties::builder().set_dictionary_enabled(false).build();
+        let schema = Arc::new(Type::group_type_builder("schema").with_fields(fields).build()?);
+        let has_large_row = rows.iter().any(|row| row.length > ROW_GROUP_BYTES);
+        let properties = build_properties(&schema, has_large_row);
         let file = File::create_new(path)?;
-        let mut writer = SerializedFileWriter::new(&file, Arc::new(schema), Arc::new(properties))?;
+        let mut writer = SerializedFileWriter::new(&file, schema, Arc::new(properties))?;
         let mut buffered_bytes = 0;
         for (index, location) in rows.iter().enumerate() {
             let (fixed_values, value) = spool.read_row(*location)?;
@@ -127,6 +127,7 @@ impl Table {
             for (column, cell) in columns.iter_mut().zip(cells) {
                 column.push_value(&cell);
             }
+            drop(value);
             buffered_bytes += location.length + columns.len();
             if buffered_bytes >= ROW_GROUP_BYTES || index + 1 == rows.len() {
                 buffered_bytes = 0;
@@ -175,6 +176,20 @@ impl Table {
         let columns = columns.collect();
         (fields.into_iter().map(|(source, _)| source).collect(), columns)
     }
+}
+
+/// The writer holds a row's encoding twice, and the plain one has four or eight bytes for any integer.
+fn build_properties(schema: &Arc<Type>, has_large_row: bool) -> WriterProperties {
+    let mut builder = WriterProperties::builder().set_dictionary_enabled(false);
+    for column in SchemaDescriptor::new(schema.clone()).columns() {
+        let is_integer =
+            matches!(column.physical_type(), PhysicalType::INT32 | PhysicalType::INT64);
+        if has_large_row && is_integer && column.max_rep_level() > 0 {
+            builder =
+                builder.set_column_encoding(column.path().clone(), Encoding::DELTA_BINARY_PACKED);
+        }
+    }
+    builder.build()
 }
 
 fn write_row_group(
