@@ -135,7 +135,7 @@ impl Default for LaunchSettings {
             finish_timeout: Interval(Duration::from_secs(600)),
             suspension_timeout: Interval(Duration::from_secs(10)),
             storage_timeout: Interval(Duration::from_secs(1800)),
-            checkpoint_interval: Interval(Duration::MAX),
+            checkpoint_interval: Interval(Duration::from_secs(600)),
             should_export: true,
             verify_input: None,
         }
