@@ -34,7 +34,7 @@ pub(crate) struct PackedArray<'a> {
 struct ElementType {
     /// NumPy's.
     name: &'static str,
-    type_id: TypeId,
+    get_type_id: fn() -> TypeId,
     byte_count: usize,
     render: fn(&[u8]) -> Value,
 }
@@ -43,7 +43,7 @@ macro_rules! describe_type {
     ($name:literal, $type:ty, $render:expr) => {
         ElementType {
             name: $name,
-            type_id: TypeId::of::<$type>(),
+            get_type_id: TypeId::of::<$type>,
             byte_count: size_of::<$type>(),
             render: |bytes| $render(bytemuck::pod_read_unaligned::<$type>(bytes)),
         }
@@ -74,7 +74,7 @@ pub(crate) fn pack_elements<T: Pod>(elements: &[T]) -> Option<(&'static str, usi
     if !IS_PACKING.is_set() || elements.len() < MIN_PACKED_LENGTH {
         return None;
     }
-    let element_type = ELEMENT_TYPES.iter().find(|it| it.type_id == TypeId::of::<T>())?;
+    let element_type = ELEMENT_TYPES.iter().find(|it| (it.get_type_id)() == TypeId::of::<T>())?;
     let bytes: &[u8] = bytemuck::cast_slice(elements);
     Some((element_type.name, elements.len(), BASE64.encode(bytes)))
 }

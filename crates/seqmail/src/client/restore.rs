@@ -163,18 +163,16 @@ impl Client {
         };
         let mut reader = checkpoint.open_entries()?;
         while let Some(entry) = reader.read_entry()? {
-            let records = match (entry, file) {
-                (Entry::Record(record), _) => vec![record],
-                (Entry::Extent(extent), Some(file))
-                    if let records = reader.read_extent(extent, SnapshotContent::Counters)?
-                        && records.iter().all(|record| is_unchanged(record, conversion)) =>
-                {
+            if let (&Entry::Extent(extent), Some(file)) = (&entry, file) {
+                let records = reader.read_extent(extent, SnapshotContent::Counters)?;
+                if records.iter().all(|record| is_unchanged(record, conversion)) {
                     router.add_extent(file, extent, &records);
                     continue;
                 }
-                (Entry::Extent(extent), _) => {
-                    reader.read_extent(extent, SnapshotContent::Everything)?
-                }
+            }
+            let records = match entry {
+                Entry::Record(record) => vec![record],
+                Entry::Extent(extent) => reader.read_extent(extent, SnapshotContent::Everything)?,
             };
             for mut record in records {
                 conversion.convert_record(&mut record);

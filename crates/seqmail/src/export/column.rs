@@ -111,11 +111,15 @@ impl Column {
     fn push_nested(&mut self, value: &Value, depth: i16, repetition_level: i16) {
         let value = parse_typed_array(value).map_or(value, |array| array.data);
         let is_scalar = depth == self.column_type.list_depth;
+        if !is_scalar && let Some(array) = PackedArray::parse(value) {
+            return self.push_packed(
+                &array.lengths,
+                &mut array.iter_elements(),
+                depth,
+                repetition_level,
+            );
+        }
         match value {
-            _ if !is_scalar && let Some(array) = PackedArray::parse(value) => {
-                let mut elements = array.iter_elements();
-                return self.push_packed(&array.lengths, &mut elements, depth, repetition_level);
-            }
             Value::Array(elements) if !is_scalar && !elements.is_empty() => {
                 for (index, element) in elements.iter().enumerate() {
                     let level = if index == 0 { repetition_level } else { depth + 1 };
