@@ -20,6 +20,8 @@ pub struct WorldConfig {
     pub racks: Vec<usize>,
     /// What each node reports as the duration of its journal's replay, which takes no simulated time.
     pub reported_recovery_duration: Duration,
+    /// Whether the nodes can open the checkpoint file.
+    pub has_shared_storage: bool,
     pub client_count: usize,
     pub limits: Limits,
     pub timeouts: Timeouts,
@@ -94,6 +96,7 @@ impl WorldConfig {
             node_counts: vec![1; machine_count],
             racks: Vec::new(),
             reported_recovery_duration: Duration::ZERO,
+            has_shared_storage: true,
             client_count: 2,
             // Every simulated file is held in memory, so the journal is far smaller than usual.
             limits: Limits {
@@ -156,6 +159,7 @@ impl WorldConfig {
                 .collect(),
             racks: Vec::new(),
             reported_recovery_duration: Duration::ZERO,
+            has_shared_storage: !seed.is_multiple_of(4),
             client_count: rng.usize(1..=3),
             limits: draw_limits(rng),
             timeouts: draw_timeouts(rng),

@@ -187,7 +187,7 @@ impl NodeProcess {
         let cleared_crashes = run.node.take_cleared_crashes();
         self.stored_crashes.retain(|crash| !cleared_crashes.contains(crash));
         run.check_table(environment)?;
-        let Environment { network, scheduler, rng, shared_file, .. } = environment;
+        let Environment { network, scheduler, rng, shared_file, config, .. } = environment;
         while let Some(output) = run.node.poll_output() {
             match output {
                 Output::Network(command) => {
@@ -200,7 +200,8 @@ impl NodeProcess {
                     scheduler.add_to_digest(self.disk.submit(&write, time, rng))
                 }
                 Output::File(job) => {
-                    let file = rng.draw_bool(0.99).then(|| shared_file.clone());
+                    let file = (config.has_shared_storage && rng.draw_bool(0.99))
+                        .then(|| shared_file.clone());
                     let file = file.ok_or_else(|| std::io::Error::other("a simulated I/O error"));
                     run.node.handle_finished_file_job(job.run(file));
                 }

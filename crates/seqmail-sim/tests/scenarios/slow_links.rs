@@ -207,7 +207,8 @@ fn client_transmits_a_long_send_once() {
 
 #[test]
 fn checkpoint_keeps_its_cut_while_one_part_takes_50_seconds() {
-    let report = run_scenario(build_config(0), |world| {
+    let config = WorldConfig { has_shared_storage: false, ..build_config(0) };
+    let report = run_scenario(config, |world| {
         world.create_cluster()?;
         (0..3).for_each(|_| store_state(world, ShardId(0)));
         world.wait_until_delivered()?;
@@ -227,7 +228,8 @@ fn checkpoint_keeps_its_cut_while_one_part_takes_50_seconds() {
 
 #[test]
 fn final_checkpoint_keeps_its_pause_while_parts_fill_every_link() {
-    let report = run_scenario(build_config(0), |world| {
+    let config = WorldConfig { has_shared_storage: false, ..build_config(0) };
+    let report = run_scenario(config, |world| {
         world.create_cluster()?;
         (0..32).for_each(|shard| store_state(world, ShardId(shard)));
         world.wait_until_delivered()?;
