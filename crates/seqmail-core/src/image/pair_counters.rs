@@ -112,6 +112,13 @@ impl<T: Copy + Default> PairCounters<T> {
         self.version
     }
 
+    /// Loads the counter that `find_index` reads first in a small table.
+    #[inline(always)]
+    pub fn prefetch_peer(&self, peer: ActorId) {
+        let index = self.match_tags(peer.key as u32).trailing_zeros() as usize;
+        self.entries.get(index).into_iter().for_each(prefetch);
+    }
+
     #[inline(always)]
     pub fn get_peer(&self, index: usize) -> ActorId {
         let get_high_keys = || self.extension.as_deref().map_or(&[][..], |other| &other.high_keys);

@@ -21,13 +21,15 @@ use crate::turn::{Vote, VoteStep};
 pub(super) const MAX_PASS_COST: usize = 1 << 17;
 /// The recipients that are loaded together. More would not stay in the cache.
 const MAX_LOADED_COUNT: usize = 512;
+/// With fewer, only the counters of the deliveries' pairs are loaded, and not all of a recipient's.
+const MIN_DELIVERIES_PER_RECIPIENT: usize = 6;
 
 /// The recipients of the deliveries that are being accepted. It is empty between passes.
 #[derive(Default)]
 pub(super) struct Recipients {
     slots: Vec<Slot>,
     /// By slot.
-    is_listed: Vec<bool>,
+    delivery_counts: Vec<u32>,
 }
 
 enum Outcome {
@@ -82,29 +84,34 @@ impl ShardHost {
     /// Lists and loads the recipients of the first `deliveries`, and returns how many those are. Each
     /// loop follows the pointers that the one before has loaded, so that all their misses overlap.
     fn load_recipients(&mut self, deliveries: &[StagedDelivery], log: &ShardLog) -> usize {
-        let Recipients { slots, is_listed } = &mut self.recipients;
-        is_listed.resize(self.runtimes.len(), false);
-        let is_within_limit = |delivery: &&StagedDelivery| {
-            if is_listed[delivery.slot] {
-                return true;
-            } else if slots.len() == MAX_LOADED_COUNT {
-                return false;
+        let Recipients { slots, delivery_counts } = &mut self.recipients;
+        delivery_counts.resize(self.runtimes.len(), 0);
+        let count_within_limit = |delivery: &&StagedDelivery| {
+            if delivery_counts[delivery.slot] == 0 {
+                if slots.len() == MAX_LOADED_COUNT {
+                    return false;
+                }
+                slots.push(delivery.slot);
             }
-            is_listed[delivery.slot] = true;
-            slots.push(delivery.slot);
+            delivery_counts[delivery.slot] += 1;
             true
         };
-        let delivery_count = deliveries.iter().take_while(is_within_limit).count();
+        let delivery_count = deliveries.iter().take_while(count_within_limit).count();
         slots.sort_unstable();
-        let actors = slots.iter().map(|slot| (&self.runtimes[*slot], log.image.get_actor(*slot)));
-        for (runtime, actor) in actors.clone() {
-            prefetch(runtime);
+        let actors = slots.iter().map(|slot| {
+            (&self.runtimes[*slot], log.image.get_actor(*slot), delivery_counts[*slot] as usize)
+        });
+        for (runtime, actor, _) in actors.clone() {
+            prefetch(&runtime.inputs);
             prefetch(&actor.inbound);
         }
-        for (runtime, actor) in actors.clone() {
-            actor.inbound.prefetch();
+        let has_many_deliveries = delivery_count >= MIN_DELIVERIES_PER_RECIPIENT * slots.len();
+        for (runtime, actor, count) in actors.clone() {
+            if has_many_deliveries {
+                actor.inbound.prefetch();
+            }
             match runtime.step.as_deref() {
-                None => runtime.inputs.prefetch_tail(),
+                None => runtime.inputs.prefetch_tail(count),
                 Some(step) => {
                     runtime.inputs.prefetch_planes();
                     prefetch(step);
@@ -112,8 +119,13 @@ impl ShardHost {
                 }
             }
         }
-        for (runtime, actor) in actors.filter(|(runtime, _)| runtime.step.is_some()) {
-            runtime.inputs.prefetch_tail();
+        if !has_many_deliveries {
+            for delivery in &deliveries[..delivery_count] {
+                log.image.get_actor(delivery.slot).inbound.prefetch_peer(delivery.get_sender());
+            }
+        }
+        for (runtime, actor, count) in actors.filter(|(runtime, ..)| runtime.step.is_some()) {
+            runtime.inputs.prefetch_tail(count);
             actor.prefetch_voters();
         }
         delivery_count
@@ -122,7 +134,7 @@ impl ShardHost {
     fn wake_recipients(&mut self, log: &ShardLog) {
         let mut slots = mem::take(&mut self.recipients.slots);
         for slot in slots.drain(..) {
-            self.recipients.is_listed[slot] = false;
+            self.recipients.delivery_counts[slot] = 0;
             if self.runtimes[slot].schedule.id.group != CLIENT_GROUP {
                 self.wake_runnable_actor(slot, log);
             }

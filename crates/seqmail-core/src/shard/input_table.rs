@@ -6,7 +6,7 @@
 
 mod arena;
 
-use self::arena::{Arena, ArenaWriter, LINE_BYTES};
+use self::arena::{Arena, ArenaWriter, LINE_BYTES, SEGMENT_LINES};
 use crate::id::Slot;
 use crate::prefetch::prefetch_all;
 
@@ -15,6 +15,8 @@ pub(super) const MAX_ROW_MESSAGE_BYTES: usize = MAX_MESSAGE_LINES * LINE_BYTES;
 const MAX_MESSAGE_LINES: usize = 16;
 const BLOCK_LINES: u32 = 32;
 const BLOCK_BYTES: usize = BLOCK_LINES as usize * LINE_BYTES;
+
+const _: () = assert!(SEGMENT_LINES.is_multiple_of(BLOCK_LINES as usize));
 
 const ROW_FLAG: u32 = 1 << 31;
 const STEP_ACTOR_FLAG: u32 = 1 << 30;
@@ -129,8 +131,7 @@ impl InputTable {
     #[inline(always)]
     pub fn get_lines(&self, location: Location) -> &[u8] {
         let (first_line, line_count) = location.get_lines();
-        let start = first_line as usize * LINE_BYTES;
-        &self.arena.get_bytes()[start..start + line_count as usize * LINE_BYTES]
+        self.arena.get_lines(first_line as usize, line_count as usize)
     }
 
     /// Call once for each message. It ignores one that is not in a row.
@@ -197,7 +198,7 @@ impl Blocks {
         }
         let block = self.freed_line_counts.len();
         (block < self.max_count).then(|| {
-            arena.add_lines(BLOCK_LINES as usize);
+            arena.reserve_lines((block + 1) * BLOCK_LINES as usize);
             self.freed_line_counts.push(0);
             self.free_masks.resize(block / 64 + 1, 0);
             block as u32
@@ -298,12 +299,12 @@ mod tests {
                 for (location, message) in &stored {
                     prop_assert!(table.get_lines(*location).starts_with(message));
                 }
-                prop_assert!(table.arena.get_bytes().len() <= block_count * BLOCK_BYTES);
+                prop_assert!(table.arena.get_line_count() < block_count * BLOCK_LINES as usize + SEGMENT_LINES);
             }
             stored.into_iter().for_each(|(location, _)| table.free_message(location));
             (0..4).for_each(|slot| table.close_row(Slot(slot)));
             table.shrink_arena();
-            prop_assert!(table.arena.get_bytes().is_empty());
+            prop_assert_eq!(table.arena.get_line_count(), 0);
         }
     }
 }

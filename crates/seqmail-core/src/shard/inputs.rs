@@ -166,18 +166,18 @@ impl ActorInputs {
         is_unused
     }
 
-    /// Loads the planes' header. `prefetch_tail` and `iter_next_inputs` read it.
+    /// Loads the planes' header. `prefetch_tail` and `visit_next_inputs` read it.
     #[inline(always)]
     pub fn prefetch_planes(&self) {
         self.planes.as_deref().into_iter().for_each(prefetch);
     }
 
-    /// Loads the memory that the next envelopes go to.
+    /// Loads the memory that the next `count` envelopes go to.
     #[inline(always)]
-    pub fn prefetch_tail(&self) {
+    pub fn prefetch_tail(&self, count: usize) {
         match self.planes.as_deref().filter(|planes| planes.is_open()) {
             Some(planes) => planes.prefetch_positions(),
-            None => self.mailbox.prefetch_tail(),
+            None => self.mailbox.prefetch_tail(count),
         }
     }
 
@@ -185,16 +185,25 @@ impl ActorInputs {
     #[inline(always)]
     pub fn prefetch_front(&self) {
         match self.planes.as_deref().filter(|planes| planes.is_open()) {
-            Some(planes) => (prefetch(planes.get_front_plane()), self.mailbox.prefetch_tail()).0,
+            Some(planes) => {
+                let votes = planes.get_front_plane();
+                prefetch(votes);
+                self.mailbox.prefetch_tail(votes.len());
+            }
             None => self.mailbox.prefetch_front(),
         }
     }
 
-    /// Iterates over the envelopes that the next turn probably takes, for prefetching.
+    /// Calls `visit` with up to `max_count` envelopes that the next turn probably takes, for prefetching.
     #[inline(always)]
-    pub fn iter_next_inputs(&self) -> impl Iterator<Item = &Envelope> {
-        let votes = self.planes.as_deref().into_iter().flat_map(VotePlanes::iter_front_votes);
-        self.mailbox.iter_envelopes(self.mailbox.get_handled_count()..).chain(votes)
+    pub fn visit_next_inputs(&self, max_count: usize, visit: impl FnMut(&Envelope)) {
+        match self.planes.as_deref().filter(|planes| planes.is_open()) {
+            Some(planes) => planes.iter_front_votes().take(max_count).for_each(visit),
+            None => {
+                let (start, length) = (self.mailbox.get_handled_count(), self.mailbox.get_length());
+                self.mailbox.iter_envelopes(start..length.min(start + max_count)).for_each(visit)
+            }
+        }
     }
 }
 

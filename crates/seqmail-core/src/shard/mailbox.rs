@@ -49,10 +49,11 @@ pub(super) struct Mailbox {
     parked_count: u32,
     was_used: bool,
     parked_bytes: usize,
-    /// Sections with a duplicate of a message in this mailbox. Each may be acknowledged only once
-    /// the given number of envelopes at the front are recorded or parked.
-    duplicates: Vec<(SectionKey, u32)>,
     envelopes: VecDeque<Envelope>,
+    /// Sections with a duplicate of a message in this mailbox. Each may be acknowledged only once
+    /// the given number of envelopes at the front are recorded or parked. It is never empty.
+    #[expect(clippy::box_collection, reason = "it is rare, and `ActorRuntime` must stay small")]
+    duplicates: Option<Box<Vec<(SectionKey, u32)>>>,
 }
 
 impl Extend<Envelope> for Mailbox {
@@ -129,7 +130,7 @@ impl Mailbox {
     /// Returns the parked and the unparked envelopes for sorting, which must keep each pair's order.
     /// Returns `None` while a held duplicate depends on their order.
     pub fn split_for_sorting(&mut self) -> Option<(&mut [Envelope], &mut [Envelope])> {
-        (self.duplicates.is_empty())
+        (self.duplicates.is_none())
             .then(|| self.envelopes.make_contiguous().split_at_mut(self.parked_count as usize))
     }
 
@@ -179,12 +180,12 @@ impl Mailbox {
         prefetch(self.envelopes.as_slices().0);
     }
 
-    /// Loads roughly the memory that the next envelopes go to.
+    /// Loads roughly the memory that the next `count` envelopes go to.
     #[inline(always)]
-    pub fn prefetch_tail(&self) {
+    pub fn prefetch_tail(&self, count: usize) {
         let (front, back) = self.envelopes.as_slices();
         let tail = if back.is_empty() { front } else { back }.as_ptr_range().end;
-        let free_count = (self.envelopes.capacity() - self.envelopes.len()).min(32);
+        let free_count = (self.envelopes.capacity() - self.envelopes.len()).min(count);
         prefetch_range(tail.cast(), free_count * size_of::<Envelope>());
     }
 
@@ -192,32 +193,29 @@ impl Mailbox {
     pub fn hold_duplicate(&mut self, section: SectionKey) -> bool {
         let length = self.envelopes.len() as u32;
         let is_new = length > self.parked_count
-            && self.duplicates.last() != Some(&(section, length))
+            && self.duplicates.as_ref().and_then(|it| it.last()) != Some(&(section, length))
             && !planted_bug!(AcknowledgeDuplicateEarly);
         if is_new {
-            self.duplicates.push((section, length));
+            self.duplicates.get_or_insert_default().push((section, length));
         }
         is_new
     }
 
     /// Whether any envelope is taken, parked or held by a duplicate.
     pub fn has_marked_prefix(&self) -> bool {
-        self.get_taken_count() > 0 || self.parked_count > 0 || !self.duplicates.is_empty()
+        self.get_taken_count() > 0 || self.parked_count > 0 || self.duplicates.is_some()
     }
 
     /// Removes every hold. The caller releases the sections.
     pub fn take_duplicates(&mut self) -> Vec<SectionKey> {
-        self.duplicates.drain(..).map(|(section, _)| section).collect()
+        self.duplicates.take().into_iter().flat_map(|it| *it).map(|(section, _)| section).collect()
     }
 
     /// Like `mark_handled`, for the first `count` envelopes.
     #[inline]
     pub fn mark_front_handled(&mut self, count: u32) {
         self.handled_count = count;
-        let prefix_lengths = self.duplicates.iter_mut().map(|(_, prefix_length)| prefix_length);
-        prefix_lengths
-            .chain([&mut self.parked_count])
-            .for_each(|length| *length = count.max(*length));
+        self.update_prefix_lengths(|length| count.max(length));
     }
 
     /// Moves the envelopes at `indexes`, which ascend, to the front as the handled ones. They must
@@ -240,10 +238,17 @@ impl Mailbox {
         }
         self.envelopes.rotate_right(indexes.len() - front_count);
         self.handled_count = indexes.len() as u32;
-        let prefix_lengths = self.duplicates.iter_mut().map(|(_, prefix_length)| prefix_length);
-        for prefix_length in prefix_lengths.chain([&mut self.parked_count]) {
-            *prefix_length +=
-                (indexes.len() - indexes.partition_point(|index| index < prefix_length)) as u32;
+        self.update_prefix_lengths(|length| {
+            length + (indexes.len() - indexes.partition_point(|index| *index < length)) as u32
+        });
+    }
+
+    /// Changes the number of parked envelopes, and of those that each duplicate waits for.
+    #[inline(always)]
+    fn update_prefix_lengths(&mut self, update: impl Fn(u32) -> u32) {
+        self.parked_count = update(self.parked_count);
+        if let Some(duplicates) = &mut self.duplicates {
+            duplicates.iter_mut().for_each(|(_, length)| *length = update(*length));
         }
     }
 
@@ -252,7 +257,6 @@ impl Mailbox {
         let is_unused = !std::mem::take(&mut self.was_used);
         if is_unused {
             self.envelopes.shrink_to_fit();
-            self.duplicates.shrink_to_fit();
         }
         is_unused
     }
@@ -263,10 +267,7 @@ impl Mailbox {
         let count = std::mem::take(&mut self.handled_count);
         self.was_used = true;
         self.envelopes.drain(..count as usize);
-        self.parked_count = self.parked_count.saturating_sub(count);
-        for (_, prefix_length) in &mut self.duplicates {
-            *prefix_length = prefix_length.saturating_sub(count);
-        }
+        self.update_prefix_lengths(|length| length.saturating_sub(count));
         if self.envelopes.is_empty() && self.envelopes.capacity() > Self::MAX_IDLE_CAPACITY {
             self.envelopes = VecDeque::new();
         }
@@ -275,11 +276,10 @@ impl Mailbox {
     /// Calls `release` for each hold whose originals are now recorded or parked.
     #[inline]
     pub fn release_duplicates(&mut self, release: impl FnMut(SectionKey)) {
-        if !self.duplicates.is_empty() {
-            let count = self
-                .duplicates
-                .partition_point(|(_, prefix_length)| *prefix_length <= self.parked_count);
-            self.duplicates.drain(..count).map(|(section, _)| section).for_each(release);
+        if let Some(duplicates) = &mut self.duplicates {
+            let count = duplicates.partition_point(|(_, length)| *length <= self.parked_count);
+            duplicates.drain(..count).map(|(section, _)| section).for_each(release);
+            self.duplicates.take_if(|duplicates| duplicates.is_empty());
         }
     }
 }

@@ -129,15 +129,15 @@ pub(crate) struct ShardHost {
     gaps: BTreeMap<(ActorId, ActorId), ActorFault>,
 }
 
-/// The volatile part of one actor. The fields that a delivery uses share the second cache line.
+/// The volatile part of one actor. The fields that a delivery uses are in the first two cache lines.
 #[derive(Default)]
 #[repr(C, align(64))]
 struct ActorRuntime {
-    behavior: Option<Box<dyn Behavior>>,
     inputs: ActorInputs,
     /// Present on a step actor.
     step: Option<Box<StepState>>,
     schedule: Schedule,
+    behavior: Option<Box<dyn Behavior>>,
     failures: Option<Box<Failures>>,
     blockers: Blockers,
 }

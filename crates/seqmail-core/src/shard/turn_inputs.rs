@@ -10,7 +10,6 @@ use crate::config::Limits;
 use crate::id::{CLIENT_GROUP, Slot};
 use crate::image::ShardLog;
 use crate::metrics::Work;
-use crate::prefetch::prefetch_all;
 use crate::time::Now;
 use crate::turn::{InputBuffers, Turn, prefetch_message};
 
@@ -28,6 +27,7 @@ impl ShardHost {
         turn: &mut Turn,
         buffers: &mut InputBuffers,
     ) {
+        self.prefetch_messages(buffers);
         let runtime = &mut self.runtimes[turn.owner.slot];
         let mailbox = runtime.inputs.get_turn_mailbox();
         let to_input = |envelope| add_input(envelope, &self.inbox, &self.input_table, buffers);
@@ -50,6 +50,7 @@ impl ShardHost {
         turn: &mut Turn,
         buffers: &mut InputBuffers,
     ) {
+        self.prefetch_messages(buffers);
         let (runtime, actor) =
             (&mut self.runtimes[turn.owner.slot], log.image.get_actor(turn.owner.slot));
         let step = runtime.step.as_deref_mut().expect("only a step actor has votes");
@@ -103,11 +104,9 @@ impl ShardHost {
                 Origin::Lane(_) => 0,
             });
         mailbox.subtract_parked_bytes(parked_costs.sum());
-        let pair_indexes = mailbox.iter_envelopes(..handled_count).map(|envelope| {
-            envelope.release_message(&mut self.inbox, &mut self.input_table);
-            envelope.pair_index
-        });
-        log.record_receipts(slot, pair_indexes);
+        let handled = mailbox.iter_envelopes(..handled_count);
+        handled.clone().for_each(|it| it.release_message(&mut self.inbox, &mut self.input_table));
+        log.record_receipts(slot, handled.map(|envelope| envelope.pair_index));
         // A receipt too many wraps the pending count. The idle pairs' sweep checks all pairs.
         let (actor, last) = (log.image.get_actor(slot), mailbox[handled_count - 1]);
         assert!(
@@ -141,22 +140,31 @@ impl ShardHost {
         }
     }
 
-    /// Loads the inputs of the next three ready actors, each stage following the one before.
+    /// Loads the envelopes of the next ready actors in two stages. `prefetch_messages` is the third.
     #[inline(always)]
     pub(super) fn prefetch_inputs(&self) {
-        let find_inputs =
-            |distance| Some(&self.runtimes[self.scheduler.peek_ready_actor(distance)?].inputs);
-        find_inputs(2).into_iter().for_each(ActorInputs::prefetch_planes);
-        find_inputs(1).into_iter().for_each(ActorInputs::prefetch_front);
-        let envelopes = find_inputs(0).into_iter().flat_map(ActorInputs::iter_next_inputs);
-        envelopes.take(MAX_PREFETCHED_COUNT).for_each(|envelope| {
+        self.find_ready_inputs(2).into_iter().for_each(ActorInputs::prefetch_planes);
+        self.find_ready_inputs(1).into_iter().for_each(ActorInputs::prefetch_front);
+    }
+
+    /// Loads the next ready actor's messages. The running handler does that for those in its row.
+    #[inline(always)]
+    fn prefetch_messages(&self, buffers: &mut InputBuffers) {
+        buffers.clear_next_messages();
+        let Some(inputs) = self.find_ready_inputs(0) else { return };
+        inputs.visit_next_inputs(MAX_PREFETCHED_COUNT, |envelope| {
             match envelope.location.get_offset() {
                 Some(offset) => {
                     prefetch_message(&self.inbox.sections[envelope.section as usize].bytes, offset)
                 }
-                None => prefetch_all(self.input_table.get_lines(envelope.location)),
+                None => buffers.add_next_message(self.input_table.get_lines(envelope.location)),
             }
         });
+    }
+
+    #[inline(always)]
+    fn find_ready_inputs(&self, distance: usize) -> Option<&ActorInputs> {
+        Some(&self.runtimes[self.scheduler.peek_ready_actor(distance)?].inputs)
     }
 }
 

@@ -105,6 +105,7 @@ impl<'a> Iterator for Messages<'a> {
         if let Some(&input) = self.inputs.get(self.taken_count + MESSAGE_PREFETCH_DISTANCE) {
             self.buffers.prefetch_message(input);
         }
+        self.buffers.prefetch_next_message(self.taken_count);
         self.taken_count += 1;
         Some(self.buffers.read_message(input))
     }

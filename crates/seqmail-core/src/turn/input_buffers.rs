@@ -4,6 +4,7 @@ use bytes::Bytes;
 
 use super::prefetch_message;
 use crate::format::message::Message;
+use crate::prefetch::prefetch_line;
 
 /// The key of `InputBuffers::copies`.
 const COPIES_KEY: u32 = u32::MAX;
@@ -18,6 +19,9 @@ pub(crate) struct InputBuffers {
     retained_keys: Vec<u32>,
     /// The batch's messages from rows, in the order of its turns. Those of one size have one stride.
     copies: Vec<u8>,
+    /// The addresses of the next turn's messages, which are only prefetched. The handler loads one
+    /// with each message that it takes, so that their misses overlap with its work.
+    next_addresses: Vec<usize>,
 }
 
 impl InputBuffers {
@@ -49,6 +53,26 @@ impl InputBuffers {
     #[inline(always)]
     pub fn prefetch_message(&self, (key, offset): (u32, u32)) {
         self.buffers.get(key as usize).into_iter().for_each(|it| prefetch_message(it, offset));
+    }
+
+    #[inline(always)]
+    pub fn clear_next_messages(&mut self) {
+        self.next_addresses.clear();
+    }
+
+    #[inline(always)]
+    pub fn add_next_message(&mut self, encoded: &[u8]) {
+        self.next_addresses.push(encoded.as_ptr().addr());
+    }
+
+    /// Loads as much of the next turn's message `index` as a typical one fills.
+    #[inline(always)]
+    pub fn prefetch_next_message(&self, index: usize) {
+        if let Some(address) = self.next_addresses.get(index) {
+            for distance in [0, 64, 128, 192] {
+                prefetch_line(std::ptr::without_provenance(address + distance));
+            }
+        }
     }
 
     #[inline]
