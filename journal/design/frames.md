@@ -58,7 +58,17 @@ function that a wake-up runs. Borrowing gains only once the receiver scatters fr
 
 A link's burst often loses its last packet, which waited for Linux's minimum timeout of 200 ms. With 5% loss at one of 8 machines, 1,500-byte packets and CUBIC, the p99 of all
 votes rose from 64-70 ms to 287-332. With `TCP_RTO_MIN_US` at 5 ms, a run with that loss and one without ended at 74 and 87 ms, on a busier host.
-`TCP_DELACK_MAX_US` is not set, because the kernel already keeps delayed ACKs below the minimum. A short timeout also makes CUBIC restart its slow start after
+
+The first version used 5 ms everywhere. But the kernel keeps its delayed ACKs below the minimum, so where a frame is one packet, its ACK no longer leaves with the peer's frame.
+The lab's tunnels have such an MTU, and pay for each packet. 24 nodes on loopback, simultaneously, in thousands of packets for the same 63,000 with data:
+
+| Minimum | `random` | `lock-step` |
+|-|-:|-:|
+| 200 ms | 91.8 | 89.1 |
+| 48 ms | 91.0 | 90.4 |
+| 5 ms | 113.2 | 112.3 |
+
+So segments above 9,000 bytes get 48 ms. Lowering it only after a retransmission was not built: both ends would have to agree. A short timeout also makes CUBIC restart its slow start after
 each idle tick, which only a system setting prevents. That cost was not measured on a network with delay.
 
 ## Layers

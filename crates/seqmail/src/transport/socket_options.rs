@@ -10,21 +10,34 @@ const MAX_UNSENT_BYTES: u32 = 256 << 10;
 /// From `linux/tcp.h`, since Linux 6.15. The `libc` crate lacks it.
 #[cfg(target_os = "linux")]
 const TCP_RTO_MIN_US: libc::c_int = 45;
-/// A link carries one short burst for each round, so a lost packet is often the last and waits for
-/// the retransmission timeout, by default at least 200 ms. The kernel keeps its delayed ACKs below
-/// this minimum. It refuses less than two of its ticks, so 100 Hz kernels need the second value.
+/// That of an Ethernet jumbo frame.
 #[cfg(target_os = "linux")]
-const MIN_RETRANSMISSION_TIMEOUTS_US: [libc::c_int; 2] = [5_000, 20_000];
+const MAX_SMALL_SEGMENT_BYTES: u32 = 9000;
 
 pub fn configure_socket(socket: &TcpStream) -> io::Result<()> {
     // Older and sandboxed kernels lack these options, which affect only latency.
     #[cfg(target_os = "linux")]
     {
-        let _ = socket2::SockRef::from(socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
-        let mut timeouts = MIN_RETRANSMISSION_TIMEOUTS_US.into_iter();
-        timeouts.any(|timeout| set_tcp_option(socket, TCP_RTO_MIN_US, timeout));
+        let options = socket2::SockRef::from(socket);
+        let _ = options.set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
+        let timeouts = list_min_timeouts_us(options.tcp_mss().unwrap_or(0));
+        timeouts.iter().any(|timeout| set_tcp_option(socket, TCP_RTO_MIN_US, *timeout));
     }
     socket.set_nodelay(true)
+}
+
+/// Returns the minimum retransmission timeouts to try. A link carries one short burst for each round,
+/// so a lost packet is often the last and waits for that timeout, by default at least 200 ms.
+#[cfg(target_os = "linux")]
+fn list_min_timeouts_us(segment_bytes: u32) -> &'static [libc::c_int] {
+    if segment_bytes <= MAX_SMALL_SEGMENT_BYTES {
+        // The kernel refuses less than two of its ticks, so one with 100 Hz needs the second value.
+        &[5_000, 20_000]
+    } else {
+        // A frame is one packet, whose ACK can wait 40 ms for the peer's frame. A shorter timeout
+        // would end that wait, and add a quarter to the node's packets.
+        &[48_000]
+    }
 }
 
 /// Returns whether the kernel has accepted `value`.
@@ -58,12 +71,18 @@ mod tests {
 
     #[test]
     fn retransmission_timeout_is_lowered_unless_the_kernel_lacks_the_option() {
+        use socket2::{Domain, Socket, Type};
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-        configure_socket(&socket).unwrap();
-        match get_tcp_option(&socket, TCP_RTO_MIN_US) {
-            Ok(timeout_us) => assert!((5_000..=20_000).contains(&timeout_us), "{timeout_us} us"),
-            Err(error) => assert_eq!(error.raw_os_error(), Some(libc::ENOPROTOOPT)),
+        for (segment_bytes, expected_us) in [(1460, 5_000..=20_000), (30_000, 48_000..=50_000)] {
+            let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+            socket.set_tcp_mss(segment_bytes).unwrap();
+            socket.connect(&listener.local_addr().unwrap().into()).unwrap();
+            let socket = TcpStream::from_std(socket.into());
+            configure_socket(&socket).unwrap();
+            match get_tcp_option(&socket, TCP_RTO_MIN_US) {
+                Ok(timeout_us) => assert!(expected_us.contains(&timeout_us), "{timeout_us} us"),
+                Err(error) => assert_eq!(error.raw_os_error(), Some(libc::ENOPROTOOPT)),
+            }
         }
     }
 }
