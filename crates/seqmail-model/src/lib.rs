@@ -4,4 +4,5 @@
 
 pub mod election;
 pub mod generations;
+pub mod handover;
 pub mod recovery;

@@ -1,7 +1,8 @@
-//! The planner without Raft, timers or rebalancing, for the exhaustive models.
+//! The planner without Raft or timers, for the exhaustive models.
 
 use super::eviction::EvictionDecision;
 use super::plan::plan_table;
+use super::rebalance::MoveDecision;
 use crate::format::peer::ControlReport;
 use crate::id::NodeId;
 use crate::placement::Table;
@@ -14,6 +15,13 @@ pub fn compute_next_table(
 ) -> Option<Table> {
     let decision =
         EvictionDecision { evicted: evicted.into_iter().collect(), ..Default::default() };
-    let next = plan_table(table, reports, &decision, &[], &[], false);
+    let (next, _) = plan_table(table, reports, &decision, &[], &[], &MoveDecision::default());
+    (next != *table).then(|| Table { version: table.version + 1, ..next })
+}
+
+/// Returns the version of `table` in which every shard that is not where it belongs takes a step.
+pub fn compute_next_move(table: &Table) -> Option<Table> {
+    let moves = MoveDecision { may_move: true, is_membership_stable: true, ..Default::default() };
+    let (next, _) = plan_table(table, &[], &EvictionDecision::default(), &[], &[], &moves);
     (next != *table).then(|| Table { version: table.version + 1, ..next })
 }

@@ -23,6 +23,7 @@ use bytes::Bytes;
 
 use self::eviction::Evictions;
 use self::lost_nodes::LostNodes;
+use self::rebalance::{MoveDecision, Rebalancer};
 use crate::config::NodeConfig;
 use crate::consensus::{Consensus, Output, StateMachine};
 use crate::format::DecodeError;
@@ -32,7 +33,8 @@ use crate::gossip::{PositionReader, TableCopy};
 use crate::id::NodeId;
 use crate::journal::Lsn;
 use crate::link::{Links, NON_PARTNER_TIMEOUT_FACTOR};
-use crate::placement::{Stored, Table, TableDelta};
+use crate::placement::{Assignment, Stored, Table, TableDelta};
+use crate::speed::SlowNodes;
 use crate::storage::Storage;
 use crate::time::Instant;
 
@@ -50,10 +52,6 @@ const BULK_PLAN_INTERVAL_FACTOR: u32 = 10;
 /// The least time from a change to the next plan, so that the reports that it causes share one.
 const CHANGE_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(200);
 const MAX_CHANGE_INTERVAL: Duration = Duration::from_millis(20);
-/// Shards move by choice only once the table has been unchanged for this long, for each member.
-/// Every node reads the whole table after a change, so moves off overloaded nodes could otherwise
-/// overload the rest.
-const MOVE_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(500);
 /// If more nodes than this are affected or are reporting, a change spreads only along the tree.
 const MAX_DIRECT_RECIPIENTS: usize = 96;
 /// Clients repeat their requests, so the excess is dropped.
@@ -85,12 +83,16 @@ pub(crate) struct Controller {
     last_new_join_at: Instant,
     /// How long this node took to replay its journal.
     pub recovery_duration: Duration,
-    last_membership_change_at: Instant,
-    last_change_at: Instant,
+    rebalancer: Rebalancer,
+    /// As of the last tick.
+    slow_nodes: SlowNodes,
     is_plan_due: bool,
     next_plan_at: Instant,
-    /// The last plan changed nothing, and no later one will until the table or a report changes.
-    is_settled: bool,
+    /// Until when the last plan waits for more reports.
+    deferred_until: Option<Instant>,
+    /// Under this decision the last plan changed nothing. No later one will until it, the table or a
+    /// report changes.
+    settled_moves: Option<MoveDecision>,
 }
 
 impl StateMachine for Table {
@@ -149,8 +151,10 @@ impl Controller {
 
     pub fn get_deadline(&self) -> Instant {
         let Some(consensus) = &self.consensus else { return Instant::NEVER };
-        let is_waiting = self.is_plan_due && consensus.can_propose();
-        consensus.get_deadline().min(if is_waiting { self.next_plan_at } else { Instant::NEVER })
+        let due_at = if self.is_plan_due { Some(Instant(0)) } else { self.deferred_until };
+        let plan_at =
+            due_at.filter(|_| consensus.can_propose()).map(|it| it.max(self.next_plan_at));
+        consensus.get_deadline().min(plan_at.unwrap_or(Instant::NEVER))
     }
 
     /// Founds the Raft group if `table` is the first one and this member has no state. It may exist
@@ -173,6 +177,7 @@ impl Controller {
             if let Some(blank) = &self.consensus {
                 consensus.inherit_vote(blank);
             }
+            self.rebalancer.handle_table(now, table, &config.timeouts);
             // A founder that restarted before its state was durable looks like an old disk.
             if !is_joined {
                 consensus.start_recovery();
@@ -266,9 +271,11 @@ impl Controller {
         &mut self,
         now: Instant,
         tables: &TableCopy,
+        slow_nodes: &SlowNodes,
         config: &NodeConfig,
         links: &mut Links,
     ) {
+        self.slow_nodes = slow_nodes.iter().collect();
         self.update_lost_voters(now, tables, config, links);
         self.probe_other_generations(now, tables, config, links);
         let table = self.consensus.as_ref().and_then(Consensus::get_state);
@@ -280,7 +287,10 @@ impl Controller {
                 if is_paced { max_interval.max(REPORT_INTERVAL) } else { REPORT_INTERVAL };
             now - *received_at < interval * REPORT_LIFETIME_INTERVALS
         });
-        self.is_plan_due |= !self.is_settled || !self.reports.is_empty();
+        let is_settled = table.zip(self.settled_moves.as_ref()).is_some_and(|(table, moves)| {
+            *moves == self.rebalancer.decide_moves(now, table, slow_nodes, &config.timeouts)
+        });
+        self.is_plan_due |= !is_settled || !self.reports.is_empty();
     }
 
     /// Runs Raft, installs what it has committed, and proposes the next change.
@@ -336,9 +346,6 @@ impl Controller {
                 }
                 Output::Applied { command } => {
                     let Ok(delta) = TableDelta::decode_stored(&command) else { continue };
-                    if !delta.members.is_empty() {
-                        self.last_membership_change_at = now;
-                    }
                     // Otherwise a generation could exclude a readmitted voter before each tick.
                     for (node_id, member) in &delta.members {
                         if member.as_ref().is_some_and(|member| member.is_up)
@@ -348,9 +355,9 @@ impl Controller {
                             consensus.remove_lost_member(*node_id);
                         }
                     }
-                    (self.last_change_at, self.is_plan_due) = (now, true);
+                    self.is_plan_due = true;
                     let has_few_reports = self.reports.len() <= MAX_DIRECT_RECIPIENTS;
-                    let affected = list_affected_nodes(&delta).filter(|_| has_few_reports);
+                    let affected = list_affected_nodes(&delta, tables).filter(|_| has_few_reports);
                     tables.install_delta(delta, read_positions, storage);
                     if consensus.is_leader() {
                         affected
@@ -363,6 +370,7 @@ impl Controller {
             }
         }
         if is_state_changed && let Some(table) = consensus.get_state() {
+            self.rebalancer.handle_table(now, table, &config.timeouts);
             consensus.set_desired_voters(&table.controllers.clone());
         }
         if let Some(table) = consensus.get_state()
@@ -387,11 +395,12 @@ impl Controller {
         } else if now < self.next_plan_at {
             return;
         }
+        self.is_plan_due |= self.deferred_until.take_if(|time| now >= *time).is_some();
         let Some(table) = consensus.get_state().filter(|_| mem::take(&mut self.is_plan_due)) else {
             return;
         };
         let reports: Vec<_> = self.reports.values().map(|(report, _)| report).collect();
-        self.is_settled = false;
+        (self.settled_moves, self.deferred_until) = (None, None);
         let is_bulk = reports.len() > MAX_DIRECT_RECIPIENTS
             && reports.iter().all(|report| report.suspects.is_empty());
         let factor = if is_bulk { BULK_PLAN_INTERVAL_FACTOR } else { 1 };
@@ -406,8 +415,7 @@ impl Controller {
         {
             return;
         }
-        let may_rebalance = now - self.last_membership_change_at >= config.timeouts.rebalance_delay
-            && now - self.last_change_at >= MOVE_INTERVAL_PER_MEMBER * table.members.len() as u32;
+        let moves = self.rebalancer.decide_moves(now, table, &self.slow_nodes, &config.timeouts);
         let is_disk_hung = storage
             .get_write_started_at()
             .is_some_and(|since| now - since > config.timeouts.failure);
@@ -422,17 +430,15 @@ impl Controller {
         let mut administration = mem::take(&mut self.administration);
         administration.extend(self.lost_nodes.iter_declarations());
         let current_voters = consensus.get_voters();
-        let next = plan::plan_table(
-            table,
-            &reports,
-            &decision,
-            &administration,
-            current_voters,
-            may_rebalance,
-        );
-        let delta = table.compute_delta(&next);
-        self.is_settled = delta.is_none() && may_rebalance && current_voters == table.controllers;
-        if let Some(delta) = delta {
+        let (next, moved_shards) =
+            plan::plan_table(table, &reports, &decision, &administration, current_voters, &moves);
+        let Some(delta) = table.compute_delta(&next) else {
+            self.settled_moves = (current_voters == table.controllers).then_some(moves);
+            return;
+        };
+        self.deferred_until =
+            self.rebalancer.poll_proposal_deadline(now, [table, &next], &delta, moved_shards);
+        if self.deferred_until.is_none() {
             let interval = CHANGE_INTERVAL_PER_MEMBER * table.members.len() as u32;
             self.next_plan_at = self.next_plan_at.max(now + interval.min(MAX_CHANGE_INTERVAL));
             consensus.propose(delta.encode_stored());
@@ -479,11 +485,21 @@ fn is_cold_start(
         && has_absent_member()
 }
 
-/// Returns the nodes that must act on `delta`. They get it directly, ahead of the tree, if few.
-fn list_affected_nodes(delta: &TableDelta) -> impl Iterator<Item = NodeId> + use<> {
-    let assignments = delta
-        .assignments
-        .iter()
+/// Returns the nodes that must act on `delta` before a shard commits again. They get it directly,
+/// ahead of the tree, if few.
+fn list_affected_nodes(
+    delta: &TableDelta,
+    tables: &TableCopy,
+) -> impl Iterator<Item = NodeId> + use<> {
+    let was_active = |shard| {
+        tables
+            .table
+            .as_ref()
+            .and_then(|it| it.get_assignment(shard))
+            .is_some_and(Assignment::is_active)
+    };
+    let assignments = (delta.assignments.iter())
+        .filter(|(shard, entry)| !(entry.is_active() && was_active(*shard)))
         .flat_map(|(_, entry)| [entry.primary, entry.backup, entry.standby]);
     let joined = delta
         .members

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use super::confirmation::{confirm_replicas, halt_below_floor};
 use super::eviction::{EvictionDecision, is_admitted};
 use super::lost_nodes::is_replaced_by;
-use super::rebalance::{balance_homes, move_replicas};
+use super::rebalance::{MoveDecision, accept_overload_report, move_replicas, update_homes};
 use super::witnesses::update_witnesses;
 use crate::format::client::Administration;
 use crate::format::handshake::NodeHello;
@@ -20,14 +20,16 @@ use crate::placement::{Assignment, Divergence, Member, Table, Witnesses};
 /// Beyond this many diverged nodes, the table records only those with commits.
 const MAX_DIVERGED_NODE_COUNT: usize = 256;
 
+/// Also returns the shards that move by choice.
 pub(super) fn plan_table(
     table: &Table,
     reports: &[&ControlReport],
     decision: &EvictionDecision,
     administration: &[Administration],
     voters: &[NodeId],
-    may_rebalance: bool,
-) -> Table {
+    moves: &MoveDecision,
+) -> (Table, Vec<ShardId>) {
+    let may_rebalance = moves.may_move && moves.is_membership_stable;
     let mut next = table.clone();
     for report in reports.iter().filter(|report| is_admitted(table, report)) {
         for &(shard, epoch, shard_report) in &report.shards {
@@ -39,9 +41,8 @@ pub(super) fn plan_table(
                 if let ShardReport::Overloaded { target, table_version } = shard_report
                     && table_version == table.version
                     && may_rebalance
-                    && [report.node_id, target].iter().all(|id| next.can_start_load_move(*id))
                 {
-                    next.assignments[shard.to_index()].load_home = Some(target);
+                    accept_overload_report(&mut next, shard, target);
                 }
             }
         }
@@ -62,22 +63,22 @@ pub(super) fn plan_table(
         }
     }
     administration.iter().for_each(|request| apply_administration(&mut next, request));
+    let has_same_members = next.members == table.members;
+    for (node_id, relief) in moves.relief_changes.iter().filter(|_| has_same_members) {
+        next.members.entry(*node_id).and_modify(|member| member.relief = *relief);
+    }
 
     let mut assignments = std::mem::take(&mut next.assignments);
     let ring = Ring::new(&next);
-    balance_homes(&mut assignments, &next, &ring);
+    update_homes(&mut assignments, &next, &ring);
     for (index, assignment) in assignments.iter_mut().enumerate() {
         repair_assignment(ShardId(index as u16), assignment, &ring, &joined);
         avoid_bad_links(ShardId(index as u16), assignment, &ring, &decision.bad_links);
     }
-    // A drain does not wait for a stable membership, which a node in a crash loop would prevent.
-    let is_draining = |node_id: NodeId| ring.is_up(node_id) && !ring.is_eligible(node_id);
-    if next.members == table.members
-        && (may_rebalance || ring.get_homes().iter().copied().any(is_draining))
-    {
-        let may_move = |entry: &Assignment| may_rebalance || entry.iter_replicas().any(is_draining);
-        move_replicas(&mut assignments, &ring, may_move);
-    }
+    let moved_shards = match moves.may_move && has_same_members {
+        true => move_replicas(&mut assignments, &ring, moves),
+        false => Vec::new(),
+    };
     for (previous, assignment) in table.assignments.iter().zip(&mut assignments) {
         update_witnesses(previous, assignment, &ring, &joined, table.version + 1);
         let is_pair_up = assignment.complete.is_all_up(|node_id| ring.is_up(node_id));
@@ -85,7 +86,7 @@ pub(super) fn plan_table(
             assignment.unconfirmed_position = None;
         }
     }
-    let may_replace = may_rebalance && next.members == table.members && voters == table.controllers;
+    let may_replace = may_rebalance && has_same_members && voters == table.controllers;
     let controllers = ring.choose_controllers(&next.controllers, may_replace);
     // A disk that was replaced is remembered for as long as anything refers to it.
     let replicas = assignments
@@ -98,7 +99,7 @@ pub(super) fn plan_table(
     next.members.retain(|node_id, _| retained.contains(node_id));
     let mut next = Table { assignments, controllers, ..next };
     confirm_replicas(table, &mut next, reports);
-    next
+    (next, moved_shards)
 }
 
 fn apply_shard_report(assignment: &mut Assignment, report: ShardReport) {
@@ -166,6 +167,7 @@ fn admit_node(table: &mut Table, hello: &NodeHello) -> NodeId {
     if let Some(previous) = table.members.get(&hello.node_id) {
         member.is_draining = previous.is_draining;
         member.drain_sequence = previous.drain_sequence;
+        member.relief = previous.relief;
     }
     // Two processes cannot listen on one address, so another node that did has stopped.
     for other in table.members.values_mut().filter(|other| other.address == hello.address) {

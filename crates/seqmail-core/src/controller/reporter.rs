@@ -13,9 +13,6 @@ use crate::link::Links;
 use crate::placement::{LostRecords, ShardHealth, Table};
 use crate::time::Instant;
 
-/// An eviction this long after the previous one is treated as the first.
-const EVICTION_MEMORY: Duration = Duration::from_secs(60);
-const MAX_REJOIN_DOUBLINGS: u32 = 4;
 /// After a creation or a restart of the whole cluster, all nodes dial their partners at once. Until
 /// this much time for each member has passed since a node joined, silence is no evidence.
 const STARTUP_TIMEOUT_PER_MEMBER: Duration = Duration::from_millis(5);
@@ -35,9 +32,7 @@ pub(crate) struct Reporter {
     paced_interval: Duration,
     last_check_at: Instant,
     joined_at: Option<Instant>,
-    evicted_at: Instant,
-    /// Evictions in quick succession. Each doubles the delay before the node asks to rejoin.
-    eviction_count: u32,
+    was_evicted: bool,
     /// What this node knows of beyond the table's forks.
     lost_records: Vec<LostRecords>,
 }
@@ -79,10 +74,8 @@ impl Reporter {
         self.lost_records.iter().any(|records| records.is_committed)
     }
 
-    pub fn handle_eviction(&mut self, now: Instant) {
-        self.eviction_count =
-            if now - self.evicted_at < EVICTION_MEMORY { self.eviction_count + 1 } else { 1 };
-        self.evicted_at = now;
+    pub fn handle_eviction(&mut self) {
+        self.was_evicted = true;
     }
 
     /// Asks one seed address for a table. An empty node has none, and a restarted node's may name
@@ -123,10 +116,11 @@ impl Reporter {
             .then(|| choose_relay(table, config.incarnation, is_usable));
         let mut join = None;
         if !is_joined {
-            // The table that evicted the node becomes durable only if its disk works.
-            let is_ready = self.eviction_count == 0
+            // An evicted node stays out while the cause lasts. The table that evicted it becomes
+            // durable only if its disk works.
+            let is_ready = !self.was_evicted
                 || !self.lost_records.is_empty()
-                || (is_table_durable && self.may_rejoin(now, table, !suspects.is_empty(), config));
+                || (is_table_durable && (suspects.is_empty() || is_needed(table, config.node_id)));
             let hello = NodeHello { table_version: 0, ..links.get_node_hello().clone() };
             let member = table.members.get(&config.node_id);
             let is_rejected = table.is_excluded(config.node_id)
@@ -178,9 +172,9 @@ impl Reporter {
             };
             let has_link = |id| links.get_link(id).is_some_and(|link| link.get_hello().is_some());
             // An empty report only ends an earlier one sooner, which is not worth a dial.
-            let is_needed = |id| !report.is_empty() || id == config.node_id || has_link(id);
+            let is_worthwhile = |id| !report.is_empty() || id == config.node_id || has_link(id);
             let mut targets = relay.map_or_else(|| table.controllers.clone(), |relay| vec![relay]);
-            targets.retain(|target| is_needed(*target));
+            targets.retain(|target| is_worthwhile(*target));
             let recipients = targets.iter().copied().filter(is_reachable).collect();
             let message = PeerMessage::Report { report: Box::new(report.clone()), recipients };
             for controller in targets {
@@ -196,25 +190,14 @@ impl Reporter {
         let is_starting = self.joined_at.is_some_and(|time| now - time < timeout);
         if is_starting { timeout } else { Duration::ZERO }
     }
+}
 
-    /// An evicted node stays out while the cause lasts, unless a shard cannot commit without it.
-    fn may_rejoin(
-        &self,
-        now: Instant,
-        table: &Table,
-        has_suspects: bool,
-        config: &NodeConfig,
-    ) -> bool {
-        let delay = match self.eviction_count {
-            ..=1 => Duration::ZERO,
-            count => config.timeouts.failure / 2 * (1 << (count - 2).min(MAX_REJOIN_DOUBLINGS)),
-        };
-        let is_needed = table.assignments.iter().any(|assignment| match assignment.primary {
-            Some(_) if !assignment.is_halted => assignment.get_current_replicas().is_none(),
-            _ => assignment.complete.contains(&config.node_id),
-        });
-        is_needed || (!has_suspects && now - self.evicted_at >= delay)
-    }
+/// Whether a shard cannot commit without the node.
+fn is_needed(table: &Table, node_id: NodeId) -> bool {
+    table.assignments.iter().any(|assignment| match assignment.primary {
+        Some(_) if !assignment.is_halted => assignment.get_current_replicas().is_none(),
+        _ => assignment.complete.contains(&node_id),
+    })
 }
 
 /// Returns this node's controller member, or the next one that is usable. Each member then

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use crate::id::NodeId;
 use crate::placement::ring::Ring;
-use crate::placement::{Assignment, ReplicaSet, Separation, Witnesses};
+use crate::placement::{Assignment, ReplicaSet, Witnesses};
 
 /// Later witnesses are at most this far after the first suitable node, which bounds a plan's time.
 const SEARCH_WIDTH: usize = 16;
@@ -32,17 +32,13 @@ pub(super) fn update_witnesses(
 /// A confirmation needs both witnesses, so the second is as well separated from `replicas` as the
 /// first. The two may share a rack, whose loss leaves both replicas.
 fn choose_witnesses(replicas: ReplicaSet, ring: &Ring) -> [Option<NodeId>; 2] {
-    let choose = |separation| {
-        let is_suitable = |node_id: &NodeId| {
-            ring.get_domains().get_separation(*node_id, replicas) >= separation
-                && ring.is_eligible(*node_id)
-        };
+    let choose = |is_suitable: &dyn Fn(&NodeId) -> bool| {
         let mut successors = ring.iter_successors(replicas[0]);
         let first = successors.find(is_suitable)?;
         let mut others = successors.take(SEARCH_WIDTH).filter(is_suitable);
         Some([Some(first), others.find(|node_id| !ring.is_same_machine(*node_id, first))])
     };
-    choose(Separation::Independent).or_else(|| choose(Separation::SameDomain)).unwrap_or_default()
+    ring.find_best(replicas.into_iter(), |_| true, choose).unwrap_or_default()
 }
 
 #[cfg(test)]
@@ -52,7 +48,7 @@ mod tests {
     use super::*;
     use crate::format::handshake::NodeHello;
     use crate::id::Incarnation;
-    use crate::placement::{SHARDS_PER_NODE, build_genesis_table};
+    use crate::placement::{SHARDS_PER_NODE, Separation, build_genesis_table};
 
     /// Returns each shard's witnesses, after checking that they are independent of its replicas.
     fn choose_all(machine_count: u64, rack_count: Option<u64>) -> Vec<[Option<NodeId>; 2]> {

@@ -564,6 +564,11 @@ fn build_table() -> Table {
     let member = Member {
         is_lost: false,
         drain_sequence: 17,
+        relief: Some(Relief {
+            resource: SlowResource::Disk,
+            slowdown_percent: 300,
+            primary_limit: 2,
+        }),
         address: "h:1".into(),
         machine: "m".into(),
         rack: Some("r".into()),
@@ -593,7 +598,6 @@ fn build_table() -> Table {
         confirmed_position: Some(BASE),
         is_halted: false,
         home: NodeId(12),
-        load_home: Some(NodeId(13)),
     };
     let divergence = Divergence {
         machine: "m".into(),

@@ -104,7 +104,8 @@ impl Node {
             self.tables.conflicts.send_reports(now, table, &mut self.links, &self.storage);
         }
         self.request_voter_group_record();
-        self.controller.handle_tick(now, &self.tables, &self.config, &mut self.links);
+        let slow_nodes = self.speed.get_slow_nodes();
+        self.controller.handle_tick(now, &self.tables, slow_nodes, &self.config, &mut self.links);
         self.schedule.handle_tick(now);
         self.links.max_deferred_bytes =
             if self.schedule.is_running_rounds(now) { self.config.limits.part_bytes } else { 0 };

@@ -31,6 +31,7 @@ impl Node {
     pub(super) fn measure_load(&mut self) {
         let Self { now, config, links, .. } = self;
         let Some(table) = &self.tables.table else { return };
+        self.load.update_homes(*now, table, config.node_id);
         let primaries = self.shards.iter_ids().filter(|shard| {
             table.get_assignment(*shard).is_some_and(|entry| entry.primary == Some(config.node_id))
         });
@@ -54,11 +55,11 @@ impl Node {
             .filter(|(peer, link)| links.is_partner(*peer) && link.idle_percent.1 >= table_version)
             .filter(|(peer, _)| table.can_start_load_move(*peer))
             .map(|(peer, link)| (peer, link.idle_percent.0));
-        let may_move = |shard: ShardId, started_at| {
-            let entry = &table.assignments[shard.to_index()];
-            let is_new = (*now - started_at) / RESIDENCE_FACTOR < config.timeouts.overload;
-            entry.get_health() == ShardHealth::Redundant
-                && !(is_new && entry.load_home == Some(config.node_id))
+        let may_move = |shard: ShardId| {
+            let moved_at = self.load.homes.get(&shard).copied().flatten();
+            table.assignments[shard.to_index()].get_health() == ShardHealth::Redundant
+                && moved_at
+                    .is_none_or(|time| (*now - time) / RESIDENCE_FACTOR >= config.timeouts.overload)
         };
         let (shard, target) = self.load.choose_move(targets, may_move)?;
         Some((
@@ -81,13 +82,11 @@ pub(super) struct LoadMeter {
     measured_count: usize,
     /// Busy time up to here is attributed to a shard.
     attributed_until: Instant,
-    primaries: BTreeMap<ShardId, ShardLoad>,
-}
-
-struct ShardLoad {
-    /// Halved in each period.
-    busy_time: Duration,
-    started_at: Instant,
+    /// Each one's busy time, which is halved in each period.
+    primaries: BTreeMap<ShardId, Duration>,
+    /// The shards whose home is this node as of `table_version`, each with the time of its move here.
+    homes: BTreeMap<ShardId, Option<Instant>>,
+    table_version: u64,
 }
 
 impl LoadMeter {
@@ -103,6 +102,16 @@ impl LoadMeter {
     pub fn record_turn_end(&mut self, now: Instant, shard: ShardId) {
         if now > self.attributed_until {
             self.attribute_time(now, shard);
+        }
+    }
+
+    /// The homes that a node starts with have not been moved for load.
+    fn update_homes(&mut self, now: Instant, table: &Table, node_id: NodeId) {
+        if mem::replace(&mut self.table_version, table.version) != table.version {
+            let moved_at = (!self.homes.is_empty()).then_some(now);
+            let homes = table.iter_assignments().filter(|(_, entry)| entry.home == node_id);
+            self.homes =
+                homes.map(|(id, _)| (id, *self.homes.get(&id).unwrap_or(&moved_at))).collect();
         }
     }
 
@@ -126,7 +135,7 @@ impl LoadMeter {
         self.idle_percents[0] = 100 - busy_percent;
         self.measured_count += 1;
         self.period_start = now;
-        self.primaries.values_mut().for_each(|load| load.busy_time /= 2);
+        self.primaries.values_mut().for_each(|busy_time| *busy_time /= 2);
     }
 
     /// Returns the share of time that was idle in each recent period.
@@ -140,19 +149,18 @@ impl LoadMeter {
     }
 
     /// Returns the move that leaves the busier of the two nodes least busy, if one fits its target.
-    /// `targets` have their idle percentages, and `may_move` gets the time when a shard started here.
+    /// `targets` have their idle percentages.
     fn choose_move(
         &self,
         targets: impl Iterator<Item = (NodeId, u8)>,
-        may_move: impl Fn(ShardId, Instant) -> bool,
+        may_move: impl Fn(ShardId) -> bool,
     ) -> Option<(ShardId, NodeId)> {
         let (target, idle_percent) = targets.max_by_key(|(_, idle_percent)| *idle_percent)?;
         let target_percent = 100_u64.saturating_sub(idle_percent.into());
-        let total = self.primaries.values().map(|load| load.busy_time).sum();
-        let movable =
-            self.primaries.iter().filter(|(shard, load)| may_move(**shard, load.started_at));
+        let total = self.primaries.values().sum();
+        let movable = self.primaries.iter().filter(|(shard, _)| may_move(**shard));
         movable
-            .map(|(shard, load)| (*shard, compute_percent(load.busy_time, total)))
+            .map(|(shard, busy_time)| (*shard, compute_percent(*busy_time, total)))
             .filter(|(_, percent)| *percent >= MIN_SHARD_PERCENT)
             .filter(|(_, percent)| target_percent + percent <= MAX_TARGET_PERCENT)
             .min_by_key(|(_, percent)| (100 - percent).max(target_percent + percent))
@@ -162,19 +170,23 @@ impl LoadMeter {
     #[cold]
     fn attribute_time(&mut self, now: Instant, shard: ShardId) {
         let duration = now - mem::replace(&mut self.attributed_until, now);
-        if let Some(load) = self.primaries.get_mut(&shard).filter(|_| self.busy_since.is_some()) {
-            load.busy_time += duration.min(MAX_INTERVAL);
+        if let Some(busy_time) =
+            self.primaries.get_mut(&shard).filter(|_| self.busy_since.is_some())
+        {
+            *busy_time += duration.min(MAX_INTERVAL);
         }
     }
 
     /// Until it has measured again, the node neither gives up a shard nor offers to take one.
     fn restart_measurement(&mut self, now: Instant, primaries: Vec<ShardId>) {
-        let restart_shard = |shard| {
-            let started_at = self.primaries.get(&shard).map_or(now, |load| load.started_at);
-            (shard, ShardLoad { busy_time: Duration::ZERO, started_at })
+        *self = Self {
+            primaries: primaries.into_iter().map(|shard| (shard, Duration::ZERO)).collect(),
+            period_start: now,
+            attributed_until: now,
+            homes: mem::take(&mut self.homes),
+            table_version: self.table_version,
+            ..Self::default()
         };
-        let primaries = primaries.into_iter().map(restart_shard).collect();
-        *self = Self { primaries, period_start: now, attributed_until: now, ..Self::default() };
     }
 }
 

@@ -49,7 +49,7 @@ impl Node {
         if is_joined != self.is_joined {
             tracing::info!(table_version = table.version, is_joined, "membership changed");
             if !is_joined {
-                self.reporter.handle_eviction(self.now);
+                self.reporter.handle_eviction();
             }
         }
         self.is_joined = is_joined;

@@ -12,20 +12,23 @@ const MIN_RACK_COUNT: usize = 3;
 impl Ring {
     /// Returns one controller member on each eligible machine, up to five, in as many failure
     /// domains as possible. Eligible members of `current` stay members, except that with
-    /// `may_replace`, one can give way to a node that shares a domain with fewer others.
+    /// `may_replace`, one can give way to a node that shares a domain with fewer others. A slow
+    /// one gives way to any node that is not.
     ///
     /// The other members of `current` stay only to keep the group at two. A draining one also stays
     /// to keep it at three, which tolerates a loss. A member that is down leaves even without a
     /// replacement. It would add no vote, and the remaining members could not restart without it.
     pub fn choose_controllers(&self, current: &[NodeId], may_replace: bool) -> Vec<NodeId> {
         let mut chosen = Vec::new();
-        for &node_id in current.iter().filter(|node_id| self.is_eligible(**node_id)) {
-            self.add_controller(&mut chosen, node_id, MAX_CONTROLLER_COUNT);
-        }
-        while chosen.len() < MAX_CONTROLLER_COUNT
-            && let Some((_, candidate)) = self.find_best_candidate(&chosen)
-        {
-            chosen.push(candidate);
+        for is_usable in [Self::is_preferred, Self::is_eligible] {
+            for &node_id in current.iter().filter(|node_id| is_usable(self, **node_id)) {
+                self.add_controller(&mut chosen, node_id, MAX_CONTROLLER_COUNT);
+            }
+            while chosen.len() < MAX_CONTROLLER_COUNT
+                && let Some((_, candidate)) = self.find_best_candidate(&chosen, is_usable)
+            {
+                chosen.push(candidate);
+            }
         }
         match self.find_replacement(&chosen) {
             Some((index, candidate)) if may_replace => chosen[index] = candidate,
@@ -51,13 +54,17 @@ impl Ring {
         }
     }
 
-    /// Returns the eligible node on another machine that shares a domain with the fewest of
+    /// Returns the usable node on another machine that shares a domain with the fewest of
     /// `members`, after that number.
-    fn find_best_candidate(&self, members: &[NodeId]) -> Option<(usize, NodeId)> {
+    fn find_best_candidate(
+        &self,
+        members: &[NodeId],
+        is_usable: fn(&Self, NodeId) -> bool,
+    ) -> Option<(usize, NodeId)> {
         let (homes, stride) = (self.get_homes(), self.get_domains().get_min_distance());
         let members = self.locate_nodes(members);
         let spread = (0..stride).flat_map(|start| homes.iter().skip(start).step_by(stride));
-        let candidates = spread.filter(|node_id| self.is_eligible(**node_id)).filter_map(|&id| {
+        let candidates = spread.filter(|node_id| is_usable(self, **node_id)).filter_map(|&id| {
             let location = self.get_domains().get_location(id);
             (!members.contains(&location)).then(|| (self.count_conflicts(location, &members), id))
         });
@@ -71,8 +78,8 @@ impl Ring {
             let mut others = members.to_vec();
             let location = self.get_domains().get_location(others.remove(index));
             let current_count = self.count_conflicts(location, &self.locate_nodes(&others));
-            let (count, candidate) =
-                (current_count > 0).then(|| self.find_best_candidate(&others))??;
+            let (count, candidate) = (current_count > 0)
+                .then(|| self.find_best_candidate(&others, Self::is_preferred))??;
             (count < current_count).then(|| (current_count - count, index, candidate))
         });
         replacements.max().map(|(_, index, candidate)| (index, candidate))

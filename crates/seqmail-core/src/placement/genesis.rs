@@ -80,7 +80,7 @@ impl Table {
 
 fn build_assignment(ring: &Ring, shard: ShardId) -> Assignment {
     let home = ring.get_homes()[shard.to_index() / SHARDS_PER_NODE];
-    let [primary, backup, standby] = ring.choose_replicas(shard, home, None);
+    let [primary, backup, standby] = ring.choose_replicas(shard, home, None, |_, _| true);
     Assignment {
         epoch: Epoch(1),
         primary_epoch: Epoch(1),
@@ -94,7 +94,6 @@ fn build_assignment(ring: &Ring, shard: ShardId) -> Assignment {
         confirmed_position: Some(Position::default()),
         is_halted: false,
         home,
-        load_home: None,
         witnesses: Default::default(),
         unconfirmed_position: None,
         forks: Vec::new(),
@@ -113,6 +112,7 @@ impl Member {
             is_lost: false,
             join_version,
             drain_sequence: 0,
+            relief: None,
         }
     }
 }

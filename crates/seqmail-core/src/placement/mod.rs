@@ -33,6 +33,6 @@ pub use run_limits::{RunLimits, VersionedRunLimits};
 pub(crate) use run_state::PAUSE_LEASE;
 pub use run_state::{RunPhase, RunState};
 pub(crate) use stored::Stored;
-pub use table::{Assignment, Member, ShardHealth, ShardMap, Table, TableDelta};
+pub use table::{Assignment, Member, Relief, ShardHealth, ShardMap, Table, TableDelta};
 pub use tolerance::FailureTolerance;
 pub use witnesses::Witnesses;

@@ -38,6 +38,9 @@ struct RingMember {
     index: Option<usize>,
     is_up: bool,
     is_eligible: bool,
+    has_rack: bool,
+    /// `None` unless the node is slow or on probation.
+    primary_limit: Option<u8>,
 }
 
 impl Ring {
@@ -66,6 +69,8 @@ impl Ring {
                 index: indexes.get(node_id).copied(),
                 is_up: member.is_up,
                 is_eligible: table.is_eligible(*node_id),
+                has_rack: member.rack.is_some(),
+                primary_limit: member.relief.map(|relief| relief.primary_limit),
             };
             (*node_id, entry)
         });
@@ -101,6 +106,19 @@ impl Ring {
         self.members.get(&node_id).is_some_and(|member| member.is_eligible)
     }
 
+    /// Whether the node is eligible and not slow. Others get a role only as a last resort.
+    pub fn is_preferred(&self, node_id: NodeId) -> bool {
+        self.is_eligible(node_id) && !self.is_slow(node_id)
+    }
+
+    pub fn is_slow(&self, node_id: NodeId) -> bool {
+        self.get_primary_limit(node_id).is_some()
+    }
+
+    pub fn get_primary_limit(&self, node_id: NodeId) -> Option<usize> {
+        self.members.get(&node_id)?.primary_limit.map(usize::from)
+    }
+
     pub fn is_same_machine(&self, left: NodeId, right: NodeId) -> bool {
         self.domains.get_separation(left, [right]) == Separation::SameMachine
     }
@@ -113,23 +131,59 @@ impl Ring {
         home: NodeId,
         excluded: &[Option<NodeId>],
     ) -> Option<NodeId> {
-        self.find_preferred_node(shard, self.find_default_replicas(shard, home), excluded)
+        self.find_preferred_node(shard, self.find_default_replicas(shard, home), excluded, |_| true)
     }
 
-    /// Returns the preferred primary, backup and standby. With a `load_home`, the home keeps its
-    /// copy as the backup, unless the two share a failure domain.
+    /// Returns the preferred primary, unless `primary` is given, and the backup and the standby for
+    /// it. `may_take_role` gets an index of the result, and a node that it rejects counts as slow.
     pub fn choose_replicas(
         &self,
         shard: ShardId,
         home: NodeId,
-        load_home: Option<NodeId>,
+        primary: Option<NodeId>,
+        may_take_role: impl Fn(NodeId, usize) -> bool,
     ) -> [Option<NodeId>; 3] {
         let defaults = self.find_default_replicas(shard, home);
-        let choose = |excluded: &[_]| self.find_preferred_node(shard, defaults, excluded);
-        let load_home = load_home.filter(|node_id| self.is_eligible(*node_id));
-        let primary = load_home.or_else(|| choose(&[]));
+        let choose = |excluded: &[_]| {
+            self.find_preferred_node(shard, defaults, excluded, |id| {
+                may_take_role(id, excluded.len())
+            })
+        };
+        let primary = primary.or_else(|| choose(&[]));
         let backup = choose(&[primary]);
         [primary, backup, choose(&[primary, backup])]
+    }
+
+    /// Iterates over all nodes in the shard's order of preference. A node can appear several times.
+    pub fn iter_preferences(&self, shard: ShardId, home: NodeId) -> impl Iterator<Item = NodeId> {
+        self.iter_preferences_from(shard, self.find_default_replicas(shard, home))
+    }
+
+    /// Returns the first result of `find`, which gets ever less strict tests for a node that joins
+    /// `others`. A node that `may_take_role` rejects counts as slow.
+    ///
+    /// Rack labels rank above speed. A failure domain that is only guessed from names ranks below it.
+    pub fn find_best<T>(
+        &self,
+        others: impl Iterator<Item = NodeId> + Clone,
+        may_take_role: impl Fn(NodeId) -> bool,
+        find: impl Fn(&dyn Fn(&NodeId) -> bool) -> Option<T>,
+    ) -> Option<T> {
+        let is_fast = |node_id| !self.is_slow(node_id) && may_take_role(node_id);
+        let has_rack = |node_id| self.members[&node_id].has_rack;
+        let tiers: [(_, &dyn Fn(NodeId) -> bool); 4] = [
+            (Separation::Independent, &is_fast),
+            (Separation::Independent, &has_rack),
+            (Separation::SameDomain, &is_fast),
+            (Separation::SameDomain, &|_| true),
+        ];
+        tiers.into_iter().find_map(|(separation, is_accepted)| {
+            find(&|&candidate| {
+                self.is_eligible(candidate)
+                    && is_accepted(candidate)
+                    && self.domains.get_separation(candidate, others.clone()) >= separation
+            })
+        })
     }
 
     fn find_preferred_node(
@@ -137,21 +191,16 @@ impl Ring {
         shard: ShardId,
         defaults: [usize; 3],
         excluded: &[Option<NodeId>],
+        may_take_role: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
-        [Separation::Independent, Separation::SameDomain].into_iter().find_map(|separation| {
-            self.iter_preferences(shard, defaults).find(|&candidate| {
-                let others = excluded.iter().flatten().copied();
-                self.is_eligible(candidate)
-                    && self.domains.get_separation(candidate, others) >= separation
-            })
+        self.find_best(excluded.iter().flatten().copied(), may_take_role, |is_suitable| {
+            self.iter_preferences_from(shard, defaults).find(is_suitable)
         })
     }
 
-    /// Iterates over all nodes in the shard's order of preference. A node can appear several times.
-    ///
     /// The order is pseudorandom from the second ineligible machine on. Otherwise the first nodes
     /// after a gap in the ring would get all of the gap's shards.
-    fn iter_preferences(
+    fn iter_preferences_from(
         &self,
         shard: ShardId,
         defaults: [usize; 3],
@@ -265,7 +314,10 @@ mod tests {
             let ring = Ring::new(&table);
             let mut role_counts = BTreeMap::<_, usize>::new();
             for (shard, assignment) in table.iter_assignments() {
-                for entry in ring.choose_replicas(shard, assignment.home, None).into_iter().zip(0..)
+                for entry in ring
+                    .choose_replicas(shard, assignment.home, None, |_, _| true)
+                    .into_iter()
+                    .zip(0..)
                 {
                     *role_counts.entry(entry).or_default() += 1;
                 }

@@ -9,6 +9,7 @@ use super::{
 };
 use crate::encoding::DecodeError;
 use crate::id::{ActorId, CreationId, Epoch, GroupId, Incarnation, NodeId, Position, ShardId};
+use crate::metrics::SlowResource;
 use crate::types::{NodeHello, VoterGroups};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -44,6 +45,18 @@ pub struct Member {
     pub join_version: u64,
     /// The `sequence` of the last `SetDraining` request that the controller has decided.
     pub drain_sequence: u64,
+    /// Present while the node is slow, or on probation after that.
+    pub relief: Option<Relief>,
+}
+
+/// A slow node gets no replica and no other role that a faster node can take.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Relief {
+    pub resource: SlowResource,
+    /// The time of a round with this node, as a percentage of that without, when it was relieved.
+    pub slowdown_percent: u32,
+    /// How many shards it runs of those whose home it is. Zero until its probation.
+    pub primary_limit: u8,
 }
 
 /// The replicas of one shard.
@@ -70,10 +83,8 @@ pub struct Assignment {
     pub confirmed_position: Option<Position>,
     /// No replica that is up is known to hold everything committed.
     pub is_halted: bool,
-    /// The preferred primary, unless there is a `load_home`. Nodes have equally many.
+    /// The primary while every node is up and equally fast.
     pub home: NodeId,
-    /// The node to which an overloaded primary last gave the shard. Preferred while it is eligible.
-    pub load_home: Option<NodeId>,
     pub witnesses: Witnesses,
     /// The end of the primary's copy, while that has restarted and waits to be confirmed.
     pub unconfirmed_position: Option<Position>,
@@ -166,12 +177,11 @@ impl Table {
 
     /// Whether the node may give or take a shard for load, which it does one shard at a time.
     pub(crate) fn can_start_load_move(&self, node_id: NodeId) -> bool {
+        let is_usable = |id| self.is_eligible(id) && self.members[&id].relief.is_none();
         let is_moving = |entry: &Assignment| {
-            entry.load_home.is_some_and(|target| {
-                (target == node_id) != (entry.primary == Some(node_id)) && self.is_eligible(target)
-            })
+            (entry.home == node_id) != (entry.primary == Some(node_id)) && is_usable(entry.home)
         };
-        self.is_eligible(node_id) && !self.assignments.iter().any(is_moving)
+        is_usable(node_id) && !self.assignments.iter().any(is_moving)
     }
 
     /// Whether a complete replica of each shard has been admitted after table `version`.
@@ -273,6 +283,13 @@ impl Table {
                 .then(|| next.voter_groups.clone()),
         };
         (delta != TableDelta { base_version: self.version, ..Default::default() }).then_some(delta)
+    }
+}
+
+impl TableDelta {
+    pub(crate) fn changes_only_shards(&self) -> bool {
+        let Self { base_version, assignments, witnesses, .. } = self.clone();
+        *self == Self { base_version, assignments, witnesses, ..Self::default() }
     }
 }
 

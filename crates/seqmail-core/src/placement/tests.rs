@@ -47,7 +47,7 @@ fn list_racks(rack_sizes: &[usize]) -> Vec<usize> {
 fn list_replicas(table: &Table) -> Vec<Vec<NodeId>> {
     let ring = Ring::new(table);
     let replicas = table.iter_assignments().map(|(shard, entry)| {
-        ring.choose_replicas(shard, entry.home, None).into_iter().flatten().collect()
+        ring.choose_replicas(shard, entry.home, None, |_, _| true).into_iter().flatten().collect()
     });
     replicas.collect()
 }

@@ -29,6 +29,7 @@ use bytes::Bytes;
 pub(crate) use self::commit_index::CommitIndex;
 pub(crate) use self::effect::{Effect, Transmit};
 pub(crate) use self::evidence::Evidence;
+pub use self::takeover::list_takeover_peers;
 pub(crate) use self::uncommitted::CommitTimes;
 pub(crate) use self::witness_requests::{FloorList, WitnessRequests};
 
@@ -197,11 +198,15 @@ impl Replica {
             self.copy.discard_fragments();
         }
         self.copy.assignment = next.cloned();
+        let mut has_every_commit = false;
         if let Some(next) = next {
             // Admitting a restarted primary or backup starts an epoch, so the record is about this run.
             let first_epoch = *self.copy.first_epoch.get_or_insert(next.epoch);
-            self.copy.may_be_old &=
-                next.complete_epoch < first_epoch || !next.complete.contains(&node_id);
+            let is_recorded =
+                next.complete_epoch >= first_epoch && next.complete.contains(&node_id);
+            self.copy.may_be_old &= !is_recorded;
+            // A malformed update empties the copy.
+            has_every_commit = is_recorded && self.copy.log.image.position >= next.floor;
         }
         let own = next.filter(|next| next.primary == Some(node_id));
         match (own.zip(table), &mut self.role) {
@@ -211,7 +216,7 @@ impl Replica {
                 primary.handle_assignment(now, &mut self.copy);
             }
             (Some((own, table)), role) => {
-                let peers = takeover::list_peers(own, table, self.copy.may_be_old);
+                let peers = list_takeover_peers(own, table, has_every_commit);
                 if is_new_epoch
                     || !matches!(role, Role::Candidate(takeover) if takeover.has_peers(&peers))
                 {

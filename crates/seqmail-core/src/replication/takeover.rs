@@ -1,4 +1,4 @@
-//! No silent regression: a new primary compares positions with every reachable replica first.
+//! No silent regression: a new primary first compares positions with the other replicas.
 //!
 //! It continues from the highest position of a complete replica, unless that is below a floor. A
 //! disk that has restarted may be old, so it continues without the other complete replica only once
@@ -32,18 +32,27 @@ enum State {
     },
 }
 
-/// Returns the other replicas that are up. One that is not makes a new table, and a new list.
+/// Returns the nodes that a new primary must hear: the other replicas that are up. One that is not
+/// makes a new table, and a new list.
 ///
-/// If this copy `may_be_old`, so may the other, which only the witnesses' floors would show. Without
-/// the other, the controller asks them.
-pub(super) fn list_peers(
+/// `has_every_commit` says that the primary has run without a restart since it was recorded as
+/// complete. In the next epoch it then waits for no node that has left, which may be too slow to
+/// answer. It hears only a predecessor that is its backup, which thus needs no full copy.
+///
+/// Otherwise both copies may be old, which only the witnesses' floors would show. Without the other
+/// copy, the controller asks them.
+pub fn list_takeover_peers(
     assignment: &Assignment,
     table: &Table,
-    may_be_old: bool,
+    has_every_commit: bool,
 ) -> BTreeSet<NodeId> {
-    let needs_witnesses = may_be_old && assignment.complete.is_all_up(|id| table.is_up(id));
-    let witnesses = assignment.witnesses.iter_all().filter(|_| needs_witnesses);
     let is_peer = |node_id: &NodeId| Some(*node_id) != assignment.primary && table.is_up(*node_id);
+    if has_every_commit && assignment.epoch.0 == assignment.complete_epoch.0 + 1 {
+        let predecessor = assignment.backup.filter(|backup| assignment.complete.contains(backup));
+        return predecessor.into_iter().filter(is_peer).collect();
+    }
+    let needs_witnesses = !has_every_commit && assignment.complete.is_all_up(|id| table.is_up(id));
+    let witnesses = assignment.witnesses.iter_all().filter(|_| needs_witnesses);
     assignment.iter_replicas().chain(witnesses).filter(is_peer).collect()
 }
 

@@ -114,5 +114,6 @@ pub fn build_member(node_id: NodeId) -> Member {
         is_lost: false,
         join_version: 1,
         drain_sequence: 0,
+        relief: None,
     }
 }

@@ -23,6 +23,7 @@ mod planted_bugs;
 mod racks;
 mod reclamation;
 mod regressions;
+mod relief;
 mod replaced_disks;
 mod schedule;
 mod slow_disks;

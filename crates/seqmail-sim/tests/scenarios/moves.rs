@@ -133,13 +133,13 @@ enum FailingNode {
     Leader,
 }
 
-/// Drains a shard's primary, and injects a fault after the shard's `step`-th change. Returns false
-/// if the move ends in fewer steps.
+/// Drains a shard's primary, or with `is_return` ends its drain, and injects a fault after the
+/// shard's `step`-th change. Returns false if the move ends in fewer steps.
 fn interrupt_move(
     world: &mut World,
     step: usize,
     failing_node: FailingNode,
-    is_delay: bool,
+    [is_delay, is_return]: [bool; 2],
 ) -> Outcome<bool> {
     world.create_cluster()?;
     let leader = world.find_leader().unwrap();
@@ -150,8 +150,17 @@ fn interrupt_move(
         let assignment = world.get_assignment(subject.shard);
         assignment.iter_replicas().all(|node_id| node_id != world.get_node_id(subject.primary))
     };
+    if is_return {
+        world.run_until("the shard leaves", has_left)?;
+        world.wait_until_redundant()?;
+        world.lift(&Fault::Drain(subject.primary))?;
+    }
+    let has_ended = |world: &World| match is_return {
+        true => is_served_by(world, subject, true),
+        false => has_left(world),
+    };
     for _ in 0..=step {
-        if has_left(world) {
+        if has_ended(world) {
             return Ok(false);
         }
         let previous = world.get_assignment(subject.shard).clone();
@@ -179,7 +188,11 @@ fn interrupt_move(
     } else {
         world.inject(Fault::Kill(node))?;
     }
-    world.run_until("the move ends", has_left)?;
+    if is_return && node == subject.primary && !is_delay {
+        world.call_actor(subject.actor)?;
+        world.lift(&Fault::Kill(node))?;
+    }
+    world.run_until("the move ends", has_ended)?;
     world.call_actor(subject.actor)?;
     world.check_convergence()?;
     Ok(true)
@@ -190,19 +203,21 @@ fn move_ends_whichever_node_dies_or_answers_late_at_whichever_step() {
     for failing_node in
         [FailingNode::Source, FailingNode::Target, FailingNode::Other, FailingNode::Leader]
     {
-        for (seed, is_delay) in (0..4).zip([false, true].into_iter().cycle()) {
+        for seed in 0..6 {
+            let (is_delay, is_return) = (seed % 2 == 1, seed >= 4);
             let has_step = |step: &usize| {
                 let mut has_step = false;
                 let report = run_scenario(build_config(seed), |world| {
-                    interrupt_move(world, *step, failing_node, is_delay)
+                    interrupt_move(world, *step, failing_node, [is_delay, is_return])
                         .map(|result| has_step = result)
                 });
                 assert!(report.result.is_ok(), "{failing_node:?}, step {step}: {report}");
                 has_step
             };
-            // The node leaves as the primary, as the backup and as the standby.
+            // The node leaves at once, and returns as the standby, the backup and the primary. The
+            // table starts each of these, and records its end.
             let step_count = (0..).take_while(has_step).count();
-            assert!(step_count >= 3, "the move has {step_count} steps");
+            assert!(step_count >= if is_return { 6 } else { 2 }, "the move has {step_count} steps");
         }
     }
 }

@@ -20,7 +20,8 @@ pub(super) struct AssignmentVersion3 {
     confirmed_position: Option<Position>,
     is_halted: bool,
     home: NodeId,
-    load_home: Option<NodeId>,
+    /// Such a shard returns to its home, and moves again if that is still overloaded.
+    _load_home: Option<NodeId>,
     witness: Option<NodeId>,
     witness_change_version: Option<u64>,
     unconfirmed_position: Option<Position>,
@@ -58,7 +59,6 @@ impl From<AssignmentVersion3> for Assignment {
             confirmed_position: entry.confirmed_position,
             is_halted: entry.is_halted,
             home: entry.home,
-            load_home: entry.load_home,
             witnesses: Witnesses {
                 change_version: entry.witness_change_version,
                 ..Witnesses::new([entry.witness, None])
@@ -86,7 +86,7 @@ impl From<AssignmentVersion1> for AssignmentVersion3 {
             confirmed_position: (entry.complete_epoch == Epoch(0)).then(Position::default),
             is_halted: entry.is_halted,
             home: entry.home,
-            load_home: entry.load_home,
+            _load_home: entry.load_home,
             witness: None,
             witness_change_version: None,
             unconfirmed_position: None,

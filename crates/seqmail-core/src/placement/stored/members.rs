@@ -50,6 +50,7 @@ impl From<MemberVersion3> for Member {
             is_lost: member.is_lost,
             join_version: member.join_version,
             drain_sequence: member.drain_sequence,
+            relief: None,
         }
     }
 }

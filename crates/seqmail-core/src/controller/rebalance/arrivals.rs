@@ -1,0 +1,99 @@
+//! When each node was last admitted. A node that may fail again at once gets its shards back late.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::time::Duration;
+
+use crate::id::{Incarnation, NodeId};
+use crate::placement::Table;
+use crate::time::Instant;
+
+/// An admission this long after the previous one is treated as the first.
+const ADMISSION_MEMORY: Duration = Duration::from_secs(60);
+const MAX_DELAY_DOUBLINGS: u32 = 4;
+
+#[derive(Default)]
+pub(super) struct Arrivals {
+    members: BTreeMap<NodeId, Arrival>,
+    /// The first and the last time at which a node joined or was evicted, with no pause of a whole
+    /// delay between them.
+    change_times: Option<[Instant; 2]>,
+}
+
+struct Arrival {
+    join_version: u64,
+    incarnation: Incarnation,
+    is_up: bool,
+    /// `None` if that was before the first table that this controller member saw.
+    admitted_at: Option<Instant>,
+    /// Admissions of the same process in quick succession, each after an eviction.
+    repeat_count: u32,
+}
+
+impl Arrivals {
+    pub fn handle_table(&mut self, now: Instant, table: &Table, delay: Duration) {
+        let time = (!self.members.is_empty()).then_some(now);
+        let mut is_changed = false;
+        self.members.retain(|node_id, _| table.members.contains_key(node_id));
+        for (&node_id, member) in &table.members {
+            let (join_version, incarnation) = (member.join_version, member.incarnation);
+            let is_up = member.is_up;
+            match self.members.get_mut(&node_id) {
+                Some(known) if known.join_version == join_version => {
+                    is_changed |= mem::replace(&mut known.is_up, is_up) != is_up;
+                }
+                known => {
+                    let repeated = known.filter(|known| {
+                        known.incarnation == incarnation
+                            && known.admitted_at.is_some_and(|time| now - time < ADMISSION_MEMORY)
+                    });
+                    let repeat_count = repeated.map_or(0, |known| known.repeat_count + 1);
+                    let arrival = Arrival {
+                        join_version,
+                        incarnation,
+                        is_up,
+                        admitted_at: time,
+                        repeat_count,
+                    };
+                    self.members.insert(node_id, arrival);
+                    is_changed |= time.is_some();
+                }
+            }
+        }
+        if is_changed {
+            let recent = self.change_times.filter(|[_, last]| now - *last < delay);
+            self.change_times = Some([recent.map_or(now, |[first, _]| first), now]);
+        }
+    }
+
+    /// Whether a series of changes began less than `delay` ago. A longer one, such as a rolling
+    /// restart, does not postpone the moves further.
+    pub fn is_membership_changing(&self, now: Instant, delay: Duration) -> bool {
+        self.change_times.is_some_and(|[first, _]| now - first < delay)
+    }
+
+    /// Returns the nodes that were admitted less than `delay` ago, or a multiple of it for one that
+    /// keeps being evicted. Only the `max_count` latest are delayed, or a rolling restart would
+    /// leave all shards to the few remaining nodes.
+    pub fn list_delayed_nodes(
+        &self,
+        now: Instant,
+        delay: Duration,
+        max_count: usize,
+    ) -> BTreeSet<NodeId> {
+        let delayed = self.members.iter().filter(|(_, arrival)| {
+            let delay = delay.saturating_mul(1 << arrival.repeat_count.min(MAX_DELAY_DOUBLINGS));
+            arrival.is_up && arrival.admitted_at.is_some_and(|time| now - time < delay)
+        });
+        let mut delayed: Vec<_> = delayed.map(|(id, it)| (it.join_version, *id)).collect();
+        delayed.sort_unstable();
+        // Nodes that were admitted together stay together.
+        let start = delayed.len().saturating_sub(max_count);
+        let min_version = delayed.get(start).map_or(0, |(version, _)| *version);
+        delayed
+            .into_iter()
+            .filter(|(version, _)| *version >= min_version)
+            .map(|(_, id)| id)
+            .collect()
+    }
+}

@@ -1,0 +1,67 @@
+//! Chooses the primary of each shard: its home if that may run it, and otherwise a node that has a
+//! copy and few other such *displaced* shards.
+
+use rustc_hash::FxHashMap;
+
+use super::MoveDecision;
+use crate::id::{NodeId, ShardId};
+use crate::placement::ring::Ring;
+use crate::placement::{Assignment, SHARDS_PER_NODE};
+
+/// How many of a displaced shard's preferred nodes are compared.
+const CANDIDATE_COUNT: usize = 12;
+/// Just after a failure, whose node may soon return, a node keeps this many shards beyond its share.
+const UNSTABLE_TOLERANCE: usize = SHARDS_PER_NODE / 4;
+
+/// A displaced shard leaves a usable node only for one that then has fewer, so the moves end.
+pub(super) fn choose_primaries(
+    assignments: &[Assignment],
+    ring: &Ring,
+    decision: &MoveDecision,
+) -> Vec<Option<NodeId>> {
+    let mut primaries = Vec::with_capacity(assignments.len());
+    let mut displaced_indexes = Vec::new();
+    let [mut home_counts, mut displaced_counts] = <[FxHashMap<NodeId, usize>; 2]>::default();
+    for (index, &Assignment { home, primary, .. }) in assignments.iter().enumerate() {
+        let is_usable =
+            ring.is_eligible(home) && (primary == Some(home) || !decision.is_delayed(home));
+        let is_within_limit = |limit| {
+            let count = home_counts.entry(home).or_default();
+            *count += 1;
+            *count <= limit
+        };
+        if is_usable && ring.get_primary_limit(home).is_none_or(is_within_limit) {
+            primaries.push(Some(home));
+        } else {
+            let primary = primary.filter(|node_id| ring.is_preferred(*node_id));
+            primary.into_iter().for_each(|id| *displaced_counts.entry(id).or_default() += 1);
+            primaries.push(primary);
+            displaced_indexes.push(index);
+        }
+    }
+    let may_receive = |id: &NodeId| ring.is_preferred(*id) && !decision.is_delayed(*id);
+    let recipient_count = ring.get_homes().iter().filter(|id| may_receive(id)).count();
+    let fair_count = displaced_indexes.len().div_ceil(recipient_count.max(1));
+    let tolerance = if decision.is_membership_stable { 0 } else { UNSTABLE_TOLERANCE };
+    for index in displaced_indexes {
+        let (shard, entry) = (ShardId(index as u16), &assignments[index]);
+        let get_count = |node_id: &NodeId| displaced_counts.get(node_id).copied().unwrap_or(0);
+        let current_count = primaries[index].as_ref().map_or(usize::MAX, get_count);
+        if current_count <= fair_count + tolerance {
+            continue;
+        }
+        let replicas = [entry.backup, entry.standby].into_iter().flatten();
+        let candidates = replicas.chain(ring.iter_preferences(shard, entry.home));
+        // All with less than a fair count are equally good, so the first of them is chosen.
+        let best = (candidates.filter(may_receive).take(CANDIDATE_COUNT))
+            .min_by_key(|node_id| (get_count(node_id) + 1).max(fair_count))
+            .filter(|node_id| get_count(node_id) + 1 < current_count);
+        if let Some(best) = best {
+            *displaced_counts.entry(best).or_default() += 1;
+            if let Some(previous) = primaries[index].replace(best) {
+                *displaced_counts.entry(previous).or_default() -= 1;
+            }
+        }
+    }
+    primaries
+}

@@ -1,0 +1,248 @@
+//! The planner on tables alone: every takeover and fill succeeds in the change after its start.
+
+use std::collections::BTreeMap;
+
+use super::*;
+use crate::controller::eviction::EvictionDecision;
+use crate::controller::plan::plan_table;
+use crate::id::Incarnation;
+use crate::metrics::{SlowResource, Slowness};
+use crate::placement::{Member, Separation, build_genesis_table};
+use crate::types::NodeHello;
+
+const TICK: Duration = Duration::from_millis(250);
+
+struct Cluster {
+    table: Table,
+    rebalancer: Rebalancer,
+    now: Instant,
+    /// The CPU factor of each slow node, by its machine number.
+    factor_percents: BTreeMap<u64, u32>,
+    /// The table changes that have moved a shard.
+    phase_count: usize,
+}
+
+/// The node of machine `number` has the id `number + 1`.
+fn build_hello(number: u64, rack_count: Option<u64>) -> NodeHello {
+    NodeHello {
+        node_id: get_node_id(number),
+        incarnation: Incarnation(0),
+        address: format!("host{number}:1"),
+        machine: format!("machine{number}"),
+        rack: rack_count.map(|count| format!("rack{}", number % count)),
+        table_version: 0,
+    }
+}
+
+fn get_node_id(number: u64) -> NodeId {
+    NodeId(number + 1)
+}
+
+fn list_roles(table: &Table) -> Vec<[Option<NodeId>; 3]> {
+    table.assignments.iter().map(|entry| [entry.primary, entry.backup, entry.standby]).collect()
+}
+
+impl Cluster {
+    fn new(machine_count: u64, rack_count: Option<u64>) -> Self {
+        let hellos: Vec<_> = (0..machine_count).map(|it| build_hello(it, rack_count)).collect();
+        let table = build_genesis_table(&hellos).unwrap();
+        let (rebalancer, now, factor_percents) = Default::default();
+        let mut cluster = Self { table, rebalancer, now, factor_percents, phase_count: 0 };
+        cluster.update_table(|_| {});
+        cluster
+    }
+
+    /// Finishes all takeovers and fills too.
+    fn update_table(&mut self, update: impl FnOnce(&mut Table)) {
+        update(&mut self.table);
+        self.table.version += 1;
+        for entry in &mut self.table.assignments {
+            entry.complete = entry.get_current_replicas().unwrap();
+            (entry.complete_epoch, entry.is_standby_ready) = (entry.epoch, true);
+        }
+        self.rebalancer.handle_table(self.now, &self.table, &Timeouts::default());
+    }
+
+    fn run_for(&mut self, seconds: u64) {
+        let end = self.now + Duration::from_secs(seconds);
+        while self.now < end {
+            self.now = self.now + TICK;
+            let build_slowness = |(number, &factor_percent): (&u64, _)| {
+                let (added_delay, duration) = (Duration::ZERO, Duration::MAX);
+                let resource = SlowResource::Cpu;
+                (get_node_id(*number), Slowness { resource, factor_percent, added_delay, duration })
+            };
+            let slow_nodes = self.factor_percents.iter().map(build_slowness).collect();
+            let Self { table, rebalancer, now, .. } = self;
+            let moves = rebalancer.decide_moves(*now, table, &slow_nodes, &Timeouts::default());
+            let (next, moved_shards) =
+                plan_table(table, &[], &EvictionDecision::default(), &[], &[], &moves);
+            if next != *table {
+                self.phase_count += usize::from(!moved_shards.is_empty());
+                self.assert_pairs_stay_separated(&next);
+                self.update_table(|table| *table = next);
+            }
+        }
+    }
+
+    fn assert_pairs_stay_separated(&self, next: &Table) {
+        let ring = Ring::new(next);
+        let has_racks = next.members.values().all(|member| member.rack.is_some());
+        let expected = if has_racks { Separation::Independent } else { Separation::SameDomain };
+        for entry in &next.assignments {
+            let separation =
+                ring.get_domains().get_separation(entry.primary.unwrap(), entry.backup);
+            assert!(separation >= expected, "{entry:?}");
+        }
+    }
+
+    fn list_relieved(&self) -> Vec<u64> {
+        let relieved = self.table.members.iter().filter(|(_, member)| member.relief.is_some());
+        relieved.map(|(node_id, _)| node_id.0 - 1).collect()
+    }
+
+    /// Returns how many shards have the machine as their primary, backup and standby.
+    fn count_roles(&self, number: u64) -> [usize; 3] {
+        let roles = list_roles(&self.table);
+        [0, 1, 2]
+            .map(|role| roles.iter().filter(|it| it[role] == Some(get_node_id(number))).count())
+    }
+
+    fn count_max_primaries(&self) -> usize {
+        (0..self.table.members.len() as u64).map(|it| self.count_roles(it)[0]).max().unwrap()
+    }
+}
+
+#[test]
+fn slow_machine_loses_every_role_in_one_change_and_returns_through_probation() {
+    let mut cluster = Cluster::new(20, None);
+    let initial_roles = list_roles(&cluster.table);
+    let controller = cluster.table.controllers[1].0 - 1;
+    cluster.factor_percents.insert(controller, 300);
+    cluster.run_for(60);
+    assert_eq!((cluster.count_roles(controller), cluster.phase_count), ([0; 3], 1));
+    assert_eq!(cluster.count_max_primaries(), 9);
+    assert!(!cluster.table.controllers.contains(&get_node_id(controller)));
+    cluster.factor_percents.clear();
+    cluster.run_for(3);
+    assert_eq!(cluster.count_roles(controller), [2, 0, 0]);
+    cluster.run_for(5);
+    assert_eq!(list_roles(&cluster.table), initial_roles);
+}
+
+#[test]
+fn machine_that_is_slow_only_under_load_gets_ever_fewer_tries_and_returns_within_a_minute() {
+    let mut cluster = Cluster::new(12, None);
+    let mut loaded_seconds = Vec::new();
+    for second in 0..200 {
+        let is_loaded = cluster.count_roles(5)[0] > 4;
+        cluster.factor_percents = is_loaded.then_some((5, 300)).into_iter().collect();
+        loaded_seconds.extend(is_loaded.then_some(second));
+        cluster.run_for(1);
+    }
+    let intervals: Vec<_> = loaded_seconds.windows(2).map(|pair| pair[1] - pair[0]).collect();
+    assert_eq!(intervals, [16, 26, 46, 46, 46]);
+}
+
+#[test]
+fn only_the_slowest_fifth_is_relieved_and_only_if_the_slowest_that_remains_is_faster() {
+    for (factor_percents, expected) in [
+        (&[400, 300, 160][..], &[0, 1][..]),
+        (&[300, 300, 300], &[]),
+        (&[900, 300, 300], &[0]),
+        (&[300; 12], &[]),
+        (&[115], &[]),
+    ] {
+        let mut cluster = Cluster::new(12, None);
+        cluster.factor_percents = (0..).zip(factor_percents.iter().copied()).collect();
+        cluster.run_for(30);
+        assert_eq!(cluster.list_relieved(), expected, "{factor_percents:?}");
+        assert_eq!(cluster.phase_count == 0, expected.is_empty(), "{factor_percents:?}");
+    }
+}
+
+#[test]
+fn much_slower_machine_replaces_a_relieved_one() {
+    let mut cluster = Cluster::new(6, None);
+    for (number, factor_percent, expected) in [(1, 200, 1), (2, 250, 1), (3, 900, 3)] {
+        cluster.factor_percents.insert(number, factor_percent);
+        cluster.run_for(10);
+        assert_eq!(cluster.list_relieved(), [expected]);
+        assert_eq!(cluster.count_roles(expected), [0; 3]);
+    }
+}
+
+#[test]
+fn changing_slow_sets_keep_racks_separated_and_primaries_balanced() {
+    let mut random = fastrand::Rng::with_seed(1);
+    for (machine_count, rack_count) in
+        [(5, None), (7, None), (10, Some(2)), (15, Some(3)), (20, None), (40, Some(5)), (100, None)]
+    {
+        let mut cluster = Cluster::new(machine_count, rack_count);
+        let initial_roles = list_roles(&cluster.table);
+        for _ in 0..4 {
+            let numbers = random.choose_multiple(0..machine_count, machine_count as usize / 5);
+            cluster.factor_percents = numbers.iter().map(|number| (*number, 300)).collect();
+            cluster.run_for(55);
+            let context = format!("{numbers:?} of {machine_count} in {rack_count:?} racks");
+            assert!(
+                numbers.iter().all(|number| cluster.count_roles(*number) == [0; 3]),
+                "{context}"
+            );
+            assert!(cluster.count_max_primaries() <= 11, "{context}");
+            let phase_count = cluster.phase_count;
+            cluster.run_for(2);
+            assert_eq!(cluster.phase_count, phase_count, "{context}");
+        }
+        cluster.factor_percents.clear();
+        cluster.run_for(55);
+        assert_eq!(list_roles(&cluster.table), initial_roles);
+    }
+}
+
+#[test]
+fn drain_takes_one_phase_and_its_end_takes_three() {
+    let mut cluster = Cluster::new(20, None);
+    let initial_roles = list_roles(&cluster.table);
+    for (is_draining, expected_count) in [(true, 1), (false, 4)] {
+        cluster.update_table(|table| {
+            table.members.get_mut(&get_node_id(3)).unwrap().is_draining = is_draining;
+        });
+        cluster.run_for(5);
+        assert_eq!(cluster.phase_count, expected_count);
+        assert_eq!(cluster.count_roles(3) == [0; 3], is_draining);
+    }
+    assert_eq!(list_roles(&cluster.table), initial_roles);
+}
+
+#[test]
+fn new_nodes_get_an_equal_share() {
+    let mut cluster = Cluster::new(9, None);
+    for number in 9..12 {
+        let member = Member::new(&build_hello(number, None), cluster.table.version + 1);
+        cluster.update_table(|table| _ = table.members.insert(get_node_id(number), member));
+        cluster.run_for(1);
+    }
+    cluster.run_for(20);
+    assert!((0..12).all(|number| cluster.count_roles(number)[0] == 6));
+}
+
+#[test]
+fn node_that_keeps_being_evicted_waits_longer_each_time() {
+    let mut cluster = Cluster::new(5, None);
+    let mut waits = Vec::new();
+    for _ in 0..6 {
+        cluster.update_table(|table| {
+            table.members.get_mut(&get_node_id(0)).unwrap().join_version = table.version + 1;
+        });
+        let is_delayed = |seconds: &u64| {
+            let (now, slow_nodes) =
+                (cluster.now + Duration::from_secs(*seconds), SlowNodes::default());
+            let Cluster { rebalancer, table, .. } = &cluster;
+            let moves = rebalancer.decide_moves(now, table, &slow_nodes, &Timeouts::default());
+            moves.is_delayed(get_node_id(0))
+        };
+        waits.push((0..).take_while(is_delayed).count());
+    }
+    assert_eq!(waits, [2, 4, 8, 16, 32, 32]);
+}

@@ -1,0 +1,353 @@
+//! Planned moves of one shard, while nodes crash, lag behind the table or return with an old disk.
+//!
+//! One node becomes slow and later recovers, and the production planner moves the shard off it and
+//! back. The shard appends one record, at any time. The table is a linearizable register. A replica that has restarted never continues alone
+//! here: `recovery` covers its confirmation, and the witnesses that only this needs.
+
+mod state;
+#[cfg(test)]
+mod tests;
+
+use std::mem;
+
+use seqmail_core::format::peer::{ControlReport, JoinRequest, ShardReport};
+use seqmail_core::id::{Epoch, Incarnation, Position, ShardId};
+use seqmail_core::metrics::SlowResource;
+use seqmail_core::placement::{Assignment, Relief, Table, build_genesis_table};
+use seqmail_core::rules::{compute_next_move, compute_next_table, list_takeover_peers};
+use stateright::{Model, Property};
+
+use self::state::{Node, Phase, Primary, Record, State, build_hello, get_index, get_node_id};
+
+pub const COMMITS_SURVIVE: &str = "a serving primary has the committed record";
+pub const MOVES_END: &str = "the shard commits on its planned nodes once nothing else can happen";
+pub const COMMITS_AFTER_RETURN: &str =
+    "the shard commits its record after it has moved away and back";
+
+/// The default replicas are the nodes 0, 1 and 2, in the order of their roles.
+const NODE_COUNT: usize = 4;
+
+#[derive(Clone, Debug, Default)]
+pub struct HandoverModel {
+    pub slow_index: usize,
+    /// Whether the slow node answers nothing, is never evicted and never recovers.
+    pub is_slow_node_silent: bool,
+    /// Whether the slow node recovers.
+    pub has_return: bool,
+    /// The nodes that may stop learning tables once, and may be evicted meanwhile.
+    pub delayed_indexes: Vec<usize>,
+    /// The nodes that may crash once.
+    pub crashing_indexes: Vec<usize>,
+    /// The node whose crash may also return its disk to the initial state.
+    pub faulty_index: Option<usize>,
+    pub defect: Option<Defect>,
+}
+
+/// A departure from the production rules, which the check must find.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Defect {
+    /// A new primary waits for every replica, even for one that has left.
+    DepartedReplicaAwaited,
+    /// A new primary never hears from a replica that has left, even after a restart.
+    DepartedReplicaIgnored,
+    /// The new pair commits before the table records it.
+    CommitBeforeRecord,
+    /// A new primary still acknowledges its predecessor's records.
+    NoEpochCheck,
+    /// A node deletes its copy as soon as it has no role.
+    CopyDeletedBeforeRecord,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    Move,
+    TakeOver(usize),
+    Replicate(usize),
+    Commit(usize),
+    FillStandby(usize),
+    LearnTable(usize),
+    Admit(usize),
+    AdmitAll,
+    ChangeSpeed,
+    Append(usize),
+    Delay(usize),
+    Evict(usize),
+    Crash { node: usize, is_disk_old: bool },
+}
+
+impl Model for HandoverModel {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let hellos: Vec<_> = (0..NODE_COUNT).map(|index| build_hello(index, 0)).collect();
+        let mut table = build_genesis_table(&hellos).expect("machines differ");
+        table.assignments.truncate(1);
+        assert!(table.assignments[0].iter_replicas().take(3).map(get_index).eq(0..3));
+        let mut state = State::new(table, NODE_COUNT);
+        self.apply_table(&mut state);
+        while let Some(next) = self.repair_state(&state) {
+            state = next;
+        }
+        state.nodes.iter_mut().for_each(|node| node.initial_disk = node.disk.clone());
+        vec![state]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        actions.extend(list_repair_actions().chain([Action::ChangeSpeed]));
+        for (node, entry) in state.nodes.iter().enumerate() {
+            actions.extend([Action::Append(node), Action::Evict(node)]);
+            if !entry.was_delayed && self.delayed_indexes.contains(&node) {
+                actions.push(Action::Delay(node));
+            }
+            if entry.incarnation == 0 && self.crashing_indexes.contains(&node) {
+                actions.push(Action::Crash { node, is_disk_old: false });
+            }
+            if entry.incarnation == 0 && self.faulty_index == Some(node) {
+                actions.push(Action::Crash { node, is_disk_old: true });
+            }
+        }
+    }
+
+    fn next_state(&self, previous: &State, action: Action) -> Option<State> {
+        let mut state = previous.clone();
+        match action {
+            Action::Move => state.set_table(compute_next_move(&previous.table)?),
+            Action::TakeOver(node) => self.take_over(&mut state, node)?,
+            Action::Replicate(node) => self.replicate(&mut state, node)?,
+            Action::Commit(node) => self.commit(&mut state, node)?,
+            Action::FillStandby(node) => self.fill_standby(&mut state, node)?,
+            Action::LearnTable(node) if self.is_silent(previous, node) => return None,
+            Action::LearnTable(node) => _ = state.nodes[node].stale_table.take()?,
+            Action::Admit(node) => admit_nodes(&mut state, node..node + 1)?,
+            Action::AdmitAll => admit_nodes(&mut state, 0..NODE_COUNT)?,
+            Action::ChangeSpeed => self.change_speed(&mut state)?,
+            Action::Append(node) => {
+                state.nodes[node].primary?;
+                let entry = previous.get_assignment(node).filter(|it| self.may_commit(it))?;
+                (!mem::replace(&mut state.is_appended, true)).then_some(())?;
+                state.nodes[node].log.push(Record { epoch: entry.epoch.0 as u8, is_empty: false });
+            }
+            Action::Delay(node) => state.delay_node(node),
+            Action::Evict(node) => {
+                let is_suspect =
+                    state.nodes[node].stale_table.is_some() || !state.is_admitted(node);
+                (is_suspect && !self.is_silent(previous, node)).then_some(())?;
+                state.set_table(compute_next_table(&previous.table, &[], Some(get_node_id(node)))?);
+            }
+            Action::Crash { node, is_disk_old } => state.nodes[node].restart(is_disk_old),
+        }
+        self.apply_table(&mut state);
+        (state != *previous).then_some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(COMMITS_SURVIVE, |_, state: &State| {
+                let has_record = |node: &Node| node.log.iter().any(|record| !record.is_empty);
+                !state.is_committed || state.find_serving_primary().is_none_or(has_record)
+            }),
+            // No sequence of actions repeats a state, so every fair run ends in one that this checks.
+            Property::always(MOVES_END, |model: &Self, state: &State| {
+                let entry = &state.table.assignments[0];
+                let is_planned = match state.phase {
+                    Phase::Slow => {
+                        entry.iter_replicas().all(|id| get_index(id) != model.slow_index)
+                    }
+                    Phase::Initial | Phase::Recovered => entry.primary == Some(entry.home),
+                };
+                (is_planned && entry.is_standby_ready && state.find_serving_primary().is_some())
+                    || model.repair_state(state).is_some()
+            }),
+            // This shows that the bounds leave room for what is being checked.
+            Property::sometimes(COMMITS_AFTER_RETURN, |_, state: &State| {
+                let entry = &state.table.assignments[0];
+                let is_new = |it: &Record| u64::from(it.epoch) == entry.epoch.0 && !it.is_empty;
+                state.phase == Phase::Recovered
+                    && state.is_committed
+                    && entry.epoch.0 >= 3
+                    && entry.complete.into_iter().map(get_index).eq([0, 1])
+                    && state.find_serving_primary().is_some_and(|node| node.log.iter().any(is_new))
+            }),
+        ]
+    }
+}
+
+impl HandoverModel {
+    /// Returns the state after the first repair action that is enabled.
+    fn repair_state(&self, state: &State) -> Option<State> {
+        list_repair_actions().find_map(|action| self.next_state(state, action))
+    }
+
+    fn may_commit(&self, assignment: &Assignment) -> bool {
+        assignment.is_active() || self.defect == Some(Defect::CommitBeforeRecord)
+    }
+
+    fn is_silent(&self, state: &State, node: usize) -> bool {
+        self.is_slow_node_silent && node == self.slow_index && state.phase == Phase::Slow
+    }
+
+    fn change_speed(&self, state: &mut State) -> Option<()> {
+        let relief =
+            Relief { resource: SlowResource::Cpu, slowdown_percent: 300, primary_limit: 0 };
+        let (phase, relief) = match state.phase {
+            Phase::Initial => (Phase::Slow, Some(relief)),
+            Phase::Slow if self.has_return => (Phase::Recovered, None),
+            Phase::Slow | Phase::Recovered => return None,
+        };
+        if self.is_slow_node_silent {
+            state.delay_node(self.slow_index);
+        }
+        let mut table = Table::clone(&state.table);
+        table.members.get_mut(&get_node_id(self.slow_index))?.relief = relief;
+        state.set_table(table);
+        state.phase = phase;
+        Some(())
+    }
+
+    /// Continues from the highest position among the complete replicas that it hears from.
+    fn take_over(&self, state: &mut State, node: usize) -> Option<()> {
+        let (table, entry) = (state.get_table(node), state.get_assignment(node)?);
+        let own = &state.nodes[node];
+        (entry.primary == Some(get_node_id(node)) && own.primary.is_none()).then_some(())?;
+        entry.backup?;
+        let is_recorded =
+            own.first_epoch.is_some_and(|first| entry.complete_epoch.0 >= first.into());
+        let mut peers = match self.defect {
+            Some(Defect::DepartedReplicaAwaited) => list_takeover_peers(entry, table, false),
+            _ => list_takeover_peers(entry, table, is_recorded),
+        };
+        (is_recorded || peers.iter().any(|id| entry.complete.contains(id))).then_some(())?;
+        if self.defect == Some(Defect::DepartedReplicaIgnored) {
+            peers.retain(|id| [entry.backup, entry.standby].contains(&Some(*id)));
+        }
+        peers.iter().all(|id| state.is_in_epoch(get_index(*id), entry.epoch)).then_some(())?;
+        peers.retain(|id| entry.complete.contains(id));
+        let sources = peers.iter().map(|id| &state.nodes[get_index(*id)]).chain([own]);
+        let source = sources.max_by_key(|source| source.get_position())?;
+        (source.get_position() >= entry.floor).then_some(())?;
+        let (log, primary_epoch) = (source.log.clone(), entry.primary_epoch.0 as u8);
+        state.nodes[node].log = log;
+        state.nodes[node].primary = Some(Primary { primary_epoch, ..Primary::default() });
+        Some(())
+    }
+
+    /// The backup syncs the primary's copy, which the primary itself may not have synced.
+    fn replicate(&self, state: &mut State, node: usize) -> Option<()> {
+        state.nodes[node].primary?;
+        let entry = state.get_assignment(node)?;
+        let (backup, log) = (get_index(entry.backup?), state.nodes[node].log.clone());
+        let is_in_epoch = state.is_in_epoch(backup, entry.epoch);
+        (is_in_epoch || self.defect == Some(Defect::NoEpochCheck)).then_some(())?;
+        state.nodes[node].primary.as_mut()?.acknowledged_length = log.len();
+        if is_in_epoch {
+            (state.nodes[backup].log, state.nodes[backup].disk) = (log.clone(), log);
+        }
+        Some(())
+    }
+
+    /// Syncs the primary's disk, and reports a new pair or commits what the backup has.
+    fn commit(&self, state: &mut State, node: usize) -> Option<()> {
+        let primary = state.nodes[node].primary.filter(|it| it.acknowledged_length > 0)?;
+        let entry = state.get_assignment(node)?;
+        let (is_active, may_commit) = (entry.is_active(), self.may_commit(entry));
+        let own = &mut state.nodes[node];
+        own.disk.clone_from(&own.log);
+        let has_record = own.log[..primary.acknowledged_length].iter().any(|it| !it.is_empty);
+        if may_commit && has_record && !state.is_committed {
+            state.is_committed = true;
+        } else if !is_active {
+            let index = state.nodes[node].log.partition_point(|it| it.epoch < primary.epoch) + 1;
+            let position = Position { epoch: Epoch(primary.epoch.into()), index: index as u64 };
+            report_shard(state, node, ShardReport::Complete { position });
+        }
+        Some(())
+    }
+
+    /// The standby's copy is left out, since no takeover continues from it.
+    fn fill_standby(&self, state: &mut State, node: usize) -> Option<()> {
+        state.nodes[node].primary?;
+        let entry = state.get_assignment(node).filter(|entry| entry.is_active())?;
+        let standby = entry.standby.filter(|id| state.is_in_epoch(get_index(*id), entry.epoch))?;
+        report_shard(state, node, ShardReport::StandbyReady { standby });
+        Some(())
+    }
+
+    /// Gives each node the role that its own table names.
+    fn apply_table(&self, state: &mut State) {
+        for index in 0..NODE_COUNT {
+            let (entry, node_id) = (state.get_assignment(index).cloned(), get_node_id(index));
+            let node = &mut state.nodes[index];
+            let own = entry.as_ref().filter(|entry| entry.primary == Some(node_id));
+            let primary_epoch = own.map(|entry| entry.primary_epoch.0);
+            node.primary.take_if(|primary| Some(primary.primary_epoch.into()) != primary_epoch);
+            let Some(entry) = entry else { continue };
+            let has_role = [entry.primary, entry.backup, entry.standby].contains(&Some(node_id));
+            let is_needed = entry.complete.contains(&node_id)
+                && self.defect != Some(Defect::CopyDeletedBeforeRecord);
+            if has_role || is_needed {
+                node.first_epoch.get_or_insert(entry.epoch.0 as u8);
+            } else {
+                (node.log, node.disk, node.first_epoch) = Default::default();
+            }
+            let epoch = entry.epoch.0 as u8;
+            if let Some(primary) = node.primary.as_mut().filter(|primary| primary.epoch != epoch) {
+                (primary.epoch, primary.acknowledged_length) = (epoch, 0);
+                node.log.push(Record { epoch, is_empty: true });
+            }
+        }
+    }
+}
+
+/// Lists the actions that a cluster without further faults takes sooner or later.
+fn list_repair_actions() -> impl Iterator<Item = Action> {
+    let actions = [
+        Action::TakeOver,
+        Action::Replicate,
+        Action::Commit,
+        Action::FillStandby,
+        Action::LearnTable,
+        Action::Admit,
+    ];
+    let node_actions =
+        actions.into_iter().flat_map(|build_action| (0..NODE_COUNT).map(build_action));
+    node_actions.chain([Action::AdmitAll, Action::Move])
+}
+
+/// One table change admits each of `nodes` that is not admitted and knows that.
+fn admit_nodes(state: &mut State, nodes: impl Iterator<Item = usize>) -> Option<()> {
+    let joining =
+        nodes.filter(|node| state.nodes[*node].stale_table.is_none() && !state.is_admitted(*node));
+    let build_request = |node| JoinRequest {
+        hello: build_hello(node, state.nodes[node].incarnation),
+        fork_version: state.table.recovery.fork_version,
+        lost_records: Vec::new(),
+        expected_join_version: state.table.members[&get_node_id(node)].join_version,
+    };
+    let reports = joining
+        .map(|node| ControlReport { join: Some(build_request(node)), ..build_report(state, node) });
+    let reports = Some(Vec::from_iter(reports)).filter(|reports| !reports.is_empty())?;
+    state.set_table(compute_next_table(&state.table, &Vec::from_iter(&reports), None)?);
+    Some(())
+}
+
+/// The controller ignores a report that is outdated.
+fn report_shard(state: &mut State, node: usize, report: ShardReport) {
+    let shards = vec![(ShardId(0), state.get_table(node).assignments[0].epoch, report)];
+    let report = ControlReport { shards, ..build_report(state, node) };
+    if let Some(table) = compute_next_table(&state.table, &[&report], None) {
+        state.set_table(table);
+    }
+}
+
+fn build_report(state: &State, node: usize) -> ControlReport {
+    ControlReport {
+        node_id: get_node_id(node),
+        incarnation: Incarnation(state.nodes[node].incarnation.into()),
+        join: None,
+        suspects: Vec::new(),
+        stalled_peers: Vec::new(),
+        shards: Vec::new(),
+        floors: None,
+    }
+}

@@ -1,0 +1,154 @@
+//! Roles leave a slow, draining or restarting machine, and come back.
+
+use std::time::Duration;
+
+use seqmail_core::id::NodeId;
+use seqmail_core::placement::ShardHealth;
+use seqmail_sim::{Fault, Reaction, Slowdown, World, WorldConfig, run_scenario};
+
+use super::support::*;
+
+/// Each shard of a node has another backup, so one move each leaves the others balanced.
+const MACHINE_COUNT: usize = 15;
+const SLOWDOWNS: [Slowdown; 5] = [
+    Slowdown::Cpu(3),
+    Slowdown::Stops { stopped: millis(100), period: millis(200) },
+    Slowdown::Disk(millis(100)),
+    Slowdown::Link(10_000),
+    Slowdown::Loss(20),
+];
+
+/// Runs `script` for a few timings, while an actor of each machine sends to two others.
+fn assert_under_load(script: impl Fn(&mut World) -> Outcome) {
+    for seed in 0..2 {
+        let report = run_scenario(WorldConfig::new(seed, MACHINE_COUNT), |world| {
+            world.create_cluster()?;
+            let actors = (0..MACHINE_COUNT).map(|node| world.add_subject(|it| it[0] == node).actor);
+            let actors: Vec<_> = actors.collect();
+            for (index, actor) in actors.iter().enumerate() {
+                let recipients =
+                    [1, 2].map(|offset| actors[(index + offset) % actors.len()]).into();
+                let ticks = Reaction::Tick { recipients, period: millis(100), tick_count: 250 };
+                world.submit_command(*actor, ticks);
+            }
+            world.run_for(seconds(3))?;
+            script(world)?;
+            world.check_convergence()
+        });
+        assert!(report.result.is_ok(), "{report}");
+    }
+}
+
+fn list_roles(world: &World) -> Vec<[Option<NodeId>; 3]> {
+    world.get_table().assignments.iter().map(|it| [it.primary, it.backup, it.standby]).collect()
+}
+
+fn has_role(world: &World, node: usize) -> bool {
+    let mut holders = world
+        .get_table()
+        .assignments
+        .iter()
+        .flat_map(|it| it.iter_replicas().chain(it.witnesses.iter_all()));
+    holders.any(|node_id| node_id == world.get_node_id(node))
+}
+
+fn is_redundant(world: &World) -> bool {
+    world.get_table().assignments.iter().all(|it| it.get_health() == ShardHealth::Redundant)
+}
+
+/// Runs until `condition`. Returns the longest time for which some shard could not commit.
+fn measure_longest_pause(
+    world: &mut World,
+    condition: impl Fn(&World) -> bool,
+) -> Outcome<Duration> {
+    let is_active = |world: &World| world.get_table().assignments.iter().all(|it| it.is_active());
+    let mut longest_pause = Duration::ZERO;
+    while !condition(world) {
+        world.run_until("a shard moves", |world| condition(world) || !is_active(world))?;
+        let start = world.get_time();
+        world.run_until("all shards commit", is_active)?;
+        longest_pause = longest_pause.max(world.get_time() - start);
+    }
+    Ok(longest_pause)
+}
+
+#[test]
+fn slow_machine_loses_its_roles_within_five_seconds_and_gets_them_back() {
+    for slowdown in SLOWDOWNS {
+        assert_under_load(|world| {
+            let initial_roles = list_roles(world);
+            // The leader has to decide on its own relief.
+            let leader = world.find_leader().unwrap();
+            let slow_node = (leader + world.get_config().seed as usize) % MACHINE_COUNT;
+            let fault = Fault::SlowMachine(slow_node, slowdown);
+            world.inject(fault.clone())?;
+            let is_relieved = world.run_for_at_most(seconds(5), |it| !has_role(it, slow_node))?;
+            assert!(is_relieved, "{slowdown:?}");
+            world.run_for(seconds(5))?;
+            assert!(!has_role(world, slow_node), "{slowdown:?}");
+            world.lift(&fault)?;
+            let is_back =
+                world.run_for_at_most(seconds(60), |it| list_roles(it) == initial_roles)?;
+            assert!(is_back, "{slowdown:?}");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn nothing_moves_if_all_machines_are_equally_slow_or_none_is() {
+    assert_under_load(|world| {
+        let version = world.get_table().version;
+        world.run_for(seconds(5))?;
+        for slowdown in &SLOWDOWNS[..3] {
+            world.inject_all((0..MACHINE_COUNT).map(|it| Fault::SlowMachine(it, *slowdown)))?;
+            world.run_for(seconds(6))?;
+            world.lift_all()?;
+        }
+        assert_eq!(world.get_table().version, version);
+        Ok(())
+    });
+}
+
+#[test]
+fn drain_and_return_take_few_table_changes_and_short_pauses() {
+    assert_under_load(|world| {
+        let (initial_roles, version) = (list_roles(world), world.get_table().version);
+        let is_controller = |node| world.get_table().controllers.contains(&world.get_node_id(node));
+        let node = (0..MACHINE_COUNT).find(|node| !is_controller(*node)).unwrap();
+        world.inject(Fault::Drain(node))?;
+        let pause = measure_longest_pause(world, |it| !has_role(it, node) && is_redundant(it))?;
+        assert!(pause <= millis(25), "{pause:?}");
+        // The request with the move, the new pairs, and the filled standbys, with the witnesses' floors.
+        assert!(world.get_table().version - version <= 5);
+        let version = world.get_table().version;
+        world.lift(&Fault::Drain(node))?;
+        let is_back = |world: &World| list_roles(world) == initial_roles && is_redundant(world);
+        let pause = measure_longest_pause(world, is_back)?;
+        assert!(pause <= millis(25), "{pause:?}");
+        // The node becomes the standby, the backup and the primary.
+        let change_count = world.get_table().version - version;
+        assert!(change_count <= 12, "{change_count}");
+        Ok(())
+    });
+}
+
+#[test]
+fn rolling_restart_keeps_the_primaries_balanced() {
+    assert_under_load(|world| {
+        for node in 0..MACHINE_COUNT {
+            let join_version = get_join_version(world, node);
+            world.inject(Fault::Kill(node))?;
+            world.run_for(millis(100))?;
+            world.lift(&Fault::Kill(node))?;
+            world.run_until("the node joins", |it| get_join_version(it, node) > join_version)?;
+            world.wait_until_redundant()?;
+            let roles = list_roles(world);
+            let count_primaries =
+                |node| roles.iter().filter(|it| it[0] == Some(world.get_node_id(node))).count();
+            let counts: Vec<_> = (0..MACHINE_COUNT).map(count_primaries).collect();
+            assert!(counts.iter().all(|count| *count <= 14), "{counts:?}");
+        }
+        Ok(())
+    });
+}
