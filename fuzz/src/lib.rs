@@ -19,11 +19,12 @@ mod workload;
 use arbitrary::{Arbitrary, Unstructured};
 use bytes::Bytes;
 use seqmail::fuzzing::FrameDecoder;
-use seqmail_core::fuzzing::apply_updates;
+use seqmail_core::fuzzing::{apply_updates, build_data_messages, read_data_messages};
 use seqmail_core::turn::Vote;
 
 pub use crate::checkpoint::fuzz_checkpoint_file;
 use crate::cluster::run_cluster;
+use crate::edit::Edit;
 pub use crate::files::{fuzz_cluster_file, fuzz_events_file, fuzz_identity_file};
 pub use crate::host_list::fuzz_host_list;
 use crate::interceptor::Traffic;
@@ -60,6 +61,21 @@ pub fn fuzz_journal_entries(input: &[u8]) {
 /// The input is a series of updates, separated by the byte 0xfe.
 pub fn fuzz_updates(input: &[u8]) {
     apply_updates(input.split(|byte| *byte == 0xfe).map(Bytes::copy_from_slice));
+}
+
+/// Each step of the input is one of the valid messages and its edits, or a sweep for unused routes.
+pub fn fuzz_data_messages(input: &[u8]) {
+    let valid = build_data_messages();
+    assert_eq!(read_data_messages(valid.iter().map(Vec::as_slice)), 18);
+    let steps: Vec<(u8, Vec<Edit>)> = parse_input(input);
+    let build_body = |(index, edits): &(u8, Vec<Edit>)| {
+        let mut body =
+            valid.get(usize::from(*index) % (valid.len() + 1)).cloned().unwrap_or_default();
+        edits.iter().for_each(|edit| edit.apply(&mut body));
+        body
+    };
+    let bodies: Vec<_> = steps.iter().map(build_body).collect();
+    read_data_messages(bodies.iter().map(Vec::as_slice));
 }
 
 /// The value must be what follows the varint header, whose lowest bit says whether there is one.
@@ -111,6 +127,7 @@ mod tests {
             fuzz_cluster_file,
             fuzz_config_file,
             fuzz_consensus_messages,
+            fuzz_data_messages,
             fuzz_edge_list,
             fuzz_events_file,
             fuzz_framing,

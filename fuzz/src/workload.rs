@@ -49,7 +49,6 @@ pub fn build_application() -> Application {
 
 pub fn build_limits() -> Limits {
     Limits {
-        min_route_length: 1,
         actor_backlog_bytes: 128,
         shard_inbox_bytes: 1024,
         part_bytes: 512,

@@ -20,6 +20,10 @@ pub enum PlantedBug {
     AcknowledgeDuplicateEarly,
     /// An acknowledgement counts for a later opening of its lane.
     AcknowledgementOfOldLane,
+    /// An acknowledgement that waits for a frame survives the reset of its link.
+    AcknowledgementOutlastsLink,
+    /// An acknowledgement covers an earlier section that has not committed.
+    AcknowledgementSkipsSection,
     /// A follower reports a record as durable before its own write is.
     BackupAcknowledgesBeforeFsync,
     /// A shard withholds its output for a client whose machine has lost power.
@@ -50,10 +54,14 @@ pub enum PlantedBug {
     CreationsShareIdentity,
     /// The client that has created a cluster may change to another creation.
     CreatorIsNotBound,
+    /// One lane's acknowledgement releases a part for all its lanes.
+    FirstAckReleasesPart,
     /// The controller confirms a replica that a floor report contradicts.
     FloorReportsIgnored,
     /// A record is journaled without the floors on which it depends.
     FloorsNotJournaled,
+    /// A receiver takes a run of a route that it has forgotten, as one without targets.
+    ForgottenRouteCountsAsEmpty,
     /// Messages beyond the parking quota stay in their lane.
     FullInboxBlocksLane,
     /// Messages held for ordinary actors are exempt only up to the limit of their outbox.
@@ -62,6 +70,8 @@ pub enum PlantedBug {
     JoinerVoteShift,
     /// The votes of step 0 are only counted, so no step can ignore them.
     LayerStep0Counted,
+    /// A source's new route keeps the targets of its old one.
+    NewRouteKeepsTargets,
     /// A replica takes updates of any epoch from any node.
     NoEpochCheck,
     /// A new primary continues from its own copy, whatever the other replicas hold.
@@ -74,6 +84,8 @@ pub enum PlantedBug {
     PacedTurnIsRefused,
     /// A pair's parked messages are not renumbered for its next life.
     ParkedMessagesKeepOldNumbers,
+    /// A part is sent before the deliveries in its lane's queue.
+    PartOvertakesQueue,
     /// A backlog pauses light senders too.
     PauseIgnoresAllowance,
     /// An actor without voters discards its oldest votes by default.
@@ -102,6 +114,18 @@ pub enum PlantedBug {
     ReusedPairStartsAtOne,
     /// A spill puts a step actor's later votes before its earlier ones.
     SpillReversesPlanes,
+    /// A target is taken to expect the next delivery, although its pair has had listed ones.
+    RouteIgnoresListedDelivery,
+    /// A delivery takes its send's next pair, whatever its recipient.
+    RouteIgnoresRecipient,
+    /// A run does not name a target that lacks the delivery of a present message.
+    RouteOmitsAbsence,
+    /// A route keeps the lanes that its shards had before a move.
+    RouteOutlastsMove,
+    /// A pair's delivery is routed after a listed one of the same round.
+    RoutedDeliveryOvertakesListed,
+    /// A receiver does not compare the checksum of a routed run.
+    RunChecksumIgnored,
     /// A vote that arrives after its step is not discarded.
     StaleVoteTaken,
     /// A standby gets a delta before its end has committed.

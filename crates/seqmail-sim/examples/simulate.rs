@@ -124,13 +124,14 @@ fn print_summary(reports: &[SeedReport]) {
     let digest = reports.iter().fold(0, |digest, report| digest ^ report.totals.digest);
     println!(
         "{} of {} seeds passed: {} simulated seconds, {} faults, {} tables, {} deliveries, \
-         {} in rows, {} steps from planes, {} checkpoints, digest {digest:016x}",
+         {} routed, {} in rows, {} steps from planes, {} checkpoints, digest {digest:016x}",
         reports.iter().filter(|report| report.result.is_ok()).count(),
         reports.len(),
         sum(|totals| totals.simulated_time.as_millis() as u64) / 1000,
         sum(|totals| totals.fault_count as u64),
         sum(|totals| totals.table_version),
         sum(|totals| totals.delivery_count as u64),
+        sum(|totals| totals.work_counts[Work::RoutedDelivery]),
         sum(|totals| totals.work_counts[Work::RowDelivery]),
         sum(|totals| totals.work_counts[Work::PlaneStep]),
         sum(|totals| totals.checkpoint_count as u64),

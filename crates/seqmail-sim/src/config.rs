@@ -59,6 +59,8 @@ pub struct ProcessConfig {
     pub event_time: Duration,
     /// The longest time for which the machine preempts a node, after one poll in a hundred.
     pub max_jitter: Duration,
+    /// The share of a node's polls in which it expands parts or drops a route.
+    pub route_fallback_probability: f64,
 }
 
 #[derive(Clone, Debug)]
@@ -100,7 +102,6 @@ impl WorldConfig {
             client_count: 2,
             // Every simulated file is held in memory, so the journal is far smaller than usual.
             limits: Limits {
-                min_route_length: 1,
                 journal_target_bytes: 1 << 20,
                 journal_segment_bytes: 256 << 10,
                 ..Limits::default()
@@ -122,6 +123,7 @@ impl WorldConfig {
                 spill_probability: 0.0,
                 event_time: Duration::ZERO,
                 max_jitter: Duration::ZERO,
+                route_fallback_probability: 0.0,
             },
             workload: WorkloadConfig {
                 actor_count: 24,
@@ -183,6 +185,7 @@ impl WorldConfig {
                 spill_probability: [0.0, 0.0, 0.005, 0.1][seed as usize % 4],
                 event_time: draw_from_zero(rng, micros(1), micros(30)),
                 max_jitter: draw_from_zero(rng, micros(100), millis(10)),
+                route_fallback_probability: [0.0, 0.005, 0.1][seed as usize % 3],
             },
             workload: WorkloadConfig {
                 actor_count: rng.draw_scaled(2, 100) as u64,
@@ -201,7 +204,6 @@ impl WorldConfig {
                 step_graph: StepGraph::draw(rng),
             },
         };
-        config.limits.min_route_length = [1, 1, 2, config.limits.min_route_length][rng.usize(..4)];
         if rng.draw_bool(0.3) {
             let max_bytes = config.get_max_acknowledgement_batch_bytes();
             config.workload.acknowledgement_batch_bytes = Some(max_bytes >> rng.u32(..3));
@@ -235,7 +237,6 @@ fn draw_limits(rng: &mut Rng) -> Limits {
         uncommitted_bytes: draw(defaults.uncommitted_bytes, 64, 16 << 10),
         part_bytes: draw(defaults.part_bytes, 128, 8 << 10),
         repair_bytes_per_second: draw(defaults.repair_bytes_per_second, 128 << 10, 2 << 20),
-        min_route_length: defaults.min_route_length,
         journal_target_bytes,
         journal_segment_bytes,
     }

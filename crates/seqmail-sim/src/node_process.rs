@@ -6,7 +6,7 @@ use seqmail_core::config::{NodeConfig, Timeouts};
 use seqmail_core::format::crash::Crash;
 use seqmail_core::id::{ActorId, Incarnation};
 use seqmail_core::io::{NetworkCommand, NetworkEvent};
-use seqmail_core::metrics::WorkCounts;
+use seqmail_core::metrics::{Work, WorkCounts};
 use seqmail_core::node::{Node, Output, RecoveryError};
 use seqmail_core::time::{Instant, Now, WallTime};
 use seqmail_core::turn::TurnBatch;
@@ -183,7 +183,14 @@ impl NodeProcess {
         if spill_probability > 0.0 && environment.rng.draw_bool(spill_probability) {
             run.node.spill_inputs();
         }
+        let fallback_probability = environment.config.process.route_fallback_probability;
+        if fallback_probability > 0.0 && environment.rng.draw_bool(fallback_probability) {
+            run.node.force_route_fallback(environment.rng.u64(..));
+        }
         run.node.flush();
+        // The lane would be sent again, so no other checker would notice.
+        let rejected_count = run.node.get_work_counts()[Work::RejectedSection];
+        ensure!(rejected_count == 0, Integrity, "a node has rejected a section of a lane");
         let cleared_crashes = run.node.take_cleared_crashes();
         self.stored_crashes.retain(|crash| !cleared_crashes.contains(crash));
         run.check_table(environment)?;

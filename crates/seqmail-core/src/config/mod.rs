@@ -60,9 +60,6 @@ pub struct Limits {
     /// The rate of full copies and large deltas to standbys, which leaves room for live traffic.
     /// A ready standby also gets a multiple of its shard's write rate.
     pub repair_bytes_per_second: usize,
-    /// The fewest deliveries of a route that is kept for reuse, at its sender or at a receiver. By
-    /// default, fewer are compiled or read from a frame as fast as a route is found in memory.
-    pub min_route_length: usize,
     /// The journal is truncated to this size, or to three times its live data if that is larger.
     pub journal_target_bytes: usize,
     /// The size of one journal file. A multiple of 4,096.
@@ -81,7 +78,6 @@ impl Default for Limits {
             uncommitted_bytes: 8 << 20,
             part_bytes: 512 << 10,
             repair_bytes_per_second: 48 << 20,
-            min_route_length: 8,
             journal_target_bytes: 256 << 20,
             journal_segment_bytes: 32 << 20,
         }

@@ -198,7 +198,7 @@ impl<'a> Reader<'a> {
     }
 
     #[inline(always)]
-    fn read_array<const LENGTH: usize>(&mut self) -> Result<[u8; LENGTH], DecodeError> {
+    pub(crate) fn read_array<const LENGTH: usize>(&mut self) -> Result<[u8; LENGTH], DecodeError> {
         self.read_exact(LENGTH)?.try_into().map_err(|_| TRUNCATED)
     }
 }

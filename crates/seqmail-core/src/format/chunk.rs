@@ -6,7 +6,7 @@
 use super::DecodeError;
 use super::codec::{Reader, Writer};
 use super::message::Message;
-use super::tag::{DeliveryTag, ShortTag, TagCodec, skip_equal_short_tags};
+use super::tag::{DeliveryTag, ShortTag, TagCodec};
 
 /// Copying a shorter parked payload costs about as much as the chunks that sharing it would add.
 pub(crate) const MIN_SHARED_BYTES: usize = 1024;
@@ -30,6 +30,7 @@ pub(crate) struct DirectoryEntry {
 }
 
 /// Reads each entry, and then exactly its `delivery_count` tags.
+#[derive(Clone)]
 pub(crate) struct DirectoryReader<'a> {
     reader: Reader<'a>,
     tags: TagCodec,
@@ -63,20 +64,8 @@ impl<'a> ChunkView<'a> {
         DirectoryReader { reader, tags, next_start: 0 }
     }
 
-    pub fn get_directory(self) -> &'a [u8] {
-        self.directory
-    }
-
-    /// If both valid directories have the same deliveries, apart from message lengths and one shift
-    /// of all sequence numbers, returns that shift and appends each message's end to `message_ends`.
-    pub fn find_sequence_shift(self, directory: &[u8], message_ends: &mut Vec<u32>) -> Option<u64> {
-        let old_length = message_ends.len();
-        let old = ChunkView { messages: &[], directory }.read_directory();
-        let shift = self.read_directory().compare_deliveries(old, message_ends);
-        if shift.is_none() {
-            message_ends.truncate(old_length);
-        }
-        shift
+    pub fn get_directory_length(self) -> usize {
+        self.directory.len()
     }
 
     pub fn validate(self) -> Result<(), DecodeError> {
@@ -126,30 +115,8 @@ impl DirectoryReader<'_> {
         self.tags.read_tag(&mut self.reader)
     }
 
-    fn compare_deliveries(mut self, mut old: Self, message_ends: &mut Vec<u32>) -> Option<u64> {
-        let mut shift = None;
-        while let Some(entry) = self.read_entry().ok()? {
-            let mut remaining_count = old.read_entry().ok()??.delivery_count as usize;
-            if remaining_count != entry.delivery_count as usize {
-                return None;
-            }
-            message_ends.push(entry.start + entry.length);
-            loop {
-                // Such a tag has the sequence number of its predecessor, which has been compared.
-                if shift.is_some() {
-                    let readers = [&mut self.reader, &mut old.reader];
-                    remaining_count -= skip_equal_short_tags(readers, remaining_count);
-                }
-                let Some(count) = remaining_count.checked_sub(1) else { break };
-                remaining_count = count;
-                let (tag, old_tag) = (self.read_tag().ok()?, old.read_tag().ok()?);
-                let distance = tag.get_sequence().count_since(old_tag.get_sequence())?;
-                if tag != old_tag.shift_sequence(*shift.get_or_insert(distance)) {
-                    return None;
-                }
-            }
-        }
-        shift.filter(|_| old.reader.is_empty())
+    pub fn is_finished(&self) -> bool {
+        self.reader.is_empty()
     }
 }
 

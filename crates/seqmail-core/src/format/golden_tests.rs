@@ -12,12 +12,11 @@ use serde::de::{DeserializeOwned, value};
 use super::client::*;
 use super::code::{CodeVersion, NodeCode};
 use super::crash::{Crash, CrashMessage};
-use super::data::RunForm;
 use super::handshake::{Hello, NodeHello};
 use super::message::Message;
 use super::peer::*;
 use super::speed::SpeedMessage;
-use super::tag::{DeliveryKind, DeliveryTag, TagCodec};
+use super::tag::{DeliveryKind, DeliveryTag};
 use super::waits::{FullQueue, Probe, Wait, WaitMessage};
 use super::{WIRE_VERSION, data, decode_value, encode_value};
 use crate::checkpoint::{Extent, ExtentSize, ImportBatch, RunDescription, SharedFile};
@@ -109,25 +108,22 @@ impl Listing {
     fn add_framing(&mut self) {
         self.add_bytes("Hello", &build_hello().encode());
         let mut body = Vec::new();
-        data::start_sections(&mut body);
-        let start = data::start_section(&mut body, SHARD, 1);
-        let name = data::RouteName { key: 3, id: 4 };
-        for form in [
-            RunForm::Listed(2),
-            RunForm::Installed(2, name),
-            RunForm::Repeated(name),
-            RunForm::Remainder,
-        ] {
-            data::RunHeader { form, first_message: 0, shift: 7 }.write(&mut body);
-            let mut tags = TagCodec::default();
-            for index in (0..2).filter(|_| form != RunForm::Repeated(name)) {
-                let recipient = ActorId { key: 5 + u64::from(index), ..PEER };
-                let tag = DeliveryTag::new(recipient, SequenceNumber(1 << 30), DeliveryKind::First);
-                data::write_delivery(&mut body, &mut tags, tag, index);
-            }
+        let (mut head, mut runs) = (data::DataHead::default(), data::RunWriter::default());
+        let build_tag =
+            |key, kind| DeliveryTag::new(ActorId { key, ..PEER }, SequenceNumber(1 << 30), kind);
+        let mut checksum = data::RunChecksum::default();
+        checksum.add_delivery(SequenceNumber(1 << 30), 1);
+        runs.add_exception(1, data::Exception::Absent);
+        runs.add_exception(3, data::Exception::Binding(build_tag(4, DeliveryKind::Next), 40));
+        runs.write_routed_run(head.add_part((SHARD, 3), [2, 40].into_iter(), 41), true, checksum);
+        head.offsets.extend([0, 10]);
+        for index in 0..2 {
+            runs.write_listed_delivery(build_tag(5 + u64::from(index), DeliveryKind::First), index);
         }
-        data::finish_section(&mut body, start, 8, 92);
-        data::finish_sections(&mut body, &[0, 10]);
+        runs.write_routed_run(head.add_part((SHARD, 3), 0..1, 1), false, checksum);
+        let header = data::SectionHeader { shard: SHARD, lane_id: 1, delivery_count: 4, cost: 92 };
+        head.add_section(header, &mut runs);
+        head.write(9, &mut body);
         for key in [ACTOR.key, 1 << 40] {
             Message { actor: ActorId { key, ..ACTOR }, payload: &BODY }.write(&mut body);
         }
@@ -240,7 +236,13 @@ impl Listing {
         self.add_enum(&[
             LaneMessage::Open { shard, primary_epoch, lane_id },
             LaneMessage::Data { table_version: 1 },
-            LaneMessage::Ack { shard, lane_id, section_count: 2, window_bytes: 3 },
+            LaneMessage::Ack(vec![super::peer::LaneAck {
+                shard,
+                lane_id,
+                message_number: 2,
+                byte_count: 4,
+                window_bytes: 3,
+            }]),
             LaneMessage::Rewind { shard, lane_id, holds: vec![hold], min_table_version: 2 },
             LaneMessage::Release { shard, hold },
             LaneMessage::Pause { shard, primary_epoch, sender, recipient, is_paused: true },

@@ -142,14 +142,8 @@ pub enum LaneMessage {
     Data {
         table_version: u64,
     },
-    /// The lane's first `section_count` sections are committed, and the sender may run
-    /// `window_bytes` ahead of them.
-    Ack {
-        shard: ShardId,
-        lane_id: LaneId,
-        section_count: u64,
-        window_bytes: u64,
-    },
+    /// At most one for each shard.
+    Ack(Vec<LaneAck>),
     /// The receiver has closed the lane, so the sender opens it again. It keeps back the deliveries
     /// that `holds` name, and refuses new ones, until a `Release` or a link reset.
     Rewind {
@@ -177,6 +171,17 @@ pub enum LaneMessage {
         lane_id: LaneId,
     },
     Wait(Box<super::waits::WaitMessage>),
+}
+
+/// The lane's sections up to the data message with `message_number` are committed. Their costs add up to
+/// `byte_count`, and the sender may run `window_bytes` ahead of them.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LaneAck {
+    pub shard: ShardId,
+    pub lane_id: LaneId,
+    pub message_number: u64,
+    pub byte_count: u64,
+    pub window_bytes: u64,
 }
 
 /// Deliveries that wait in their senders' outboxes.
@@ -353,7 +358,7 @@ impl FrameBuilder {
             append_value(bytes, message);
             bytes.write_length(0);
         });
-        if let PeerMessage::Lane(LaneMessage::Ack { .. })
+        if let PeerMessage::Lane(LaneMessage::Ack(_))
         | PeerMessage::Replication { message: ReplicationMessage::Durable { .. }, .. } = message
         {
             self.ack_bytes += self.get_length() - start;

@@ -69,11 +69,6 @@ impl DeliveryTag {
         SequenceNumber(self.fields >> SEQUENCE_SHIFT)
     }
 
-    #[inline(always)]
-    pub fn shift_sequence(self, shift: u64) -> Self {
-        Self { fields: self.fields.wrapping_add(shift << SEQUENCE_SHIFT), ..self }
-    }
-
     /// Returns the one-word form, if the tag has one when it follows `previous`.
     #[inline(always)]
     pub fn shorten_after(self, previous: Self) -> Option<ShortTag> {
@@ -123,16 +118,4 @@ impl TagCodec {
         };
         Ok(DeliveryTag { key, fields: self.previous_fields })
     }
-}
-
-/// Skips up to `max_count` one-word tags that both readers start with, and returns their number.
-#[inline(always)]
-pub(super) fn skip_equal_short_tags(readers: [&mut Reader<'_>; 2], max_count: usize) -> usize {
-    let [left, right] = readers.each_ref().map(|reader| reader.get_remainder().as_chunks::<4>().0);
-    let pairs = left.iter().zip(right).take(max_count);
-    let count = pairs.take_while(|(left, right)| left == right && left[0] & 1 == 1).count();
-    for reader in readers {
-        reader.read_exact(4 * count).expect("the words were compared");
-    }
-    count
 }

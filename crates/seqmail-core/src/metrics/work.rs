@@ -47,6 +47,8 @@ define_work! {
     RowDelivery: "row_deliveries",
     /// A step whose votes were in a plane, so that it did not search a mailbox.
     PlaneStep: "plane_steps",
+    /// A received section that is malformed, or whose route differs from its sender's.
+    RejectedSection: "rejected_sections",
     ReceivedFrame: "received_frames",
     ReceivedFloorByte: "received_floor_bytes",
     ReceivedLaneAck: "received_lane_acks",

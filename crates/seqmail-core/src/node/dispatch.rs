@@ -11,6 +11,11 @@ use crate::shard::{CohortId, CohortState, SendCredit, ShardHost};
 use crate::time::{Instant, WallTime};
 
 impl Node {
+    /// For tests: expands parts or drops routes, as `random_bits` select. It changes only costs.
+    pub fn force_route_fallback(&mut self, random_bits: u64) {
+        self.outbox.force_fallback(random_bits);
+    }
+
     /// Queues the actors that have arrivals, due timers, a due step or the room that they waited for.
     pub(super) fn wake_actors(&mut self) {
         let is_congested = self.iter_hosts().any(ShardHost::is_congested);
@@ -89,13 +94,13 @@ impl Node {
             self.deadline = self.deadline.min(transmit_at);
             return false;
         }
-        self.outbox.start_sweep(|peer| links.get_backlog(peer));
+        self.outbox.start_sweep(*now, |peer| links.get_backlog(peer));
         links.pace_frames(|links| {
             let mut last_peer = None;
             while let Some(mut data) = self.outbox.poll_data() {
                 let (peer, table_version) = (data.peer, data.table_version);
-                for opening in data.lane_openings.drain(..) {
-                    links.send(peer, PeerMessage::Lane(opening));
+                for message in data.acks.take().into_iter().chain(data.lane_openings.drain(..)) {
+                    links.send(peer, PeerMessage::Lane(message));
                 }
                 let message = PeerMessage::Lane(LaneMessage::Data { table_version });
                 links.send_with_body(peer, message, |frame| data.write_body(frame));
@@ -109,6 +114,27 @@ impl Node {
             self.deadline = *now;
         }
         true
+    }
+
+    /// Sends the acks that no data has taken along, once no more acks and no data are about to follow.
+    pub(super) fn send_acks(&mut self) {
+        let is_complete = !self.iter_hosts().any(ShardHost::has_uncommitted_acks)
+            && !self.outbox.can_transmit(|peer| self.links.get_backlog(peer));
+        while let Some((peer, acks)) = self.outbox.get_pending_acks().poll_urgent_acks(self.now) {
+            acks.into_iter()
+                .for_each(|it| self.links.send_with_next_frame(peer, PeerMessage::Lane(it)));
+            self.links.request_paced_frame(peer);
+        }
+        if is_complete {
+            self.send_waiting_acks(Duration::ZERO);
+        }
+    }
+
+    /// Puts the acks that have waited for `min_age` into their links' next frames.
+    pub(super) fn send_waiting_acks(&mut self, min_age: Duration) {
+        self.outbox.get_pending_acks().drain_acks(self.now, min_age, |peer, acks| {
+            self.links.send_with_next_frame(peer, PeerMessage::Lane(acks))
+        });
     }
 
     /// Looks at the lanes only when they have new sections, or something else has become full.

@@ -51,6 +51,7 @@ impl Node {
             self.answer_committed_imports();
             self.handle_link_events();
             let has_transmitted = self.transmit_data();
+            self.send_acks();
             self.request_acks(has_transmitted);
             self.send_report();
             if self.links.loopback.is_empty() {
@@ -127,6 +128,7 @@ impl Node {
         self.outbox.compact_chunks(now, &self.config.timeouts);
         self.outbox.measure_held_bytes();
         self.handle_link_events();
+        self.send_waiting_acks(TICK_INTERVAL);
         self.measure_load();
         self.measure_speed();
         self.measure_backlog();

@@ -188,7 +188,7 @@ impl Meter {
 
     pub fn count_message(&mut self, message: &PeerMessage) {
         let work = match message {
-            PeerMessage::Lane(LaneMessage::Ack { .. }) => Work::ReceivedLaneAck,
+            PeerMessage::Lane(LaneMessage::Ack(_)) => Work::ReceivedLaneAck,
             PeerMessage::Replication { .. } => Work::ReceivedReplicationMessage,
             PeerMessage::Evidence(_) => Work::ReceivedEvidenceMessage,
             _ => return,

@@ -6,7 +6,7 @@ use super::Node;
 use super::divergence::read_disk_positions;
 use super::loan::DeferredAck;
 use crate::format::DecodeError;
-use crate::format::data::visit_sections;
+use crate::format::data::{SectionHeader, visit_sections};
 use crate::format::peer::{
     DecodedMessage, EvidenceMessage, FrameHeader, LaneMessage, PeerMessage, ReplicationMessage,
     decode_frame,
@@ -15,6 +15,7 @@ use crate::frame::FrameBytes;
 use crate::id::{Epoch, NodeId, ShardId};
 use crate::placement::get_generation;
 use crate::replication::Transmit;
+use crate::shard::SectionOrigin;
 
 impl Node {
     pub(super) fn handle_peer_frame(
@@ -134,7 +135,7 @@ impl Node {
                     && host.handle_ack_request(peer, lane_id)
                 {
                     // An earlier acknowledgement may be waiting for a frame.
-                    self.links.request_paced_frame(peer);
+                    self.outbox.get_pending_acks().mark_urgent(peer);
                 }
             }
             PeerMessage::Lane(LaneMessage::Wait(message)) => self.route_wait_message(*message),
@@ -265,29 +266,19 @@ impl Node {
     ) -> Result<(), DecodeError> {
         let now = self.now;
         self.schedule.handle_data(now, peer);
-        let mut retained = None;
+        let (origin, mut retained) =
+            (SectionOrigin { peer, table_version, received_at: now }, None);
         visit_sections(&data, |section| {
-            self.received_count += u64::from(section.delivery_count);
+            let SectionHeader { shard, delivery_count, .. } = section.header;
+            self.received_count += u64::from(delivery_count);
             let mut retain = || retained.get_or_insert_with(|| data.to_bytes()).clone();
-            if self.shards.is_lent(section.shard) {
+            if self.shards.is_lent(shard) {
                 let body = retain();
-                self.shards.update_host(section.shard, move |host, log| {
-                    if host.is_lane_open(peer, section.lane_id) {
-                        host.receive_section(
-                            now,
-                            peer,
-                            table_version,
-                            section,
-                            &body,
-                            || body.clone(),
-                            log,
-                        );
-                    }
+                self.shards.update_host(shard, move |host, log| {
+                    host.receive_section(origin, section, &body, || body.clone(), log)
                 });
-            } else if let Some((host, log)) = self.shards.get_host(section.shard)
-                && host.is_lane_open(peer, section.lane_id)
-            {
-                host.receive_section(now, peer, table_version, section, &data, retain, log);
+            } else if let Some((host, log)) = self.shards.get_host(shard) {
+                host.receive_section(origin, section, &data, retain, log);
             }
         })
     }

@@ -15,15 +15,23 @@ impl Outbox {
         if full_sources.is_empty() && self.backlogged_shards.is_empty() {
             return requests;
         }
-        for &shard in &self.used {
-            let lane = &mut self.lanes[shard.to_index()];
-            let is_full = |chunk| full_sources.contains(&self.chunks.get_source(chunk));
-            if lane.has_unrequested_section()
-                && (self.backlogged_shards.contains(&shard) || lane.iter_sent_chunks().any(is_full))
-                && let Some((peer, lane_id)) = lane.get_peer().zip(lane.id)
-            {
-                lane.mark_requested();
-                requests.push((peer, LaneMessage::AckRequest { shard, lane_id }));
+        let is_full = |chunk| full_sources.contains(&self.chunks.get_source(chunk));
+        for &index in &self.used_peers {
+            let peer = &mut self.peers[index as usize];
+            let Some(node) = peer.node else { continue };
+            for index in 0..peer.lanes.len() {
+                let lane = &peer.lanes[index];
+                let has_full_source = || {
+                    let parts =
+                        peer.iter_sent_parts(index).map(|(_, it)| self.rounds.get_chunk(it));
+                    let queued = lane.get_queue().into_iter().flat_map(|it| it.iter_sent_chunks());
+                    parts.chain(queued).any(is_full)
+                };
+                if lane.has_unrequested_section()
+                    && (self.backlogged_shards.contains(&lane.shard) || has_full_source())
+                {
+                    requests.push((node, peer.lanes[index].build_ack_request()));
+                }
             }
         }
         requests

@@ -8,14 +8,11 @@ use bytes::Bytes;
 use slab::Slab;
 
 use super::ChunkChange;
-use super::route::{MessageRun, Route};
-use super::route_cache::{RouteCache, RouteKey};
-use crate::format::chunk::{ChunkView, ChunkWriter};
+use crate::format::chunk::ChunkWriter;
 use crate::format::message::{DELIVERY_OVERHEAD_BYTES, Message};
 use crate::format::tag::DeliveryTag;
 use crate::id::{ActorId, ShardId};
 use crate::image::ChunkId;
-use crate::placement::ShardMap;
 use crate::time::Instant;
 
 pub(super) type ChunkKey = u32;
@@ -69,7 +66,6 @@ impl Delivery {
 #[derive(Default)]
 pub(super) struct ChunkSet {
     chunks: Slab<Chunk>,
-    pub routes: RouteCache,
     pub changes: Vec<ChunkChange>,
 }
 
@@ -77,9 +73,6 @@ struct Chunk {
     source: ShardId,
     id: ChunkId,
     bytes: Bytes,
-    route: RouteKey,
-    /// What to add to the route's sequence numbers.
-    shift: u64,
     /// The offset of each message and of the last one's end, until the chunk is compacted.
     message_offsets: Vec<u32>,
     /// For each message, `DataMessageWriter`'s count when it last took it from an expanded delivery.
@@ -90,27 +83,8 @@ struct Chunk {
 }
 
 impl ChunkSet {
-    pub fn new(min_route_length: usize) -> Self {
-        Self { routes: RouteCache::new(min_route_length), ..Self::default() }
-    }
-
     pub fn get_source(&self, key: ChunkKey) -> ShardId {
         self.chunks[key as usize].source
-    }
-
-    #[inline]
-    pub fn get_route(&self, key: ChunkKey) -> &Route {
-        self.routes.get_route(self.chunks[key as usize].route)
-    }
-
-    #[inline]
-    pub fn get_route_mut(&mut self, key: ChunkKey) -> &mut Route {
-        self.routes.get_route_mut(self.chunks[key as usize].route)
-    }
-
-    #[inline]
-    pub fn get_shift(&self, key: ChunkKey) -> u64 {
-        self.chunks[key as usize].shift
     }
 
     #[inline]
@@ -118,20 +92,12 @@ impl ChunkSet {
         &self.chunks[key as usize].message_offsets
     }
 
+    /// The chunk must not have been compacted.
     #[inline]
-    pub fn count_message_bytes(&self, key: ChunkKey, runs: &[MessageRun]) -> usize {
-        let offsets = self.get_message_offsets(key);
-        let get_length = |run: &MessageRun| offsets[run.end as usize] - offsets[run.start as usize];
-        runs.iter().map(get_length).sum::<u32>() as usize
-    }
-
-    /// Expands one segment of the route of a chunk that has not been compacted.
-    pub fn iter_deliveries(&self, chunk: ChunkKey, segment: u32) -> impl Iterator<Item = Delivery> {
-        let (offsets, shift) = (self.get_message_offsets(chunk), self.get_shift(chunk));
-        self.get_route(chunk).iter_deliveries(segment).map(move |(tag, message)| {
-            let (start, end) = (offsets[message as usize], offsets[message as usize + 1]);
-            Delivery { tag: tag.shift_sequence(shift), chunk, start, length: end - start, message }
-        })
+    pub fn build_delivery(&self, chunk: ChunkKey, tag: DeliveryTag, message: u32) -> Delivery {
+        let offsets = self.get_message_offsets(chunk);
+        let (start, end) = (offsets[message as usize], offsets[message as usize + 1]);
+        Delivery { tag, chunk, start, length: end - start, message }
     }
 
     pub fn get_sender(&self, delivery: &Delivery) -> ActorId {
@@ -180,29 +146,29 @@ impl ChunkSet {
         self.chunks.iter().map(|(_, chunk)| now - chunk.written_at).max().unwrap_or_default()
     }
 
+    /// Returns the key of the next `insert`.
+    pub fn get_vacant_key(&self) -> ChunkKey {
+        self.chunks.vacant_key() as ChunkKey
+    }
+
     pub fn insert(
         &mut self,
         now: Instant,
         (source, id): (ShardId, ChunkId),
         bytes: Bytes,
-        shard_map: &ShardMap,
-    ) -> ChunkKey {
-        let (view, mut message_offsets) = (ChunkView::parse_valid(&bytes), vec![0]);
-        let (route, shift) =
-            self.routes.acquire_route(now, source, view, shard_map, &mut message_offsets);
-        let delivery_count = self.routes.get_route(route).delivery_count;
+        message_offsets: Vec<u32>,
+        delivery_count: usize,
+    ) {
         self.chunks.insert(Chunk {
             source,
             id,
             bytes,
-            route,
-            shift,
             message_offsets,
             message_positions: Vec::new(),
             delivery_count,
             unacked_count: delivery_count,
             written_at: now,
-        }) as ChunkKey
+        });
     }
 
     #[inline]
@@ -211,19 +177,12 @@ impl ChunkSet {
         chunk.unacked_count -= delivery_count;
         if chunk.unacked_count == 0 {
             let chunk = self.chunks.remove(key as usize);
-            self.routes.release_route(chunk.route);
             self.changes.push(ChunkChange { shard: chunk.source, id: chunk.id, bytes: None });
         }
     }
 
     pub fn remove_source(&mut self, source: ShardId) {
-        self.chunks.retain(|_, chunk| {
-            if chunk.source == source {
-                self.routes.release_route(chunk.route);
-            }
-            chunk.source != source
-        });
-        self.routes.remove_source(source);
+        self.chunks.retain(|_, chunk| chunk.source != source);
         self.changes.retain(|change| change.shard != source);
     }
 

@@ -20,10 +20,11 @@ impl Outbox {
     ) {
         let get_age = |chunk| now - self.chunks.get_written_at(chunk);
         let queued = self.iter_used_lanes().filter_map(|lane| {
-            let delivery = lane.queue.front()?;
+            let queue = lane.get_queue()?;
+            let delivery = queue.iter().next()?;
             let (age, idle_time) = (get_age(delivery.chunk), now - lane.acked_at);
             // The time that early input has spent in a hold is no delay.
-            let was_early = age >= now - lane.released_chunk_time
+            let was_early = age >= now - queue.released_chunk_time
                 && application.takes_step_input(delivery.tag.get_recipient().group);
             Some((delivery, if was_early { age.min(idle_time) } else { age }, idle_time))
         });

@@ -6,7 +6,9 @@ use rustc_hash::FxHashSet;
 
 use super::Outbox;
 use super::lane::Lane;
-use crate::format::peer::{Hold, LaneMessage};
+use super::lane_set::LaneKey;
+use super::peer_lanes::PeerLanes;
+use crate::format::peer::{Hold, LaneAck, LaneId, LaneMessage};
 use crate::id::{ActorId, NodeId, ShardId};
 use crate::time::Instant;
 use crate::turn::Backlogs;
@@ -60,60 +62,42 @@ impl Outbox {
         self.iter_used_lanes()
             .filter(|lane| now - lane.acked_at < STALLED_LANE_AGE)
             .map(Lane::get_unsent_bytes)
-            .chain(self.peer_queues.iter().map(|queue| queue.queued_bytes))
+            .chain(self.iter_used_peers().map(PeerLanes::get_unsent_bytes))
             .sum()
     }
 
     /// Iterates over the lanes in recent use: how long the oldest delivery of each has waited.
     pub fn iter_lane_waits(&self, now: Instant) -> impl Iterator<Item = Duration> {
-        self.iter_used_lanes().filter_map(move |lane| match lane.get_oldest_chunk() {
-            Some(chunk) => Some(now - self.chunks.get_written_at(chunk)),
-            None => (now - lane.acked_at < STALLED_LANE_AGE).then_some(Duration::ZERO),
+        let lanes =
+            self.iter_used_peers().flat_map(|peer| peer.iter_lanes().map(move |it| (peer, it)));
+        lanes.filter_map(move |(peer, (index, lane))| {
+            let sent = peer.iter_sent_parts(index).next().map(|(_, it)| self.rounds.get_chunk(it));
+            let queued = lane.get_queue().and_then(|it| it.iter().next()).map(|it| it.chunk);
+            let waits =
+                sent.into_iter().chain(queued).map(|it| now - self.chunks.get_written_at(it));
+            waits.max().or((now - lane.acked_at < STALLED_LANE_AGE).then_some(Duration::ZERO))
         })
     }
 
     /// Handles a message from the receiving end of a lane. One that is about an earlier opening of
     /// the lane, or is from an earlier primary, is ignored.
     pub fn handle_message(&mut self, now: Instant, peer: NodeId, message: LaneMessage) {
-        let find_lane = |shard: ShardId| {
-            self.lanes.get(shard.to_index()).filter(|lane| lane.get_peer() == Some(peer))
-        };
-        let is_open = |shard, lane_id| {
-            find_lane(shard).is_some_and(|lane| {
-                lane.id.is_some_and(|id| id == lane_id || planted_bug!(AcknowledgementOfOldLane))
-            })
-        };
         match message {
-            LaneMessage::Ack { shard, lane_id, section_count, window_bytes }
-                if is_open(shard, lane_id) =>
-            {
-                let peer_index = self.lanes[shard.to_index()].peer_index;
-                if std::mem::replace(&mut self.last_acked_peer, peer_index) != peer_index {
-                    self.prefetch_lanes(peer_index);
-                }
-                self.lanes[shard.to_index()].handle_ack(
-                    section_count,
-                    window_bytes as usize,
-                    &mut self.chunks,
-                );
-                self.lanes[shard.to_index()].acked_at = now;
-                self.schedule_lane(shard);
-                self.update_backlog(shard);
-            }
-            LaneMessage::Rewind { shard, lane_id, holds, min_table_version }
-                if is_open(shard, lane_id) =>
-            {
-                self.lanes[shard.to_index()].awaited_table_version =
-                    Some(min_table_version).filter(|version| *version > self.table_version);
+            LaneMessage::Ack(acks) => self.handle_acks(now, peer, &acks),
+            LaneMessage::Rewind { shard, lane_id, holds, min_table_version } => {
+                let Some(key) = self.find_open_lane(peer, shard, lane_id) else { return };
+                self.get_lane_mut(key).awaited_table_version =
+                    if min_table_version > self.table_version { min_table_version } else { 0 };
                 self.close_lane(shard);
                 self.hold_deliveries(shard, &holds);
             }
-            LaneMessage::Release { shard, hold } if find_lane(shard).is_some() => {
+            LaneMessage::Release { shard, hold } if self.find_lane(peer, shard).is_some() => {
                 self.release_deliveries(shard, hold)
             }
             LaneMessage::Pause { shard, primary_epoch, sender, recipient, is_paused }
-                if find_lane(shard)
-                    .is_some_and(|lane| lane.target == Some((peer, primary_epoch))) =>
+                if self
+                    .find_lane(peer, shard)
+                    .is_some_and(|it| it.1.primary_epoch == primary_epoch) =>
             {
                 match is_paused {
                     true => self.paused_pairs.insert((sender, recipient), shard),
@@ -139,10 +123,51 @@ impl Outbox {
         }
     }
 
+    /// Call when a lane has more queued or unacknowledged bytes.
+    #[inline(always)]
+    pub(super) fn update_grown_lane(&mut self, key: LaneKey) {
+        let lane = &self.peers[key.get_peer() as usize].lanes[key.get_lane()];
+        if lane.get_queued_bytes() > self.limits.lane_queue_bytes {
+            self.is_admission_changed |= self.backlogged_shards.insert(lane.shard);
+        }
+        self.schedule_lane(key);
+    }
+
     /// Admits sends again at three quarters of the limit, so that the snapshot changes rarely.
-    pub(super) fn update_backlog(&mut self, shard: ShardId) {
-        if self.lanes[shard.to_index()].get_queued_bytes() <= self.limits.lane_queue_bytes / 4 * 3 {
-            self.is_admission_changed |= self.backlogged_shards.remove(&shard);
+    #[inline(always)]
+    pub(super) fn update_shrunk_lane(&mut self, key: LaneKey) {
+        let lane = &self.peers[key.get_peer() as usize].lanes[key.get_lane()];
+        if !self.backlogged_shards.is_empty()
+            && lane.get_queued_bytes() <= self.limits.lane_queue_bytes / 4 * 3
+        {
+            self.is_admission_changed |= self.backlogged_shards.remove(&lane.shard);
+        }
+        self.schedule_lane(key);
+    }
+
+    #[inline(always)]
+    fn find_lane(&self, node: NodeId, shard: ShardId) -> Option<(LaneKey, &Lane)> {
+        let key = *self.lane_keys.get(shard.to_index())?;
+        let peer = &self.peers[key.get_peer() as usize];
+        (peer.node == Some(node)).then(|| (key, &peer.lanes[key.get_lane()]))
+    }
+
+    #[inline(always)]
+    fn find_open_lane(&self, node: NodeId, shard: ShardId, lane_id: LaneId) -> Option<LaneKey> {
+        let (key, lane) = self.find_lane(node, shard)?;
+        (lane.get_id()? == lane_id || planted_bug!(AcknowledgementOfOldLane)).then_some(key)
+    }
+
+    fn handle_acks(&mut self, now: Instant, node: NodeId, acks: &[LaneAck]) {
+        if let Some((key, _)) = acks.first().and_then(|ack| self.find_lane(node, ack.shard)) {
+            self.peers[key.get_peer() as usize].prefetch_acked_state();
+        }
+        for ack in acks {
+            let Some(key) = self.find_open_lane(node, ack.shard, ack.lane_id) else { continue };
+            let peer = &mut self.peers[key.get_peer() as usize];
+            peer.handle_ack(key.get_lane(), ack, &mut self.rounds, &mut self.chunks);
+            peer.lanes[key.get_lane()].acked_at = now;
+            self.update_shrunk_lane(key);
         }
     }
 
@@ -151,14 +176,15 @@ impl Outbox {
         if holds.is_empty() {
             return;
         }
-        self.expand_parts(self.lanes[shard.to_index()].peer_index);
         for hold in holds {
             self.holds.queues.entry((shard, *hold)).or_default();
         }
         // No earlier hold names a delivery of the lane, and there can be far more of those.
         let added: FxHashSet<_> = holds.iter().map(|hold| (hold.recipient, hold.sender)).collect();
         let recipients: FxHashSet<_> = holds.iter().map(|hold| hold.recipient).collect();
-        self.lanes[shard.to_index()].retain_deliveries(|delivery| {
+        let key = self.get_lane_key(shard);
+        let lane = &mut self.peers[key.get_peer() as usize].lanes[key.get_lane()];
+        lane.get_queue_mut().retain_deliveries(|delivery| {
             let recipient = delivery.tag.get_recipient();
             let is_named = recipients.contains(&recipient)
                 && (added.contains(&(recipient, None))
@@ -166,18 +192,19 @@ impl Outbox {
             !(is_named && self.holds.try_hold(shard, *delivery, &self.chunks))
         });
         self.is_admission_changed = true;
-        self.update_backlog(shard);
+        self.update_shrunk_lane(key);
     }
 
     fn release_deliveries(&mut self, shard: ShardId, hold: Hold) {
         let Some(queue) = self.holds.remove_queue(shard, hold, &self.chunks) else { return };
-        let lane = &mut self.lanes[shard.to_index()];
+        let key = self.get_lane_key(shard);
+        let lane = self.peers[key.get_peer() as usize].lanes[key.get_lane()].get_queue_mut();
         for delivery in queue {
             let written_at = self.chunks.get_written_at(delivery.chunk);
             lane.released_chunk_time = lane.released_chunk_time.max(written_at);
             lane.push(delivery);
         }
         self.is_admission_changed = true;
-        self.schedule_lane(shard);
+        self.schedule_lane(key);
     }
 }

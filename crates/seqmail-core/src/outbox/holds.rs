@@ -53,11 +53,14 @@ impl Holds {
         })
     }
 
+    #[inline(always)]
     pub fn has_holds(&self, shard: ShardId) -> bool {
-        self.queues
-            .range((shard, Hold::default())..)
-            .next()
-            .is_some_and(|((other, _), _)| *other == shard)
+        !self.queues.is_empty()
+            && self
+                .queues
+                .range((shard, Hold::default())..)
+                .next()
+                .is_some_and(|((other, _), _)| *other == shard)
     }
 
     /// Ends a hold. Its chunks count against their outboxes before any new send is admitted. That

@@ -2,44 +2,58 @@
 //!
 //! Everything in this module is volatile. It is rebuilt from the shards' outbox chunks, so a
 //! retransmission is identical to the original.
+//!
+//! A chunk becomes rounds (`round`) of its shard's route (`source_route`), and a round has a part for
+//! each peer (`peer_lanes`). A sweep (`sweep`) writes each part through its peer's share of the route
+//! (`link_route`). A lane that cannot take a part falls back to its own queue (`expansion`).
 
 mod ack_requests;
 mod chunks;
 mod data_message;
 mod delays;
+mod expansion;
 mod flow;
 mod holds;
 mod lane;
-mod route;
-mod route_cache;
-mod routing;
+mod lane_queue;
+mod lane_set;
+mod link_route;
+mod peer_lanes;
+mod pending_acks;
+mod round;
+mod round_set;
+mod source_route;
+mod sweep;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
 use std::mem;
+use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
 
 use self::chunks::ChunkSet;
 use self::data_message::DataMessageWriter;
 use self::holds::Holds;
 use self::lane::Lane;
-use self::route::PeerIndex;
-use self::routing::PeerQueue;
+use self::lane_set::{LaneKey, PeerIndex};
+use self::peer_lanes::PeerLanes;
+pub(crate) use self::pending_acks::PendingAcks;
+use self::round::ChunkCursor;
+use self::round_set::RoundSet;
+use self::sweep::{MAX_PART_FACTOR, Sweep};
 use crate::config::{Limits, NodeConfig, Timeouts};
-use crate::format::peer::{LaneId, LaneMessage};
-use crate::frame::FrameWriter;
+use crate::format::peer::LaneId;
 use crate::id::{ActorId, Epoch, NodeId, ShardId};
 use crate::image::ChunkId;
-use crate::io::MAX_FRAME_BYTES;
 use crate::metrics::WorkCounts;
-use crate::placement::Table;
+use crate::placement::{ShardMap, Table};
 use crate::time::Instant;
 
-/// A data message takes no further section from this length, so that the largest still fits a frame.
-const MAX_DATA_BYTES: usize = MAX_FRAME_BYTES / 8;
+/// A peer's unsent parts are not charged to its lanes, so they hold only this fraction of a lane's limit.
+const QUEUE_LIMIT_DIVISOR: usize = 4;
 
 /// A change to a shard's outbox chunks, for that shard's next record.
 pub(crate) struct ChunkChange {
@@ -49,55 +63,31 @@ pub(crate) struct ChunkChange {
     pub bytes: Option<Bytes>,
 }
 
-/// The next data message for `peer`. The outbox counts it as sent.
-pub(crate) struct OutgoingData<'a> {
-    pub peer: NodeId,
-    pub table_version: u64,
-    /// Each must be sent before the data.
-    pub lane_openings: Vec<LaneMessage>,
-    writer: &'a mut DataMessageWriter,
-}
-
-/// What a sweep sends a peer next.
-#[derive(Clone, Copy)]
-enum SweepStage {
-    Parts,
-    Deliveries,
-}
-
-impl OutgoingData<'_> {
-    pub fn write_body(self, frame: &mut FrameWriter) {
-        self.writer.finish_message(frame);
-    }
-}
-
 pub(crate) struct Outbox {
     chunks: ChunkSet,
-    /// Indexed by destination shard.
-    lanes: Vec<Lane>,
-    /// Lanes that have ever had a delivery. In a large cluster with locality they are very few.
-    used: Vec<ShardId>,
-    /// Indexed by `PeerIndex`.
-    peer_queues: Vec<PeerQueue>,
-    peer_indexes: FxHashMap<NodeId, PeerIndex>,
+    rounds: RoundSet,
+    /// By `PeerIndex`.
+    peers: Vec<PeerLanes>,
+    peer_indexes: FxHashMap<Option<NodeId>, SmallVec<[PeerIndex; 2]>>,
+    /// By destination shard.
+    lane_keys: Vec<LaneKey>,
+    /// Peers that have ever had a delivery. In a large cluster with locality they are very few.
+    used_peers: Vec<PeerIndex>,
     /// Peers that may have something to transmit.
     ready_peers: Vec<PeerIndex>,
-    /// The rest of the current sweep, in reverse.
-    sweep: Vec<(PeerIndex, SweepStage)>,
-    lane_openings: Vec<LaneMessage>,
-    /// Scratch space for the lanes of one data message.
-    section_shards: Vec<ShardId>,
+    sweep: Sweep,
     last_lane_id: LaneId,
-    /// A frame has the acks of all its sender's lanes.
-    last_acked_peer: PeerIndex,
     table_version: u64,
     writer: DataMessageWriter,
     next_compaction_at: Instant,
     limits: Limits,
+    /// A receiver keeps an unused route for at least twice as long.
+    route_period: Duration,
     backlogged_shards: FxHashSet<ShardId>,
     /// By (sender, recipient), with the recipient's shard.
     paused_pairs: FxHashMap<(ActorId, ActorId), ShardId>,
     holds: Holds,
+    pending_acks: PendingAcks,
     is_admission_changed: bool,
     retransmitted_count: u64,
 }
@@ -105,38 +95,77 @@ pub(crate) struct Outbox {
 impl Outbox {
     pub fn new(config: &NodeConfig) -> Self {
         Self {
-            chunks: ChunkSet::new(config.limits.min_route_length),
-            lanes: Vec::new(),
-            used: Vec::new(),
-            peer_queues: vec![PeerQueue::new(None)],
+            chunks: ChunkSet::default(),
+            rounds: RoundSet::default(),
+            peers: Vec::new(),
             peer_indexes: FxHashMap::default(),
+            lane_keys: Vec::new(),
+            used_peers: Vec::new(),
             ready_peers: Vec::new(),
-            sweep: Vec::new(),
-            lane_openings: Vec::new(),
-            section_shards: Vec::new(),
+            sweep: Sweep::default(),
             last_lane_id: 0,
-            last_acked_peer: 0,
             table_version: 0,
             writer: DataMessageWriter::default(),
             next_compaction_at: Instant(0),
             limits: config.limits.clone(),
+            route_period: config.timeouts.idle_pair / 2,
             backlogged_shards: FxHashSet::default(),
             paused_pairs: FxHashMap::default(),
             holds: Holds::default(),
+            pending_acks: PendingAcks::default(),
             is_admission_changed: false,
             retransmitted_count: 0,
         }
     }
 
+    /// Queues a committed chunk. A shard's chunks must arrive in order.
+    pub fn add_chunk(
+        &mut self,
+        now: Instant,
+        (source, id): (ShardId, ChunkId),
+        bytes: &Bytes,
+        shard_map: &ShardMap,
+    ) {
+        let mut cursor = ChunkCursor::new(bytes, shard_map, &self.lane_keys);
+        let (mut delivery_count, mut blocked_peers) = (0, Vec::new());
+        let origin = (source, self.chunks.get_vacant_key());
+        self.rounds.add_chunk(now, origin, &mut cursor, |index, part| {
+            let peer = &mut self.peers[index as usize];
+            let is_large = part.message_bytes as usize > MAX_PART_FACTOR * self.limits.part_bytes;
+            delivery_count += part.delivery_count as usize;
+            peer.push_unsent_part(part);
+            if !mem::replace(&mut peer.is_ready, true) {
+                self.ready_peers.push(index);
+                self.used_peers.extend((!mem::replace(&mut peer.is_used, true)).then_some(index));
+            }
+            if is_large
+                || peer.node.is_none()
+                || peer.get_unsent_bytes() > self.limits.lane_queue_bytes / QUEUE_LIMIT_DIVISOR
+            {
+                blocked_peers.push(index);
+            }
+        });
+        self.chunks.insert(
+            now,
+            (source, id),
+            bytes.clone(),
+            cursor.message_offsets,
+            delivery_count,
+        );
+        blocked_peers.into_iter().for_each(|peer| self.expand_unsent_parts(peer));
+    }
+
     /// Iterates over the peers that owe a lane an answer. A peer can appear many times.
     pub fn iter_awaited_peers(&self) -> impl Iterator<Item = NodeId> {
         let paused: FxHashSet<_> = self.paused_pairs.values().collect();
-        let held = self.used.iter().filter(|shard| self.holds.has_holds(**shard));
-        let restricted = paused.into_iter().chain(held).map(|shard| &self.lanes[shard.to_index()]);
-        self.iter_used_lanes()
-            .filter(|lane| lane.is_waiting())
-            .chain(restricted)
-            .filter_map(Lane::get_peer)
+        let is_awaited = |lane: &Lane| lane.is_waiting() || self.holds.has_holds(lane.shard);
+        let used = self.iter_used_peers().filter(move |peer| peer.lanes.iter().any(is_awaited));
+        let get_peer = |shard: &ShardId| &self.peers[self.get_lane_key(*shard).get_peer() as usize];
+        used.chain(paused.into_iter().map(get_peer)).filter_map(|peer| peer.node)
+    }
+
+    pub fn get_pending_acks(&mut self) -> &mut PendingAcks {
+        &mut self.pending_acks
     }
 
     pub fn take_chunk_changes(&mut self) -> Vec<ChunkChange> {
@@ -145,55 +174,47 @@ impl Outbox {
 
     /// Points each lane at its shard's current primary.
     pub fn handle_table(&mut self, table: &Table) {
-        for index in self.lanes.len()..table.assignments.len() {
-            self.lanes.push(Lane::default());
-            self.chunks.routes.set_peer(ShardId(index as u16), 0);
-        }
-        self.table_version = table.version;
-        for (shard, assignment) in table.iter_assignments() {
-            let awaited = &mut self.lanes[shard.to_index()].awaited_table_version;
-            if awaited.take_if(|version| *version <= table.version).is_some() {
-                self.schedule_lane(shard);
-            }
-            let target =
-                assignment.get_serving_primary().map(|peer| (peer, assignment.primary_epoch));
-            if self.lanes[shard.to_index()].target != target {
-                self.retarget_lane(shard, target);
-            }
-        }
+        let targets = table.iter_assignments().map(|(_, assignment)| {
+            assignment.get_serving_primary().map(|peer| (peer, assignment.primary_epoch))
+        });
+        self.set_targets(table.version, targets);
     }
 
-    pub fn handle_link_reset(&mut self, peer: NodeId) {
-        let shards = self.used.iter().chain(self.paused_pairs.values()).copied();
-        let shards = shards.filter(|shard| self.lanes[shard.to_index()].get_peer() == Some(peer));
-        for shard in shards.collect::<BTreeSet<_>>() {
-            self.reset_lane(shard);
+    pub fn handle_link_reset(&mut self, node: NodeId) {
+        self.pending_acks.remove_peer(node);
+        for index in self.peer_indexes.get(&Some(node)).cloned().unwrap_or_default() {
+            for shard in self.peers[index as usize].list_shards() {
+                self.reset_lane(shard);
+            }
         }
     }
 
     /// Forgets the sends of a shard that this node no longer runs. Its successor resends them.
     pub fn remove_source(&mut self, source: ShardId) {
         self.expand_chunks(|chunks, chunk| chunks.get_source(chunk) == source);
+        let is_kept = |chunks: &ChunkSet, chunk| chunks.get_source(chunk) != source;
         for held in self.holds.queues.values_mut() {
-            held.retain(|delivery| self.chunks.get_source(delivery.chunk) != source);
+            held.retain(|delivery| is_kept(&self.chunks, delivery.chunk));
         }
-        for shard in self.used.clone() {
-            let mut queue = self.lanes[shard.to_index()].queue.iter();
-            if queue.any(|delivery| self.chunks.get_source(delivery.chunk) == source) {
-                self.close_lane(shard);
-                self.lanes[shard.to_index()]
-                    .retain_deliveries(|delivery| self.chunks.get_source(delivery.chunk) != source);
-                self.update_backlog(shard);
-            }
+        let has_source = |lane: &&Lane| {
+            lane.get_queue().is_some_and(|it| !it.iter().all(|it| is_kept(&self.chunks, it.chunk)))
+        };
+        let lanes = self.iter_used_lanes().filter(has_source);
+        for shard in lanes.map(|lane| lane.shard).collect::<Vec<_>>() {
+            self.close_lane(shard);
+            let key = self.get_lane_key(shard);
+            let queue = self.peers[key.get_peer() as usize].lanes[key.get_lane()].get_queue_mut();
+            queue.retain_deliveries(|delivery| is_kept(&self.chunks, delivery.chunk));
+            self.update_shrunk_lane(key);
         }
         self.chunks.remove_source(source);
+        self.rounds.remove_route(source);
         self.is_admission_changed |= self.holds.exempt_bytes.remove(&source).is_some();
     }
 
-    /// Forgets unused routes, and rewrites old chunks that a few stuck deliveries keep alive.
+    /// Forgets an obsolete route, and rewrites old chunks that a few stuck deliveries keep alive.
     pub fn compact_chunks(&mut self, now: Instant, timeouts: &Timeouts) {
-        // A receiver keeps an unused route for at least `idle_pair`.
-        self.chunks.routes.remove_unused(now, timeouts.idle_pair / 2);
+        self.rounds.remove_obsolete_route(now, self.route_period);
         // Each pass reads every queue, so passes are rare.
         if now < self.next_compaction_at {
             return;
@@ -204,42 +225,9 @@ impl Outbox {
             return;
         }
         self.expand_chunks(|chunks, chunk| now - chunks.get_written_at(chunk) >= min_age);
-        let queued = self.lanes.iter_mut().flat_map(|lane| &mut lane.queue);
+        let lanes = self.peers.iter_mut().flat_map(|peer| &mut peer.lanes);
+        let queued = lanes.flat_map(Lane::iter_deliveries_mut);
         self.chunks.compact(now, min_age, queued.chain(self.holds.queues.values_mut().flatten()));
-    }
-
-    /// Starts a sweep of the peers whose links have room, and which `poll_data` must finish.
-    /// `get_backlog` returns the bytes that wait for a peer's link.
-    pub fn start_sweep(&mut self, get_backlog: impl Fn(NodeId) -> usize) {
-        for &index in self.ready_peers.iter().rev() {
-            if self.has_link_room(index, &get_backlog) {
-                self.sweep.extend([(index, SweepStage::Deliveries), (index, SweepStage::Parts)]);
-            }
-        }
-    }
-
-    /// Returns the sweep's next message. Those of one peer are adjacent.
-    pub fn poll_data(&mut self) -> Option<OutgoingData<'_>> {
-        while let Some((index, stage)) = self.sweep.pop() {
-            let peer = self.peer_queues[index as usize].peer.expect("a link has room");
-            self.writer.start_message();
-            match stage {
-                SweepStage::Parts => self.write_parts(index, peer),
-                SweepStage::Deliveries => self.write_deliveries(index),
-            }
-            if !self.writer.is_empty() {
-                let (table_version, lane_openings) =
-                    (self.table_version, mem::take(&mut self.lane_openings));
-                let writer = &mut self.writer;
-                return Some(OutgoingData { peer, table_version, lane_openings, writer });
-            }
-        }
-        self.ready_peers.retain(|index| {
-            let queue = &mut self.peer_queues[*index as usize];
-            queue.is_ready = queue.has_work();
-            queue.is_ready
-        });
-        None
     }
 
     /// Returns whether the set of refused destinations has changed since `clear_admission_change`.
@@ -256,79 +244,117 @@ impl Outbox {
     }
 
     pub fn get_work_counts(&self) -> WorkCounts {
-        self.writer.counts
+        self.writer.get_counts()
     }
 
-    /// Whether a sweep would send anything.
-    pub fn can_transmit(&self, get_backlog: impl Fn(NodeId) -> usize) -> bool {
-        self.ready_peers.iter().any(|&index| {
-            self.peer_queues[index as usize].has_work() && self.has_link_room(index, &get_backlog)
-        })
+    /// Whether no chunk, round, replaced route or charge is left.
+    #[cfg(test)]
+    pub fn is_idle(&self) -> bool {
+        let is_charged = self.iter_used_lanes().any(|lane| lane.get_queued_bytes() > 0);
+        self.rounds.is_empty() && self.chunks.get_max_source_bytes() == 0 && !is_charged
     }
 
+    fn iter_used_peers(&self) -> impl Iterator<Item = &PeerLanes> {
+        self.used_peers.iter().map(|index| &self.peers[*index as usize])
+    }
+
+    /// Includes vacant lanes, which are idle.
     fn iter_used_lanes(&self) -> impl Iterator<Item = &Lane> {
-        self.used.iter().map(|shard| &self.lanes[shard.to_index()])
+        self.iter_used_peers().flat_map(|peer| &peer.lanes)
     }
 
-    fn has_link_room(&self, index: PeerIndex, get_backlog: impl Fn(NodeId) -> usize) -> bool {
-        let peer = self.peer_queues[index as usize].peer;
-        peer.is_some_and(|peer| get_backlog(peer) < 2 * self.limits.part_bytes)
+    #[inline(always)]
+    fn get_lane_key(&self, shard: ShardId) -> LaneKey {
+        self.lane_keys[shard.to_index()]
     }
 
-    /// Writes the expanded deliveries of the peer's lanes.
-    fn write_deliveries(&mut self, index: PeerIndex) {
-        let mut shards = mem::take(&mut self.peer_queues[index as usize].ready_lanes).into_iter();
-        while self.writer.get_length() < MAX_DATA_BYTES
-            && let Some(shard) = shards.next()
-        {
-            let lane = &mut self.lanes[shard.to_index()];
-            lane.is_ready = false;
-            if !lane.can_send() {
+    #[inline(always)]
+    fn get_lane_mut(&mut self, key: LaneKey) -> &mut Lane {
+        &mut self.peers[key.get_peer() as usize].lanes[key.get_lane()]
+    }
+
+    /// `targets` has each shard's primary and the epoch in which it started.
+    pub(crate) fn set_targets(
+        &mut self,
+        table_version: u64,
+        targets: impl Iterator<Item = Option<(NodeId, Epoch)>>,
+    ) {
+        self.table_version = table_version;
+        let mut changed_peers = Vec::new();
+        for (shard, target) in (0..=u16::MAX).map(ShardId).zip(targets) {
+            let (node, primary_epoch) =
+                (target.map(|it| it.0), target.map(|it| it.1).unwrap_or_default());
+            let Some(&old_key) = self.lane_keys.get(shard.to_index()) else {
+                let key = self.insert_lane(node, Lane::new(shard));
+                self.get_lane_mut(key).primary_epoch = primary_epoch;
+                self.lane_keys.push(key);
                 continue;
+            };
+            let is_moved = self.peers[old_key.get_peer() as usize].node != node;
+            let lane = self.get_lane_mut(old_key);
+            if (1..=table_version).contains(&lane.awaited_table_version) {
+                lane.awaited_table_version = 0;
+                self.schedule_lane(old_key);
             }
-            let window_bytes = self.limits.get_min_window_bytes();
-            self.lane_openings.extend(lane.open_if_closed(
-                shard,
-                &mut self.last_lane_id,
-                window_bytes,
-            ));
-            lane.write_section(shard, &mut self.writer, self.limits.part_bytes, &mut self.chunks);
-            self.schedule_lane(shard);
+            let old_epoch =
+                mem::replace(&mut self.get_lane_mut(old_key).primary_epoch, primary_epoch);
+            if is_moved {
+                let key = self.move_lane(shard, node);
+                changed_peers.extend([old_key.get_peer(), key.get_peer()]);
+            }
+            if is_moved || old_epoch != primary_epoch {
+                self.reset_lane(shard);
+            }
         }
-        self.peer_queues[index as usize].ready_lanes.splice(..0, shards);
+        changed_peers.sort_unstable();
+        changed_peers.dedup();
+        if !changed_peers.is_empty() && !planted_bug!(RouteOutlastsMove) {
+            self.rounds.relink_peers(&changed_peers, &self.lane_keys);
+        }
     }
 
-    fn retarget_lane(&mut self, shard: ShardId, target: Option<(NodeId, Epoch)>) {
-        let old_index = self.lanes[shard.to_index()].peer_index;
-        self.expand_parts(old_index);
-        let PeerQueue { shards, ready_lanes, .. } = &mut self.peer_queues[old_index as usize];
-        [shards, ready_lanes].into_iter().for_each(|list| list.retain(|other| *other != shard));
-        let peer_index = target.map_or(0, |(peer, _)| {
-            *self.peer_indexes.entry(peer).or_insert_with(|| {
-                self.peer_queues.push(PeerQueue::new(Some(peer)));
-                self.peer_queues.len() as PeerIndex - 1
-            })
+    /// Gives the lane, with all its deliveries in its queue, to `node`.
+    fn move_lane(&mut self, shard: ShardId, node: Option<NodeId>) -> LaneKey {
+        let old_key = self.get_lane_key(shard);
+        self.close_lane(shard);
+        self.expand_unsent_parts(old_key.get_peer());
+        let old_peer = &mut self.peers[old_key.get_peer() as usize];
+        let (lane, was_used) = (old_peer.remove_lane(old_key.get_lane()), old_peer.is_used);
+        let key = self.insert_lane(node, lane);
+        if was_used && !mem::replace(&mut self.peers[key.get_peer() as usize].is_used, true) {
+            self.used_peers.push(key.get_peer());
+        }
+        self.lane_keys[shard.to_index()] = key;
+        key
+    }
+
+    fn insert_lane(&mut self, node: Option<NodeId>, lane: Lane) -> LaneKey {
+        let indexes = self.peer_indexes.entry(node).or_default();
+        let vacant = indexes.iter().copied().find(|it| self.peers[*it as usize].has_vacant_lane());
+        let index = vacant.unwrap_or_else(|| {
+            indexes.push(self.peers.len() as PeerIndex);
+            self.peers.push(PeerLanes::new(node));
+            self.rounds.set_peer_count(self.peers.len());
+            self.peers.len() as PeerIndex - 1
         });
-        let lane = &mut self.lanes[shard.to_index()];
-        (lane.target, lane.peer_index, lane.is_ready) = (target, peer_index, false);
-        self.peer_queues[peer_index as usize].shards.push(shard);
-        self.chunks.routes.set_peer(shard, peer_index);
-        self.reset_lane(shard);
+        LaneKey::new(index, self.peers[index as usize].insert_lane(lane))
     }
 
     fn close_lane(&mut self, shard: ShardId) {
-        let lane = &mut self.lanes[shard.to_index()];
-        self.retransmitted_count += lane.close(&self.chunks) as u64;
-        self.schedule_lane(shard);
+        let key = self.get_lane_key(shard);
+        let peer = &mut self.peers[key.get_peer() as usize];
+        peer.expand_sent_parts(key.get_lane(), &mut self.rounds, &mut self.chunks);
+        self.retransmitted_count += peer.lanes[key.get_lane()].close() as u64;
+        self.schedule_lane(key);
     }
 
-    fn schedule_lane(&mut self, shard: ShardId) {
-        let lane = &mut self.lanes[shard.to_index()];
-        if lane.can_send() && !mem::replace(&mut lane.is_ready, true) {
-            let queue = &mut self.peer_queues[lane.peer_index as usize];
-            queue.ready_lanes.push(shard);
-            if !mem::replace(&mut queue.is_ready, true) {
-                self.ready_peers.push(lane.peer_index);
+    #[inline(always)]
+    fn schedule_lane(&mut self, key: LaneKey) {
+        let peer = &mut self.peers[key.get_peer() as usize];
+        if peer.lanes[key.get_lane()].can_send() && peer.node.is_some() {
+            peer.ready_set.insert(key.get_lane());
+            if !mem::replace(&mut peer.is_ready, true) {
+                self.ready_peers.push(key.get_peer());
             }
         }
     }

@@ -8,16 +8,16 @@ use super::ShardHost;
 use super::delivery::MAX_PASS_COST;
 use super::inbox::{LaneSection, Origin, Section};
 use super::mailbox::SectionKey;
-use super::routes::{InstalledRoutes, Target};
+use super::routes::{DeliverySink, SectionError};
 use super::staging::Delivery;
 use crate::format::DecodeError;
 use crate::format::codec::Reader;
-use crate::format::data::{DataSection, RunForm, RunHeader, SectionLayout, read_delivery};
+use crate::format::data::DataSection;
 use crate::format::message::Message;
-use crate::format::tag::{DeliveryKind, TagCodec};
-use crate::id::NodeId;
+use crate::format::tag::{DeliveryKind, DeliveryTag};
+use crate::id::{NodeId, SequenceNumber, Slot};
 use crate::image::ShardLog;
-use crate::prefetch::prefetch_all;
+use crate::metrics::Work;
 use crate::time::Instant;
 
 /// Creating an actor takes about as long as this many deliveries.
@@ -33,7 +33,14 @@ pub(super) struct Arrivals {
     /// A pass has left released sections for after the next flush.
     is_interrupted: bool,
     deliveries: Vec<Delivery>,
-    routes: InstalledRoutes,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct SectionOrigin {
+    pub peer: NodeId,
+    /// The peer ran each source shard as of this table.
+    pub table_version: u64,
+    pub received_at: Instant,
 }
 
 struct ArrivedSection {
@@ -41,55 +48,64 @@ struct ArrivedSection {
     key: SectionKey,
     lane: LaneSection,
     table_version: u64,
-    layout: SectionLayout,
-    delivery_count: u32,
+    data: DataSection,
 }
 
-enum SectionError {
-    Malformed(DecodeError),
-    /// The sender must send the section again: its table is old, or its route is forgotten.
-    Outdated,
-    NewActor,
-}
-
-impl From<DecodeError> for SectionError {
-    fn from(error: DecodeError) -> Self {
-        Self::Malformed(error)
-    }
+/// Collects the deliveries of the section that is being decoded.
+struct SectionSink<'a> {
+    host: &'a mut ShardHost,
+    log: &'a mut ShardLog,
+    body: &'a [u8],
+    deliveries: &'a mut Vec<Delivery>,
 }
 
 impl Arrivals {
     pub fn get_length(&self) -> usize {
-        self.sections.iter().map(|(section, _)| section.delivery_count as usize).sum()
+        self.sections.iter().map(|(section, _)| section.data.header.delivery_count as usize).sum()
+    }
+}
+
+impl DeliverySink for SectionSink<'_> {
+    #[inline(always)]
+    fn find_slot(&mut self, tag: DeliveryTag) -> Slot {
+        self.host.find_or_create_actor(tag.get_recipient(), self.log)
     }
 
-    pub fn remove_unused_routes(&mut self) {
-        self.routes.remove_unused();
+    #[inline(always)]
+    fn add_listed(&mut self, tag: DeliveryTag, offset: u32) -> Result<(), DecodeError> {
+        if tag.get_kind() == DeliveryKind::Close {
+            let close = Message::read(&mut Reader::with_offset(self.body, offset as usize))?;
+            self.host.reclamation.fence_senders(close.payload);
+        }
+        let slot = self.find_slot(tag);
+        self.deliveries.push(Delivery::new(slot, offset, tag.get_sequence(), tag.get_kind()));
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn add_routed(&mut self, slot: Slot, offset: u32, sequence: SequenceNumber) {
+        self.deliveries.push(Delivery::new(slot, offset, sequence, DeliveryKind::Next));
     }
 }
 
 impl ShardHost {
-    /// Takes a section of an open lane from a peer whose table has `table_version`. `retain` returns `body`.
-    #[expect(clippy::too_many_arguments)]
+    /// Takes a section, unless its lane has closed. `retain` returns `body`.
     pub fn receive_section(
         &mut self,
-        now: Instant,
-        peer: NodeId,
-        table_version: u64,
-        section: DataSection,
+        SectionOrigin { peer, table_version, received_at }: SectionOrigin,
+        data: DataSection,
         body: &[u8],
-        mut retain: impl FnMut() -> Bytes,
+        retain: impl FnOnce() -> Bytes,
         log: &mut ShardLog,
     ) {
-        let DataSection { delivery_count, cost, layout, .. } = section;
-        let lane = self.inbox.extend_lane(peer, cost as usize);
+        let Some(lane) = self.inbox.extend_lane(peer, &data) else { return };
         let (bytes, origin) = (Bytes::new(), Origin::Lane(lane));
-        let section = Section { bytes, reference_count: 1, origin, received_at: now };
+        let section = Section { bytes, reference_count: 1, origin, received_at };
         let key = self.inbox.sections.insert(section) as SectionKey;
-        let section = ArrivedSection { key, lane, table_version, layout, delivery_count };
-        if !self.arrivals.sections.is_empty()
-            || !self.stage_section(&section, body, &mut retain, false, log)
-        {
+        let section = ArrivedSection { key, lane, table_version, data };
+        if self.arrivals.sections.is_empty() && !self.has_new_recipient(&section.data, body) {
+            self.stage_section(&section, body, retain, log);
+        } else {
             self.arrivals.sections.push((section, retain()));
         }
     }
@@ -133,8 +149,8 @@ impl ShardHost {
             && staging_cost < MAX_PASS_COST
         {
             let actor_count = self.runtimes.len();
-            self.stage_section(section, body, || body.clone(), true, log);
-            staging_cost += section.delivery_count as usize
+            self.stage_section(section, body, || body.clone(), log);
+            staging_cost += section.data.header.delivery_count as usize
                 + NEW_ACTOR_COST * (self.runtimes.len() - actor_count);
             index += 1;
         }
@@ -145,118 +161,65 @@ impl ShardHost {
         (self.arrivals.sections, self.arrivals.is_released) = (sections, false);
     }
 
-    /// Returns false, and stages nothing, if the section has a new actor and `may_create` is not set.
+    /// Only the first delivery of a pair can be for an actor that does not exist yet.
+    #[inline(always)]
+    fn has_new_recipient(&self, section: &DataSection, body: &[u8]) -> bool {
+        let is_new = |recipient| !self.slots.contains_key(&recipient);
+        section.has_first_delivery
+            && section.read_runs(body).has_first_delivery_to(is_new).unwrap_or_default()
+    }
+
     fn stage_section(
         &mut self,
         section: &ArrivedSection,
         body: &[u8],
         retain: impl FnOnce() -> Bytes,
-        may_create: bool,
         log: &mut ShardLog,
-    ) -> bool {
-        let (lane, mut arrivals) = (section.lane, mem::take(&mut self.arrivals));
-        arrivals.deliveries.clear();
-        let mut result = match self.inbox.is_awaiting_ack(lane) {
-            true => self.decode_section(section, body, &mut arrivals, may_create, log),
-            false => Ok(()),
-        };
-        if !matches!(result, Err(SectionError::NewActor)) {
-            let scattered =
-                self.scatter_messages(section.key, lane, &arrivals.deliveries, body, retain);
-            result = result.and(scattered.map_err(SectionError::Malformed));
+    ) {
+        let lane = section.lane;
+        let mut deliveries = mem::take(&mut self.arrivals.deliveries);
+        let decoded = self.decode_section(section, body, &mut deliveries, log);
+        if decoded.is_err() {
+            deliveries.clear();
         }
-        self.arrivals = arrivals;
-        match result {
+        let scattered = self.scatter_messages(section.key, lane, &deliveries, body, retain);
+        deliveries.clear();
+        self.arrivals.deliveries = deliveries;
+        match decoded.and(scattered.map_err(SectionError::Malformed)) {
             Ok(()) => {}
-            Err(SectionError::NewActor) => return false,
             Err(SectionError::Outdated) => self.rewind_lane(lane.peer, Vec::new()),
             Err(SectionError::Malformed(error)) => self.reject_lane(lane.peer, error),
         }
-        true
     }
 
     pub(super) fn reject_lane(&mut self, peer: NodeId, error: DecodeError) {
         if self.close_lane(peer).is_some() {
+            self.work_counts[Work::RejectedSection] += 1;
             self.flow.reject_peer(peer, error);
         }
     }
 
-    /// Adds the section's deliveries to `deliveries`, up to the first error.
+    /// Adds the section's deliveries to `deliveries`, unless its lane has closed. That lane sends its
+    /// sections again, and may have lost an earlier one.
+    #[inline(always)]
     fn decode_section(
         &mut self,
-        ArrivedSection { lane, table_version, layout, .. }: &ArrivedSection,
+        ArrivedSection { lane, table_version, data, .. }: &ArrivedSection,
         body: &[u8],
-        Arrivals { deliveries, routes, .. }: &mut Arrivals,
-        may_create: bool,
+        deliveries: &mut Vec<Delivery>,
         log: &mut ShardLog,
     ) -> Result<(), SectionError> {
+        let Some(routes) = self.inbox.get_routes(*lane) else { return Ok(()) };
         if *table_version < self.reclamation.min_table_version {
             return Err(SectionError::Outdated);
         }
-        let (mut reader, offsets) = (Reader::new(layout.get_runs(body)), layout.get_offsets(body));
-        while !reader.is_empty() {
-            let RunHeader { form, first_message, shift } = RunHeader::read(&mut reader)?;
-            let get_offset = |target: Target| {
-                offsets.get_offset(first_message.wrapping_add(target.message_index))
-            };
-            let stage = |target: Target| {
-                let tag = target.tag.shift_sequence(shift);
-                Delivery::new(target.slot, get_offset(target), tag.get_sequence(), tag.get_kind())
-            };
-            let read_message =
-                |target| Message::read(&mut Reader::with_offset(body, get_offset(target) as usize));
-            let mut tags = TagCodec::default();
-            let name = match form {
-                RunForm::Remainder | RunForm::Listed(_) => {
-                    let mut count = if let RunForm::Listed(count) = form { count } else { !0 };
-                    while count > 0 && !reader.is_empty() {
-                        let target = self.read_target(
-                            &mut reader,
-                            &mut tags,
-                            read_message,
-                            may_create,
-                            log,
-                        )?;
-                        deliveries.push(stage(target));
-                        count -= 1;
-                    }
-                    continue;
-                }
-                RunForm::Installed(count, name) => {
-                    let targets = (0..count).map(|_| {
-                        self.read_target(&mut reader, &mut tags, read_message, may_create, log)
-                    });
-                    routes.install_route(lane.peer, name, targets.collect::<Result<_, _>>()?);
-                    name
-                }
-                RunForm::Repeated(name) => name,
-            };
-            let targets = routes.use_route(lane.peer, name);
-            let targets = targets.ok_or(SectionError::Outdated)?;
-            prefetch_all(targets);
-            deliveries.extend(targets.iter().copied().map(stage));
+        let mut routes = mem::take(routes);
+        let mut sink = SectionSink { host: self, log, body, deliveries };
+        routes.read_section(data.read_runs(body), &mut sink)?;
+        *self.inbox.get_routes(*lane).expect("decoding closes no lane") = routes;
+        if deliveries.len() != data.header.delivery_count as usize {
+            return Err(DecodeError("a section's runs do not have its delivery count").into());
         }
         Ok(())
-    }
-
-    #[inline(always)]
-    fn read_target<'a>(
-        &mut self,
-        reader: &mut Reader<'_>,
-        tags: &mut TagCodec,
-        read_message: impl Fn(Target) -> Result<Message<'a>, DecodeError>,
-        may_create: bool,
-        log: &mut ShardLog,
-    ) -> Result<Target, SectionError> {
-        let (tag, message_index) = read_delivery(reader, tags)?;
-        let slot = match may_create {
-            true => self.find_or_create_actor(tag.get_recipient(), log),
-            false => *self.slots.get(&tag.get_recipient()).ok_or(SectionError::NewActor)?,
-        };
-        let target = Target { slot, message_index, tag };
-        if tag.get_kind() == DeliveryKind::Close {
-            self.reclamation.fence_senders(read_message(target)?.payload);
-        }
-        Ok(target)
     }
 }

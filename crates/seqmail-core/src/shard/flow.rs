@@ -63,6 +63,11 @@ impl FlowControl {
         self.rejected.push(peer);
     }
 
+    /// Iterates over the peers for which `send_messages` has a message.
+    pub fn iter_recipients(&self) -> impl Iterator<Item = NodeId> {
+        self.messages.iter().map(|(peer, _)| *peer)
+    }
+
     pub fn send_messages(&mut self, links: &mut Links) {
         for (peer, message) in self.messages.drain(..) {
             links.send(peer, PeerMessage::Lane(message));

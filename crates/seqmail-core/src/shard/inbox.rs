@@ -12,27 +12,34 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use super::ShardHost;
+use super::inbound_lane::{InboundLane, SectionSpan};
 use super::mailbox::SectionKey;
+use super::routes::InstalledRoutes;
 use super::window::{RecentBytes, WindowBudget};
-use crate::format::peer::{LaneId, LaneMessage};
+use crate::format::data::DataSection;
+use crate::format::peer::{LaneAck, LaneId};
 use crate::id::{Incarnation, NodeId, ShardId};
 use crate::image::{ChunkId, ShardLog};
 use crate::time::Instant;
+
+type LaneKey = u32;
 
 #[derive(Default)]
 pub(super) struct Inbox {
     pub sections: Slab<Section>,
     /// Sections whose last reference has just gone.
     finished: Vec<SectionKey>,
-    lanes: FxHashMap<NodeId, InboundLane>,
+    lanes: Slab<InboundLane>,
+    /// Keys of `lanes`.
+    lane_keys: FxHashMap<NodeId, LaneKey>,
     /// The traffic of closed lanes. A lane that reopened with the least window would be rewound for
     /// a few senders at a time, and each rewind costs its sender a read of the whole queue.
     closed_lanes: BTreeMap<NodeId, RecentBytes>,
     opening_count: u64,
     /// The highest id that each process has opened. Its ids only increase.
     last_lane_ids: FxHashMap<(NodeId, Incarnation), LaneId>,
-    /// Peers whose lane `is_ack_due`.
-    ack_due: VecDeque<NodeId>,
+    /// The lanes that may owe an ack.
+    ack_due: VecDeque<LaneKey>,
     /// The number of lanes that have used half of their window, or whose sender has no room.
     congested_count: usize,
     /// A lane's sender has had to stop since `take_blocked_flag`.
@@ -62,36 +69,9 @@ pub(super) enum Origin {
 #[derive(Clone, Copy)]
 pub(super) struct LaneSection {
     pub peer: NodeId,
+    lane: LaneKey,
     opening: u64,
-    number: u64,
-}
-
-pub(super) struct OutgoingAck {
-    pub peer: NodeId,
-    pub message: LaneMessage,
-    /// The sender is about to stall, so the ack must not wait for another frame.
-    pub is_urgent: bool,
-}
-
-struct InboundLane {
-    id: LaneId,
-    /// Unique in this inbox. `id` is not: a sender that restarts counts from 1 again.
-    opening: u64,
-    received_count: u64,
-    acked_count: u64,
-    /// The sender has no room until this many sections are acknowledged.
-    requested_count: u64,
-    /// The cost of each unacknowledged section, and whether it is committed.
-    unacked: VecDeque<(usize, bool)>,
-    unacked_bytes: usize,
-    /// The window that the sender was last given.
-    window_bytes: usize,
-    /// Acknowledged bytes that the sender may not know of, since acks wait for another frame.
-    unflushed_bytes: usize,
-    acked_at: Instant,
-    recent_bytes: RecentBytes,
-    is_congested: bool,
-    is_ack_due: bool,
+    span: SectionSpan,
 }
 
 impl Inbox {
@@ -132,97 +112,79 @@ impl Inbox {
         false
     }
 
-    /// Adds a section of `cost` bytes to the open lane from `peer`.
-    pub fn extend_lane(&mut self, peer: NodeId, cost: usize) -> LaneSection {
-        let lane = self.lanes.get_mut(&peer).expect("the lane is open");
-        lane.received_count += 1;
-        lane.unacked.push_back((cost, false));
-        lane.unacked_bytes += cost;
-        self.has_blocked_sender |= lane.unacked_bytes >= lane.window_bytes;
-        lane.recent_bytes.add(self.tick, cost);
-        self.recent_bytes.add(self.tick, cost);
-        lane.update_congestion(&mut self.congested_count);
-        if lane.is_congested {
-            lane.schedule_ack(peer, &mut self.ack_due);
+    /// Adds a section to its lane from `peer`, if that is open.
+    #[inline]
+    pub fn extend_lane(&mut self, peer: NodeId, section: &DataSection) -> Option<LaneSection> {
+        let key = self.find_open_lane(peer, section.header.lane_id)?;
+        let (lane, cost) = (&mut self.lanes[key as usize], section.header.cost);
+        lane.routes.prefetch_targets();
+        let span = lane.add_section(section.message_number, cost, self.tick);
+        self.recent_bytes.add(self.tick, cost as usize);
+        self.has_blocked_sender |= lane.is_window_full();
+        if lane.update_congestion(&mut self.congested_count) && lane.schedule_ack() {
+            self.ack_due.push_back(key);
         }
-        LaneSection { peer, opening: lane.opening, number: lane.received_count - 1 }
+        Some(LaneSection { peer, lane: key, opening: lane.opening, span })
     }
 
     /// Whether the lane that carried `section` has not been closed since.
+    #[inline]
     pub fn is_awaiting_ack(&self, section: LaneSection) -> bool {
-        self.lanes.get(&section.peer).is_some_and(|lane| lane.opening == section.opening)
+        self.lanes.get(section.lane as usize).is_some_and(|lane| lane.opening == section.opening)
     }
 
+    /// Returns the routes of the lane that carried `section`, unless it has been closed since.
+    #[inline]
+    pub fn get_routes(&mut self, section: LaneSection) -> Option<&mut InstalledRoutes> {
+        self.get_lane(section).map(|lane| &mut lane.routes)
+    }
+
+    pub fn remove_unused_routes(&mut self) {
+        self.lanes.iter_mut().for_each(|(_, lane)| lane.routes.remove_unused());
+    }
+
+    #[inline]
     pub fn mark_committed(&mut self, section: LaneSection) {
-        if let Some(lane) =
-            self.lanes.get_mut(&section.peer).filter(|lane| lane.opening == section.opening)
-        {
-            lane.unacked[(section.number - lane.acked_count) as usize].1 = true;
-            lane.schedule_ack(section.peer, &mut self.ack_due);
+        if let Some(lane) = self.get_lane(section) {
+            lane.mark_committed(section.span);
+            if lane.schedule_ack() {
+                self.ack_due.push_back(section.lane);
+            }
         }
     }
 
-    /// `has_sent_since` tells whether a frame has gone to a peer with what was queued before a time.
+    /// Returns a peer, its ack, and whether that must not wait for another frame. `has_sent_since`
+    /// tells whether a frame has gone to a peer with the acks that were returned up to a time.
+    #[inline]
     pub fn poll_ack(
         &mut self,
         now: Instant,
         shard: ShardId,
         has_sent_since: impl Fn(NodeId, Instant) -> bool,
-    ) -> Option<OutgoingAck> {
-        while let Some(peer) = self.ack_due.pop_front() {
-            let Some(lane) = self.lanes.get_mut(&peer) else { continue };
-            lane.is_ack_due = false;
-            if has_sent_since(peer, mem::replace(&mut lane.acked_at, now)) {
-                lane.unflushed_bytes = 0;
-            }
-            let previous_count = lane.acked_count;
-            while let Some(&(cost, true)) = lane.unacked.front() {
-                lane.unacked.pop_front();
-                lane.acked_count += 1;
-                lane.unacked_bytes -= cost;
-                lane.unflushed_bytes += cost;
-            }
-            assert_eq!(
-                lane.acked_count + lane.unacked.len() as u64,
-                lane.received_count,
-                "shard {shard} must acknowledge each section that node {peer} has sent at most once"
-            );
+    ) -> Option<(NodeId, LaneAck, bool)> {
+        while let Some(key) = self.ack_due.pop_front() {
+            let Some(lane) = self.lanes.get_mut(key as usize) else { continue };
             let window_bytes = self.window_budget.get_window_bytes(
                 lane.recent_bytes.get_bytes(self.tick),
                 self.recent_bytes.get_bytes(self.tick),
             );
-            if lane.acked_count == previous_count
-                && window_bytes <= lane.window_bytes + lane.window_bytes / 2
+            if let Some((ack, is_urgent)) = lane.poll_ack(now, shard, window_bytes, &has_sent_since)
             {
-                continue;
+                lane.update_congestion(&mut self.congested_count);
+                return Some((lane.peer, ack, is_urgent));
             }
-            let is_urgent = lane.is_congested
-                || lane.unflushed_bytes >= lane.window_bytes.min(window_bytes) / 4;
-            lane.window_bytes = window_bytes;
-            let (section_count, window_bytes) = (lane.acked_count, lane.window_bytes as u64);
-            let message = LaneMessage::Ack { shard, lane_id: lane.id, section_count, window_bytes };
-            if is_urgent {
-                lane.unflushed_bytes = 0;
-            }
-            lane.update_congestion(&mut self.congested_count);
-            return Some(OutgoingAck { peer, message, is_urgent });
         }
         None
     }
-}
 
-impl InboundLane {
-    fn schedule_ack(&mut self, peer: NodeId, ack_due: &mut VecDeque<NodeId>) {
-        if !mem::replace(&mut self.is_ack_due, true) {
-            ack_due.push_back(peer);
-        }
+    #[inline(always)]
+    fn get_lane(&mut self, section: LaneSection) -> Option<&mut InboundLane> {
+        self.lanes.get_mut(section.lane as usize).filter(|lane| lane.opening == section.opening)
     }
 
-    fn update_congestion(&mut self, congested_count: &mut usize) {
-        let is_congested =
-            self.unacked_bytes * 2 >= self.window_bytes || self.acked_count < self.requested_count;
-        *congested_count += usize::from(is_congested);
-        *congested_count -= usize::from(mem::replace(&mut self.is_congested, is_congested));
+    #[inline(always)]
+    fn find_open_lane(&self, peer: NodeId, id: LaneId) -> Option<LaneKey> {
+        self.lane_keys.get(&peer).copied().filter(|key| self.lanes[*key as usize].id == id)
     }
 }
 
@@ -253,50 +215,34 @@ impl ShardHost {
         }
         self.close_lane(peer);
         self.inbox.opening_count += 1;
-        let lane = InboundLane {
-            id,
-            opening: self.inbox.opening_count,
-            received_count: 0,
-            acked_count: 0,
-            requested_count: 0,
-            unacked: VecDeque::new(),
-            unacked_bytes: 0,
-            window_bytes: initial_window_bytes,
-            unflushed_bytes: 0,
-            acked_at: Instant(0),
-            recent_bytes: self.inbox.closed_lanes.remove(&peer).unwrap_or_default(),
-            is_congested: false,
-            is_ack_due: true,
-        };
-        self.inbox.lanes.insert(peer, lane);
-        self.inbox.ack_due.push_back(peer);
+        let Inbox { lanes, lane_keys, closed_lanes, opening_count, ack_due, .. } = &mut self.inbox;
+        let recent_bytes = closed_lanes.remove(&peer).unwrap_or_default();
+        let lane = InboundLane::new(peer, id, *opening_count, initial_window_bytes, recent_bytes);
+        let key = lanes.insert(lane) as LaneKey;
+        lane_keys.insert(peer, key);
+        ack_due.push_back(key);
     }
 
     /// Treats the lane as congested until what it has carried so far is acknowledged. Returns
     /// whether the lane is open.
     pub fn handle_ack_request(&mut self, peer: NodeId, id: LaneId) -> bool {
+        let Some(key) = self.inbox.find_open_lane(peer, id) else { return false };
         let Inbox { lanes, congested_count, has_blocked_sender, .. } = &mut self.inbox;
-        let Some(lane) = lanes.get_mut(&peer).filter(|lane| lane.id == id) else { return false };
-        lane.requested_count = lane.received_count;
-        lane.update_congestion(congested_count);
-        *has_blocked_sender |= lane.is_congested;
+        lanes[key as usize].record_ack_request();
+        *has_blocked_sender |= lanes[key as usize].update_congestion(congested_count);
         true
     }
 
     /// The lane's messages stay in their mailboxes, and arrive again as duplicates.
     pub(super) fn close_lane(&mut self, peer: NodeId) -> Option<LaneId> {
-        let lane = self.inbox.lanes.remove(&peer)?;
-        self.inbox.congested_count -= usize::from(lane.is_congested);
+        let lane = self.inbox.lanes.remove(self.inbox.lane_keys.remove(&peer)? as usize);
+        self.inbox.congested_count -= usize::from(lane.is_congested());
         self.inbox.closed_lanes.insert(peer, lane.recent_bytes);
         Some(lane.id)
     }
 
     pub fn is_congested(&self) -> bool {
         self.inbox.is_congested()
-    }
-
-    pub fn is_lane_open(&self, peer: NodeId, lane_id: LaneId) -> bool {
-        self.inbox.lanes.get(&peer).is_some_and(|lane| lane.id == lane_id)
     }
 
     /// Stores a section under the slab's vacant key.

@@ -14,6 +14,7 @@ mod downstream_progress;
 mod drain_rate;
 mod failures;
 mod flow;
+mod inbound_lane;
 mod inbox;
 mod input_table;
 mod inputs;
@@ -52,11 +53,14 @@ pub(crate) use self::cohorts::{CohortId, CohortState, Rank};
 pub(crate) use self::delays::DelayContext;
 pub(crate) use self::downstream_progress::{DownstreamProgress, find_rate_limited_groups};
 pub(crate) use self::pacing::SendCredit;
+#[cfg(feature = "fuzzing")]
+pub(crate) use self::routes::{DeliverySink, InstalledRoutes};
 pub(crate) use self::source_pacing::PacingProperties;
 pub(crate) use self::window::WindowBudget;
 use crate::replication::CommitIndex;
 
 use self::arrivals::Arrivals;
+pub(crate) use self::arrivals::SectionOrigin;
 use self::cohorts::Cohorts;
 use self::cut::OutputHold;
 use self::delivery::Recipients;
@@ -262,13 +266,23 @@ impl ShardHost {
             self.inbox.mark_committed(section);
             self.acks.pop_front();
         }
-        while let Some(ack) =
-            self.inbox.poll_ack(now, self.shard, |peer, time| links.has_sent_since(peer, time))
+        let acks = outbox.get_pending_acks();
+        while let Some((peer, ack, is_urgent)) =
+            self.inbox.poll_ack(now, self.shard, |peer, time| {
+                let taken_at = acks.get_taken_at(peer);
+                taken_at >= time && links.has_sent_since(peer, taken_at)
+            })
         {
-            match ack.is_urgent {
-                true => links.send_paced(ack.peer, PeerMessage::Lane(ack.message)),
-                false => links.send_with_next_frame(ack.peer, PeerMessage::Lane(ack.message)),
+            acks.add_ack(now, peer, ack);
+            if is_urgent {
+                acks.mark_urgent(peer);
             }
+        }
+        // A sender ignores the acks that follow a rewind.
+        for peer in self.flow.iter_recipients() {
+            acks.take_acks(now, peer)
+                .into_iter()
+                .for_each(|it| links.send(peer, PeerMessage::Lane(it)));
         }
         self.flow.send_messages(links);
         while let Some(next) = self.responses.front()
@@ -277,6 +291,11 @@ impl ShardHost {
             links.send_to_client(next.connection, encode_value(&next.response));
             self.responses.pop_front();
         }
+    }
+
+    /// Whether a commit that is under way will acknowledge a section.
+    pub fn has_uncommitted_acks(&self) -> bool {
+        !self.acks.is_empty()
     }
 
     /// Tells waiting clients to look for the new primary. What did not commit left no trace.

@@ -349,7 +349,7 @@ impl ShardHost {
     /// A pair with a delivery in the outbox counts as used. Any later send marks its pair itself.
     fn start_sweep(&mut self, now: Instant, log: &mut ShardLog) {
         (self.reclamation.sweep_started_at, self.reclamation.next_slot) = (now, 0);
-        self.arrivals.remove_unused_routes();
+        self.inbox.remove_unused_routes();
         self.input_table.shrink_arena();
         let mut next_index = 0;
         let find_slot = |sender| self.slots.get(&sender).copied();

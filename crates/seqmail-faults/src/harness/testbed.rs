@@ -66,12 +66,6 @@ impl Testbed {
         };
         let mut cluster =
             LocalCluster::prepare(cluster_options, SPARE_MACHINE_COUNT * nodes_per_machine)?;
-        // The workload's repeated sends are too few for the default. Some nodes keep it, as they may.
-        cluster.add_command_hook(|machine, command| {
-            if machine % 4 != 3 {
-                command.args(["--limit", "min_route_length=1"]);
-            }
-        });
         let network = is_privileged.then(|| Network::install(&mut cluster)).transpose()?;
         let mut disks = Vec::new();
         for machine in (0..cluster.get_machine_count()).filter(|_| is_privileged) {

@@ -40,7 +40,19 @@ macro_rules! define_tests {
             $(PlantedBug::$bug)|* => {}
             // The core's tests named `planted_bugs_are_caught` have these.
             PlantedBug::AcknowledgementOfOldLane => {}
+            PlantedBug::AcknowledgementOutlastsLink => {}
+            PlantedBug::AcknowledgementSkipsSection => {}
             PlantedBug::ConfirmationWithoutWitness => {}
+            PlantedBug::FirstAckReleasesPart => {}
+            PlantedBug::ForgottenRouteCountsAsEmpty => {}
+            PlantedBug::NewRouteKeepsTargets => {}
+            PlantedBug::PartOvertakesQueue => {}
+            PlantedBug::RouteIgnoresListedDelivery => {}
+            PlantedBug::RouteIgnoresRecipient => {}
+            PlantedBug::RouteOmitsAbsence => {}
+            PlantedBug::RouteOutlastsMove => {}
+            PlantedBug::RoutedDeliveryOvertakesListed => {}
+            PlantedBug::RunChecksumIgnored => {}
             PlantedBug::FloorReportsIgnored => {}
             PlantedBug::NoEpochCheck => {}
             PlantedBug::StandbyAheadOfCommit => {}

@@ -201,8 +201,8 @@ impl Script for World {
 
     fn has_acknowledged(&self, recipient: Subject, sender_node: usize) -> bool {
         self.iter_captured(recipient.primary, sender_node).any(|captured| {
-            matches!(captured.message, PeerMessage::Lane(LaneMessage::Ack { shard, section_count: 1.., .. })
-                if shard == recipient.shard)
+            matches!(&captured.message, PeerMessage::Lane(LaneMessage::Ack(acks))
+                if acks.iter().any(|ack| ack.shard == recipient.shard && ack.byte_count > 0))
         })
     }
 

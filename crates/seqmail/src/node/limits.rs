@@ -49,7 +49,6 @@ pub(super) fn list_limits(limits: &mut Limits) -> Vec<(&'static str, &mut usize,
         uncommitted_bytes: Size,
         part_bytes: Part,
         repair_bytes_per_second: Size,
-        min_route_length: Size,
         journal_target_bytes: Size,
         journal_segment_bytes: Segment,
     }
