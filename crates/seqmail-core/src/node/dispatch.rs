@@ -8,7 +8,7 @@ use crate::format::peer::{LaneMessage, PeerMessage};
 use crate::format::waits::WaitMessage;
 use crate::metrics::Work;
 use crate::shard::{CohortId, CohortState, SendCredit, ShardHost};
-use crate::time::{Instant, WallTime};
+use crate::time::{Instant, Now, WallTime};
 
 impl Node {
     /// For tests: expands parts or drops routes, as `random_bits` select. It changes only costs.
@@ -18,7 +18,7 @@ impl Node {
 
     /// Queues the actors that have arrivals, due timers, a due step or the room that they waited for.
     pub(super) fn wake_actors(&mut self) {
-        let is_congested = self.iter_hosts().any(ShardHost::is_congested);
+        let is_congested = self.iter_active_hosts().any(ShardHost::is_congested);
         self.release_arrivals(is_congested);
         self.wake_timers();
         self.release_steps(is_congested);
@@ -83,8 +83,8 @@ impl Node {
     pub(super) fn transmit_data(&mut self) -> bool {
         let Self { now, links, config, .. } = self;
         let has_data = self.outbox.can_transmit(|peer| links.get_backlog(peer));
-        let committing = self.shards.iter_present().filter(|local| local.is_committing);
-        let commit_starts = committing.filter_map(|local| local.replica.get_uncommitted_since());
+        let commit_starts = (self.shards.iter_active().filter_map(LocalShard::get_commit_start))
+            .chain(self.shards.iter_idle().filter_map(|summary| summary.commit_start));
         let round_end = self.schedule.poll_transmit_deadline(*now, has_data, commit_starts);
         if self.schedule.has_unsent_step_round() {
             links.pacer.allow_sweep(*now);
@@ -147,7 +147,7 @@ impl Node {
                 && SendCredit::new(admission, &config.limits, local.id, log).outbox_bytes == 0
         };
         let full_shards: Vec<_> =
-            self.shards.iter_present().filter(is_full).map(|local| local.id).collect();
+            self.shards.iter_active().filter(is_full).map(|local| local.id).collect();
         if !full_shards.is_empty() {
             self.outbox.measure_few_held_bytes();
         }
@@ -175,7 +175,7 @@ impl Node {
     fn start_probes(&mut self) {
         let (now, Some(admission)) = (self.get_now(), &self.admission) else { return };
         let mut probes = Vec::new();
-        for (host, log) in self.shards.iter_present_mut().filter_map(LocalShard::get_host) {
+        for (host, log) in self.shards.iter_active_hosts_mut() {
             let credit = SendCredit::new(admission, &self.config.limits, host.shard, log);
             probes.extend(host.start_probes(now, credit, log));
         }
@@ -183,14 +183,15 @@ impl Node {
     }
 
     fn release_arrivals(&mut self, is_congested: bool) {
-        let has_ordinary_message = self.iter_hosts().any(ShardHost::has_ordinary_arrival);
+        let has_ordinary_message = self.iter_active_hosts().any(ShardHost::has_ordinary_arrival);
         let deadline =
             self.schedule.get_arrival_deadline(self.received_count, has_ordinary_message);
         if is_congested || self.is_due(deadline) {
             self.schedule.handle_arrivals_released();
-            self.shards.update_hosts(ShardHost::release_arrivals);
+            self.shards.activate(|summary| summary.has_arrivals);
+            self.shards.update_active_hosts(ShardHost::release_arrivals);
         }
-        for (host, _) in self.shards.iter_present_mut().filter_map(LocalShard::get_host) {
+        for (host, _) in self.shards.iter_active_hosts_mut() {
             host.resume_arrivals();
         }
     }
@@ -199,8 +200,10 @@ impl Node {
         let now = self.get_now();
         let timer_start = self.schedule.poll_timer_start(now.monotonic);
         let may_fire = timer_start <= now.monotonic;
-        let (mut next_timer, mut timer_count) = (WallTime::MAX, 0);
-        for (host, log) in self.shards.iter_present_mut().filter_map(LocalShard::get_host) {
+        self.shards.activate(|summary| may_fire && summary.next_timer <= now.wall);
+        let idle_timers = self.shards.iter_idle().map(|summary| summary.next_timer);
+        let (mut next_timer, mut timer_count) = (idle_timers.min().unwrap_or(WallTime::MAX), 0);
+        for (host, log) in self.shards.iter_active_hosts_mut() {
             if may_fire {
                 timer_count += host.wake_due_timers(now.wall);
             }
@@ -211,7 +214,7 @@ impl Node {
             }
         }
         if timer_count > 0 {
-            self.schedule.start_timer_round(now, timer_count, self.shards.iter_ids());
+            self.schedule.start_timer_round(now, timer_count, self.shards.iter_active_ids());
         }
         let timer_due = now.monotonic + Duration::from_micros(next_timer.saturating_sub(now.wall));
         let next_timer_at = timer_due.max(timer_start);
@@ -220,16 +223,18 @@ impl Node {
     }
 
     fn release_steps(&mut self, is_congested: bool) {
-        let now = self.now;
-        for (host, log) in self.shards.iter_present_mut().filter_map(LocalShard::get_host) {
-            if let Some(due) = host.wake_deferred_steps(self.wall_time, log) {
-                let due_at = now + Duration::from_micros(due - self.wall_time);
-                self.deadline = self.deadline.min(due_at);
-            }
+        let Now { monotonic: now, wall } = self.get_now();
+        self.shards.activate(|summary| summary.next_step <= wall);
+        let idle_ends = self.shards.iter_idle().map(|summary| summary.next_step);
+        let mut period_end = idle_ends.min().unwrap_or(WallTime::MAX);
+        for (host, log) in self.shards.iter_active_hosts_mut() {
+            host.wake_deferred_steps(wall, log);
+            period_end = period_end.min(host.get_period_end().unwrap_or(WallTime::MAX));
             for id in host.cohorts.take_started() {
                 self.schedule.add_cohort(now, id);
             }
         }
+        self.deadline = self.deadline.min(now + Duration::from_micros(period_end - wall));
         let mut previous = None;
         while let Some(id) = self.schedule.find_next_cohort(previous) {
             previous = Some(id);
@@ -246,13 +251,13 @@ impl Node {
     }
 
     fn release_cohort(&mut self, id: CohortId, is_due: bool) {
-        self.recall_shards();
+        self.shards.iter_hosts_mut().for_each(drop);
         let (state, mut threshold) = (self.get_cohort_state(id), self.received_count);
         let rank = state.held_rank;
         let is_late = is_due && state.has_held_actor() && !state.is_complete();
         self.schedule.counts[Work::StepTimeout] += u64::from(is_late);
         let mut staged_count = 0;
-        for (host, log) in self.shards.iter_mut().filter_map(LocalShard::get_host) {
+        for (host, log) in self.shards.iter_hosts_mut() {
             if is_late {
                 host.cohorts.demote_missing(id, rank);
             }
@@ -262,18 +267,24 @@ impl Node {
         self.schedule.remove_cohort(id, self.get_cohort_state(id));
         if state.has_held_actor() {
             let threshold = threshold.saturating_sub(staged_count);
-            self.schedule.start_step_round(self.now, id, state, threshold, self.shards.iter_ids());
+            self.schedule.start_step_round(
+                self.now,
+                id,
+                state,
+                threshold,
+                self.shards.iter_active_ids(),
+            );
         }
     }
 
     /// Skips the lent shards.
     fn get_cohort_state(&self, id: CohortId) -> CohortState {
-        let states = self.iter_hosts().map(|host| host.cohorts.get_state(id));
+        let states = self.shards.iter_present_hosts().map(|host| host.cohorts.get_state(id));
         states.fold(CohortState::EMPTY, CohortState::merge)
     }
 
     fn wake_late_timers(&mut self) {
-        if !self.iter_hosts().any(ShardHost::has_late_timers) {
+        if !self.iter_active_hosts().any(ShardHost::has_late_timers) {
             return self.schedule.timer_credit.finish_late_wait();
         }
         let (now, is_busy) = (self.now, self.is_busy());
@@ -290,7 +301,7 @@ impl Node {
         let start = self.schedule.timer_credit.poll_late_start(now, is_drained);
         if self.is_due(start) {
             self.schedule.timer_credit.finish_late_wait();
-            self.shards.update_hosts(ShardHost::wake_late_timers);
+            self.shards.update_active_hosts(ShardHost::wake_late_timers);
         }
     }
 
@@ -302,7 +313,7 @@ impl Node {
         time <= self.now
     }
 
-    fn iter_hosts(&self) -> impl Iterator<Item = &ShardHost> {
-        self.shards.iter_present().filter_map(|local| local.host.as_deref())
+    fn iter_active_hosts(&self) -> impl Iterator<Item = &ShardHost> {
+        self.shards.iter_active().filter_map(|local| local.host.as_deref())
     }
 }

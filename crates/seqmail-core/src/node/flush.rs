@@ -72,6 +72,7 @@ impl Node {
         });
         self.write_journal();
         self.record_activity();
+        self.shards.find_idle_shards(&self.config.limits);
         self.deadline =
             self.deadline.min(self.controller.get_deadline()).min(self.links.get_deadline());
     }
@@ -159,7 +160,7 @@ impl Node {
             return;
         }
         let (is_busy, durable_end) = (self.is_busy(), self.storage.get_durable_end());
-        for shard in self.shards.list_present_ids() {
+        for shard in self.shards.list_active_ids() {
             self.update_replica(shard, |replica| replica.handle_synced(durable_end));
             self.park_messages(shard, is_busy);
             self.seal_record_if_due(shard, is_busy);
@@ -169,6 +170,7 @@ impl Node {
             local.is_committing = local.replica.is_committing(self.now);
             self.is_report_due |= local.replica.get_report().is_some();
             self.publish_output(shard);
+            self.shards.mark_flushed(shard);
         }
     }
 

@@ -113,7 +113,8 @@ impl Node {
 
     /// Returns every actor to the general path for a while, which changes no result. For tests.
     pub fn spill_inputs(&mut self) {
-        self.shards.update_hosts(ShardHost::spill_inputs);
+        self.shards.activate(|summary| summary.is_primary);
+        self.shards.update_active_hosts(ShardHost::spill_inputs);
     }
 
     /// Recalls every shard, so that a handler that runs long delays no other actor.

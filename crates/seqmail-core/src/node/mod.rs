@@ -22,6 +22,7 @@ mod pause;
 mod peers;
 mod replicas;
 mod schedule;
+mod shard_activity;
 mod shards;
 mod snapshots;
 mod source_pacing;
@@ -315,7 +316,8 @@ impl Node {
         self.storage.handle_synced(self.now);
         let durable_end = self.storage.get_durable_end();
         // A lent shard learns of it at its next flush.
-        for shard in self.shards.list_present_ids() {
+        self.shards.activate(|summary| summary.has_unsynced_update);
+        for shard in self.shards.list_active_ids() {
             self.update_replica(shard, |replica| replica.handle_synced(durable_end));
         }
     }

@@ -72,12 +72,13 @@ impl Node {
                 self.storage.limit_live_bytes(local.id, byte_count);
             }
         }
-        let replicas = self.shards.iter_present().map(|local| &local.replica);
-        let outbox_bytes = replicas.map(|replica| replica.copy.log.get_outbox_bytes()).sum();
+        let sizes =
+            self.shards.iter_active().map(|local| local.replica.copy.log.get_outbox_bytes());
+        let outbox_bytes = sizes.chain(self.shards.iter_idle().map(|it| it.outbox_bytes)).sum();
         if let Some(shard) = self.storage.get_upcoming_shard(outbox_bytes) {
             self.copy_shard(shard, Storage::prepare_checkpoint);
         }
-        for local in self.shards.iter_present() {
+        for local in self.shards.iter_active() {
             self.storage.write_checkpoint_if_ready(local.id, &local.replica.copy.log);
         }
         match self.storage.get_overdue_owner() {

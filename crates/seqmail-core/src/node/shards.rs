@@ -2,12 +2,16 @@
 //!
 //! A shard can be *lent* to another thread, which runs its turns. Any access recalls it first, apart
 //! from the methods that say otherwise, so a loan changes when things happen and never what happens.
+//! Likewise, exclusive access marks a shard as changed, unless it is only to the active ones.
 
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use super::lendable::{Lendable, Loan};
+use super::shard_activity::{Activity, IdleSummary};
 use crate::config::{Limits, NodeConfig};
 use crate::id::ShardId;
 use crate::image::{ShardImage, ShardLog};
@@ -37,6 +41,9 @@ pub(super) struct LocalShard {
 pub(super) struct Shards {
     /// Sorted by id.
     entries: Vec<Entry>,
+    /// Both are indexed like `entries`. A lent shard is never idle.
+    activities: Vec<Activity>,
+    summaries: Vec<IdleSummary>,
     /// For each shard id, its index in `entries`.
     indexes: Vec<Option<u16>>,
     current_index: usize,
@@ -52,6 +59,12 @@ impl LocalShard {
     #[inline]
     pub fn get_host(&mut self) -> Option<(&mut ShardHost, &mut ShardLog)> {
         Some((self.host.as_deref_mut()?, &mut self.replica.copy.log))
+    }
+
+    /// Returns when the oldest uncommitted record was sealed, unless commits have stopped.
+    #[inline]
+    pub fn get_commit_start(&self) -> Option<Instant> {
+        self.replica.get_uncommitted_since().filter(|_| self.is_committing)
     }
 
     /// Whether the open record should be sealed before the shard runs more turns.
@@ -144,11 +157,14 @@ impl Shards {
         self.entries.iter().map(|entry| entry.id)
     }
 
+    /// Includes the lent shards.
+    pub fn iter_active_ids(&self) -> impl Iterator<Item = ShardId> {
+        self.iter_active_entries().map(|entry| entry.id)
+    }
+
     /// Skips the lent shards.
-    pub fn list_present_ids(&self) -> Vec<ShardId> {
-        let mut ids = Vec::with_capacity(self.entries.len());
-        ids.extend(self.entries.iter().filter(|entry| !entry.is_lent()).map(|entry| entry.id));
-        ids
+    pub fn list_active_ids(&self) -> SmallVec<[ShardId; 32]> {
+        self.iter_active_entries().filter(|entry| !entry.is_lent()).map(|entry| entry.id).collect()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &LocalShard> + Clone {
@@ -156,7 +172,28 @@ impl Shards {
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut LocalShard> {
+        self.activities.fill(Activity::Changed);
         self.entries.iter_mut().map(Entry::recall_mut)
+    }
+
+    /// Like `iter_mut`, but it leaves the idle replicas without a host alone.
+    pub fn iter_hosts_mut(&mut self) -> impl Iterator<Item = (&mut ShardHost, &mut ShardLog)> {
+        self.activate(|summary| summary.is_primary);
+        let entries = self.entries.iter_mut().zip(&mut self.activities);
+        entries.filter(|(_, activity)| **activity != Activity::Idle).filter_map(
+            |(entry, activity)| {
+                *activity = Activity::Changed;
+                entry.recall_mut().get_host()
+            },
+        )
+    }
+
+    /// Skips the lent shards.
+    pub fn iter_present_hosts(&self) -> impl Iterator<Item = &ShardHost> {
+        let may_be_primary =
+            |index: &usize| self.find_summary(*index).is_none_or(|it| it.is_primary);
+        let indexes = (0..self.entries.len()).filter(may_be_primary);
+        indexes.filter_map(|index| self.entries[index].local.peek()?.host.as_deref())
     }
 
     /// Skips the lent shards.
@@ -165,13 +202,55 @@ impl Shards {
     }
 
     /// Skips the lent shards.
-    pub fn iter_present_mut(&mut self) -> impl Iterator<Item = &mut LocalShard> {
-        self.entries.iter_mut().filter(|entry| !entry.is_lent()).map(Entry::recall_mut)
+    pub fn iter_active(&self) -> impl Iterator<Item = &LocalShard> + Clone {
+        self.iter_active_entries().filter_map(|entry| entry.local.peek())
+    }
+
+    /// Skips the lent shards. The caller may only queue turns.
+    pub fn iter_active_hosts_mut(
+        &mut self,
+    ) -> impl Iterator<Item = (&mut ShardHost, &mut ShardLog)> {
+        let entries = self.entries.iter_mut().zip(&self.activities);
+        entries
+            .filter(|(entry, activity)| **activity != Activity::Idle && !entry.is_lent())
+            .filter_map(|(entry, _)| entry.recall_mut().get_host())
+    }
+
+    pub fn iter_idle(&self) -> impl Iterator<Item = &IdleSummary> + Clone {
+        (0..self.entries.len()).filter_map(|index| self.find_summary(index))
+    }
+
+    /// Marks the idle shards that `is_match` as changed.
+    pub fn activate(&mut self, is_match: impl Fn(&IdleSummary) -> bool) {
+        for (activity, summary) in self.activities.iter_mut().zip(&self.summaries) {
+            if *activity == Activity::Idle && is_match(summary) {
+                *activity = Activity::Changed;
+            }
+        }
+    }
+
+    pub fn mark_flushed(&mut self, shard: ShardId) {
+        if let Some(index) = self.find_index(shard) {
+            self.activities[index] = Activity::Flushed;
+        }
+    }
+
+    /// Call at the end of a flush.
+    pub fn find_idle_shards(&mut self, limits: &Limits) {
+        for (index, activity) in self.activities.iter_mut().enumerate() {
+            if *activity == Activity::Flushed {
+                *activity = Activity::Changed;
+                let local = self.entries[index].local.peek();
+                if let Some(summary) = local.and_then(|local| IdleSummary::new(local, limits)) {
+                    (*activity, self.summaries[index]) = (Activity::Idle, summary);
+                }
+            }
+        }
     }
 
     #[inline]
     pub fn get_mut(&mut self, shard: ShardId) -> Option<&mut LocalShard> {
-        self.find_index(shard).map(|index| self.entries[index].recall_mut())
+        self.find_index(shard).map(|index| self.change_entry(index).recall_mut())
     }
 
     #[inline]
@@ -187,13 +266,17 @@ impl Shards {
         update: impl FnOnce(&mut ShardHost, &mut ShardLog) + Send + 'static,
     ) {
         if let Some(index) = self.find_index(shard) {
-            self.entries[index].update_host(update);
+            self.change_entry(index).update_host(update);
         }
     }
 
-    /// Like `update_host`, for every shard.
-    pub fn update_hosts(&mut self, update: impl Fn(&mut ShardHost) + Copy + Send + 'static) {
-        self.entries.iter_mut().for_each(|entry| entry.update_host(move |host, _| update(host)));
+    /// Like `update_host`, for every active shard.
+    pub fn update_active_hosts(&mut self, update: impl Fn(&mut ShardHost) + Copy + Send + 'static) {
+        for index in 0..self.entries.len() {
+            if self.activities[index] != Activity::Idle {
+                self.change_entry(index).update_host(move |host, _| update(host));
+            }
+        }
     }
 
     pub fn add_if_missing(&mut self, shard: ShardId, config: &Arc<NodeConfig>) {
@@ -214,17 +297,17 @@ impl Shards {
     }
 
     pub fn has_loan(&self) -> bool {
-        self.entries.iter().any(Entry::is_lent)
+        self.iter_active_entries().any(Entry::is_lent)
     }
 
     /// Skips the lent shards.
     pub fn has_ready_turn(&self, limits: &Limits) -> bool {
-        self.entries.iter().any(|entry| entry.has_ready_turn(limits))
+        self.iter_active_entries().any(|entry| entry.has_ready_turn(limits))
     }
 
     /// Skips the lent shards.
     pub fn count_ready_shards(&self, limits: &Limits) -> usize {
-        self.entries.iter().filter(|entry| entry.has_ready_turn(limits)).count()
+        self.iter_active_entries().filter(|entry| entry.has_ready_turn(limits)).count()
     }
 
     /// Lends the next shard that has a ready turn.
@@ -237,14 +320,14 @@ impl Shards {
             entry.has_ready_turn(limits) && now - entry.recall().flushed_at <= MAX_UNFLUSHED_TIME
         })?;
         self.current_index = index;
-        let entry = &mut self.entries[index];
+        let entry = self.change_entry(index);
         Some((entry.id, entry.local.lend()))
     }
 
     /// Does nothing if that loan has ended.
     pub fn end_loan(&mut self, shard: ShardId, loan: &Loan<LocalShard>) {
         if let Some(index) = self.find_index(shard) {
-            self.entries[index].local.end_loan(loan);
+            self.change_entry(index).local.end_loan(loan);
         }
     }
 
@@ -285,7 +368,26 @@ impl Shards {
         self.indexes.get(shard.to_index())?.map(usize::from)
     }
 
+    #[inline]
+    fn change_entry(&mut self, index: usize) -> &mut Entry {
+        self.activities[index] = Activity::Changed;
+        &mut self.entries[index]
+    }
+
+    #[inline]
+    fn find_summary(&self, index: usize) -> Option<&IdleSummary> {
+        (self.activities[index] == Activity::Idle).then(|| &self.summaries[index])
+    }
+
+    #[inline]
+    fn iter_active_entries(&self) -> impl Iterator<Item = &Entry> + Clone {
+        let entries = self.entries.iter().zip(&self.activities);
+        entries.filter(|(_, activity)| **activity != Activity::Idle).map(|(entry, _)| entry)
+    }
+
     fn rebuild_indexes(&mut self) {
+        self.activities = vec![Activity::Changed; self.entries.len()];
+        self.summaries.resize_with(self.entries.len(), IdleSummary::default);
         self.indexes.clear();
         for (index, entry) in (0..=u16::MAX).zip(&self.entries) {
             self.indexes.resize(entry.id.to_index(), None);
@@ -297,7 +399,10 @@ impl Shards {
     fn find_next_index(&self, is_match: impl Fn(&Entry) -> bool) -> Option<usize> {
         let mut rotation =
             (self.current_index + 1..self.entries.len()).chain(0..=self.current_index);
-        rotation.find(|index| self.entries.get(*index).is_some_and(&is_match))
+        rotation.find(|&index| {
+            self.activities.get(index).is_some_and(|activity| *activity != Activity::Idle)
+                && is_match(&self.entries[index])
+        })
     }
 }
 

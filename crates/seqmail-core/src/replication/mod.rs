@@ -173,6 +173,19 @@ impl Replica {
         }
     }
 
+    pub fn has_unsynced_update(&self) -> bool {
+        !self.copy.unsynced.is_empty()
+    }
+
+    /// Whether `advance` and `poll_fragment` do nothing before the next input, apart from timeouts.
+    pub fn is_idle(&self) -> bool {
+        match &self.role {
+            Role::Follower { fetched } => fetched.is_empty(),
+            Role::Candidate(_) => false,
+            Role::Primary(primary) => !primary.has_unsent_fragment(),
+        }
+    }
+
     pub fn get_standby_lag(&self, now: Instant) -> Duration {
         match &self.role {
             Role::Primary(primary) => primary.get_standby_lag(now),

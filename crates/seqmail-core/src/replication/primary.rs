@@ -81,6 +81,10 @@ impl Primary {
         self.uncommitted.get_oldest_seal_time()
     }
 
+    pub fn has_unsent_fragment(&self) -> bool {
+        self.backup.iter().chain(&self.standby).any(|feed| !feed.queue.is_empty())
+    }
+
     pub fn get_standby_lag(&self, now: Instant) -> Duration {
         self.standby_due_at.map_or(Duration::ZERO, |due_at| now - due_at)
     }

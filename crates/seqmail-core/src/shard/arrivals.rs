@@ -115,13 +115,17 @@ impl ShardHost {
         self.arrivals.get_length() + self.count_staged_deliveries()
     }
 
+    pub fn has_arrivals(&self) -> bool {
+        !self.arrivals.sections.is_empty() || !self.staging.is_empty()
+    }
+
     /// Whether any of those may be for an actor without steps.
     pub fn has_ordinary_arrival(&self) -> bool {
         self.staging.has_ordinary_message() || !self.arrivals.sections.is_empty()
     }
 
     pub fn release_arrivals(&mut self) {
-        self.arrivals.is_released = !self.arrivals.sections.is_empty() || !self.staging.is_empty();
+        self.arrivals.is_released = self.has_arrivals();
         if self.inbox.is_congested() {
             self.scheduler.wake_unrecorded(Instant::NEVER, &mut self.runtimes);
         }

@@ -298,6 +298,16 @@ impl ShardHost {
         !self.acks.is_empty()
     }
 
+    /// Whether the shard has nothing to do before an input, a commit, a timer or a step period's end.
+    pub fn has_no_work(&self) -> bool {
+        !self.has_ready_turn()
+            && !self.has_late_timers()
+            && !self.has_ordinary_arrival()
+            && !self.is_congested()
+            && self.room_waiters.get_slots().is_empty()
+            && self.vote_parking_at.is_none()
+    }
+
     /// Tells waiting clients to look for the new primary. What did not commit left no trace.
     pub fn stop(self, links: &mut Links) {
         for QueuedResponse { connection, response, .. } in self.responses {

@@ -37,14 +37,18 @@ impl ShardHost {
         self.rate_waiters.entry((due, period)).or_default().push(slot);
     }
 
-    /// Lets the actors whose period has ended run a step. Returns when the next period ends.
-    pub fn wake_deferred_steps(&mut self, now: WallTime, log: &ShardLog) -> Option<WallTime> {
-        loop {
-            let entry = self.rate_waiters.first_entry()?;
+    /// Returns the earliest end of a period that an actor waits for.
+    pub fn get_period_end(&self) -> Option<WallTime> {
+        self.rate_waiters.first_key_value().map(|((due, _), _)| *due)
+    }
+
+    /// Lets the actors whose period has ended run a step.
+    pub fn wake_deferred_steps(&mut self, now: WallTime, log: &ShardLog) {
+        while let Some(entry) = self.rate_waiters.first_entry() {
             let (due, period) = *entry.key();
             // A clock that steps back also leaves the period.
             if (due - period..due).contains(&now) {
-                return Some(due);
+                return;
             }
             for slot in entry.remove() {
                 let runtime = &mut self.runtimes[slot];
