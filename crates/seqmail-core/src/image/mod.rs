@@ -41,7 +41,7 @@ use self::pair_counters::{InboundPairs, OutboundPairs};
 use self::send_pattern::SendPattern;
 use crate::format::DecodeError;
 use crate::format::chunk::ChunkView;
-use crate::id::{ActorId, Position, RecordIndex, SequenceNumber};
+use crate::id::{ActorId, Position, RecordIndex, SequenceNumber, Slot};
 
 use crate::turn::{EdgeHistory, StepProgress, VoteHistory};
 
@@ -56,6 +56,8 @@ pub(crate) struct ShardImage {
     outbox_bytes: usize,
     inbox_bytes: usize,
     actor_copies: Vec<ActorCopy>,
+    /// The last actor whose step numbers an update has changed. It is volatile.
+    last_stepped: Option<Slot>,
     /// The base of the standby's next delta. Large states keep their patches after it.
     standby_index: Option<RecordIndex>,
 }

@@ -235,6 +235,8 @@ impl ShardImage {
                             actor.prefetch_state();
                             actor.prefetch_applied_tables();
                         }
+                    } else if tag == STEP_PROGRESS {
+                        self.last_stepped = Some(slot);
                     } else if tag == RESET_ACTOR && slot.to_index() == self.actors.len() {
                         self.actors.push(ActorImage::default());
                     }

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use smallvec::SmallVec;
 
 use super::operation::{END_VOTERS, VOTE_HISTORY, VOTE_SUMMARY};
-use super::{ActorImage, ShardLog};
-use crate::id::{Slot, StepNumber};
+use super::{ActorImage, ShardImage, ShardLog};
+use crate::id::{GroupId, Slot, StepNumber};
 use crate::prefetch::prefetch;
 use crate::turn::{
     InitialVotes, StepOrigin, StepProgress, TurnContext, VoteHistory, VoteSummary, VoterKind,
@@ -106,6 +106,15 @@ impl ActorImage {
         self.get_next_step()
             .map_or_else(|| self.inbound.get_last_recorded(pair_index).0, |step| step.0)
             .saturating_add(1)
+    }
+}
+
+impl ShardImage {
+    /// Returns the group and the next step of the last step actor that updates have changed since the
+    /// last call.
+    pub fn take_last_step(&mut self) -> Option<(GroupId, StepNumber)> {
+        let actor = self.actors.get(self.last_stepped.take()?.to_index())?;
+        Some((actor.id.group, actor.get_next_step()?))
     }
 }
 

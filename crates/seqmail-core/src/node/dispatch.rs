@@ -84,7 +84,11 @@ impl Node {
         let Self { now, links, config, .. } = self;
         let has_data = self.outbox.can_transmit(|peer| links.get_backlog(peer));
         let commit_starts = (self.shards.iter_active().filter_map(LocalShard::get_commit_start))
-            .chain(self.shards.iter_idle().filter_map(|summary| summary.commit_start));
+            .chain(
+                self.shards
+                    .iter_idle()
+                    .filter_map(|it| it.uncommitted_since.filter(|_| it.is_committing)),
+            );
         let round_end = self.schedule.poll_transmit_deadline(*now, has_data, commit_starts);
         if self.schedule.has_unsent_step_round() {
             links.pacer.allow_sweep(*now);
@@ -109,7 +113,7 @@ impl Node {
             }
         });
         let has_more_data = self.outbox.can_transmit(|peer| links.get_backlog(peer));
-        self.schedule.handle_transmitted(*now, has_more_data);
+        self.schedule.handle_transmitted(has_more_data);
         if has_more_data {
             self.deadline = *now;
         }

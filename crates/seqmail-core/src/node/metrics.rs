@@ -62,10 +62,14 @@ impl Node {
 
     /// Call at the end of each flush.
     pub(super) fn record_activity(&mut self) {
-        let mut replicas = self.shards.iter_present().map(|local| &local.replica);
         let activity = if self.meter.running_batch_count > 0 || self.is_busy() {
             Activity::Turns
-        } else if replicas.any(|replica| replica.get_uncommitted_since().is_some()) {
+        } else if self
+            .shards
+            .iter_active()
+            .any(|local| local.replica.get_uncommitted_since().is_some())
+            || self.shards.iter_idle().any(|summary| summary.uncommitted_since.is_some())
+        {
             Activity::Commit
         } else if self.outbox.can_transmit(|peer| self.links.get_backlog(peer)) {
             Activity::Sending

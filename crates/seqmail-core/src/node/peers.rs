@@ -198,18 +198,19 @@ impl Node {
                 let probe = self.probes.entry(shard).or_insert((epoch, peer, nonce));
                 *probe = (epoch, peer, nonce).max(*probe);
             }
-            (ReplicationMessage::Update(header, _), _) if header.is_last => {
-                let local = self.shards.get_mut(shard);
-                if local.is_some_and(|local| !local.replica.copy.is_ready_standby(node_id)) {
-                    self.schedule.handle_record(now, shard);
-                }
-            }
             _ => {}
         }
-        self.update_replica(shard, |replica| {
+        let is_record = matches!(&message, ReplicationMessage::Update(header, _) if header.is_last);
+        let result = self.update_replica(shard, |replica| {
             replica.handle_message(now, peer, epoch, message, body)
-        })
-        .unwrap_or(Ok(()))
+        });
+        if is_record
+            && let Some(local) = self.shards.get_mut(shard)
+            && !local.replica.copy.is_ready_standby(node_id)
+        {
+            self.schedule.handle_record(now, shard, local.replica.copy.log.image.take_last_step());
+        }
+        result.unwrap_or(Ok(()))
     }
 
     fn handle_evidence(&mut self, peer: NodeId, message: EvidenceMessage) {

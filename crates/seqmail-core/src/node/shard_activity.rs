@@ -23,8 +23,8 @@ pub(super) struct IdleSummary {
     pub is_primary: bool,
     pub has_arrivals: bool,
     pub has_unsynced_update: bool,
-    /// Like `LocalShard::get_commit_start`.
-    pub commit_start: Option<Instant>,
+    pub is_committing: bool,
+    pub uncommitted_since: Option<Instant>,
     pub outbox_bytes: usize,
     pub next_timer: WallTime,
     /// The end of the earliest step period.
@@ -43,7 +43,8 @@ impl IdleSummary {
             is_primary: host.is_some(),
             has_arrivals: host.is_some_and(|host| host.has_arrivals()),
             has_unsynced_update: local.replica.has_unsynced_update(),
-            commit_start: local.get_commit_start(),
+            is_committing: local.is_committing,
+            uncommitted_since: local.replica.get_uncommitted_since(),
             outbox_bytes: log.get_outbox_bytes(),
             next_timer: host.and_then(|host| host.get_next_timer()).unwrap_or(WallTime::MAX),
             next_step: host.and_then(|host| host.get_period_end()).unwrap_or(WallTime::MAX),

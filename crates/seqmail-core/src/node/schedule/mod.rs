@@ -7,15 +7,16 @@
 //! is ready, and waits for nothing else.
 
 mod barrier;
+mod step_records;
 mod steps;
 mod timer_credit;
 mod timer_slack;
 
 use std::collections::VecDeque;
-use std::mem;
 use std::time::Duration;
 
 use self::barrier::Barrier;
+use self::step_records::{StepKey, StepRecords};
 use self::steps::StepWaits;
 use self::timer_credit::TimerCredit;
 use self::timer_slack::TimerSlack;
@@ -74,8 +75,9 @@ pub(super) struct Schedule {
     round_sizes: [usize; 2],
     /// The peers' frames for a round of timers.
     frames: Barrier<NodeId>,
-    /// The records of the shards whose backup is this node.
+    /// The records of the shards whose backup is this node, for a round of timers.
     records: Barrier<ShardId>,
+    step_records: StepRecords,
     /// When the oldest data arrived that has not gone to its actors.
     arrival_pending_since: Option<Instant>,
     /// A round has ended since the last journal write.
@@ -85,7 +87,6 @@ pub(super) struct Schedule {
     /// A round has committed since the last transmission.
     has_unsent_round: bool,
     transmit_pending_since: Option<Instant>,
-    round_sent_at: Instant,
     pub counts: WorkCounts,
 }
 
@@ -104,12 +105,12 @@ impl Schedule {
             round_sizes: [0; 2],
             frames: Barrier::default(),
             records: Barrier::default(),
+            step_records: StepRecords::default(),
             arrival_pending_since: None,
             has_unwritten_round: false,
             uncommitted_rounds: VecDeque::new(),
             has_unsent_round: false,
             transmit_pending_since: None,
-            round_sent_at: Instant(0),
             counts: WorkCounts::default(),
         }
     }
@@ -152,9 +153,10 @@ impl Schedule {
         self.frames.handle_input(now, peer);
     }
 
-    /// Call for each update of a shard whose backup is this node.
-    pub fn handle_record(&mut self, now: Instant, shard: ShardId) {
+    /// Call for each update of a shard whose backup is this node, with its last step if it has one.
+    pub fn handle_record(&mut self, now: Instant, shard: ShardId, step: Option<StepKey>) {
         self.records.handle_input(now, shard);
+        step.into_iter().for_each(|key| self.step_records.handle_record(now, shard, key));
     }
 
     /// Returns when the waiting arrivals go to their actors. A pass costs about as much for one frame
@@ -206,8 +208,11 @@ impl Schedule {
         let now = now.monotonic;
         let start = Instant(now.0.saturating_sub(self.get_lead().as_micros() as u64));
         self.frames.start_round(start, now + ROUND_EXPECTATION_TIME);
+        if self.round_shards.is_empty() {
+            self.records.start_round(start, now + MAX_WRITE_WAIT);
+        }
         self.is_step_round = false;
-        self.start_round(now, start, shards);
+        self.start_round(now, shards);
     }
 
     /// Call when a shard holds its first actor of cohort `id`.
@@ -243,7 +248,8 @@ impl Schedule {
         self.steps.record_round(now, state.is_complete());
         self.steps.add_threshold(now, id.get_next(), id.get_next_rank(state.held_rank), threshold);
         self.is_step_round = true;
-        self.start_round(now, self.round_sent_at, shards);
+        self.step_records.start_round(now, (id.group, id.get_next().step), self.get_write_wait());
+        self.start_round(now, shards);
     }
 
     /// Ends the running round once none of its shards `has_turns` of it.
@@ -252,6 +258,7 @@ impl Schedule {
         self.round_shards.retain(has_turns);
         if was_running && self.round_shards.is_empty() {
             self.has_unwritten_round = true;
+            self.step_records.end_round(now, self.get_write_wait());
             self.uncommitted_rounds.push_back(now);
         }
     }
@@ -283,13 +290,13 @@ impl Schedule {
         match priority {
             Priority::Background if self.is_running_rounds(now) => since + BACKGROUND_WRITE_DELAY,
             Priority::Record => {
-                let is_own_round_awaited = !self.has_unwritten_round
-                    && (!self.round_shards.is_empty()
-                        || self.next_timer_at <= since + self.get_lead());
-                let round_end = match is_own_round_awaited {
-                    true => Instant::NEVER,
-                    false if self.is_step_round => since,
-                    false => self.records.get_deadline(),
+                let is_own_round_near =
+                    !self.round_shards.is_empty() || self.next_timer_at <= since + self.get_lead();
+                let round_end = match (self.has_unwritten_round, self.is_step_round) {
+                    (false, _) if is_own_round_near => Instant::NEVER,
+                    (false, true) => self.step_records.get_own_deadline(self.get_write_wait()),
+                    (true, true) => self.step_records.get_source_deadline(),
+                    (_, false) => self.records.get_deadline(),
                 };
                 round_end.min(since + self.get_write_wait())
             }
@@ -339,24 +346,14 @@ impl Schedule {
     }
 
     /// Call after a transmission. What it has left waits for no further round.
-    pub fn handle_transmitted(&mut self, now: Instant, has_more_data: bool) {
+    pub fn handle_transmitted(&mut self, has_more_data: bool) {
         if !has_more_data {
-            self.transmit_pending_since = None;
-            if mem::take(&mut self.has_unsent_round) {
-                self.round_sent_at = now;
-            }
+            (self.has_unsent_round, self.transmit_pending_since) = (false, None);
         }
     }
 
-    /// The round has the backups' records from `record_start` on.
-    fn start_round(
-        &mut self,
-        now: Instant,
-        record_start: Instant,
-        shards: impl Iterator<Item = ShardId>,
-    ) {
+    fn start_round(&mut self, now: Instant, shards: impl Iterator<Item = ShardId>) {
         if self.round_shards.is_empty() {
-            self.records.start_round(record_start, now + MAX_WRITE_WAIT);
             self.round_sizes = [0, self.round_sizes[0]];
         }
         self.round_started_at = now;
@@ -384,8 +381,10 @@ impl Schedule {
         if wait < MIN_WAIT { Duration::ZERO } else { wait.min(self.get_timeout()) }
     }
 
+    /// A wait for a step must be shorter than a commit: see `step_records.rs`.
     fn get_write_wait(&self) -> Duration {
-        self.get_timer_wait().min(MAX_WRITE_WAIT)
+        let max_wait = if self.is_step_round { self.commit_latency / 2 } else { Duration::MAX };
+        self.get_timer_wait().min(max_wait).min(MAX_WRITE_WAIT)
     }
 
     /// Returns how long before its own timers a peer's input belongs to their round.

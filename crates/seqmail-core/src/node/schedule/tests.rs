@@ -170,7 +170,7 @@ fn write_waits_for_the_records_of_its_round_and_never_with_a_witness_entry() {
         assert_eq!(get_write_time(&schedule, time, Priority::Commit), time);
         end_round(&mut schedule, time + 2);
         assert_eq!(get_write_time(&schedule, time + 2, Priority::Record), expected);
-        schedule.handle_record(to_instant(time + 3), ShardId(9));
+        schedule.handle_record(to_instant(time + 3), ShardId(9), None);
         assert_eq!(get_write_time(&schedule, time + 3, Priority::Record), time + 3);
         schedule.handle_write_started();
     }
@@ -211,7 +211,7 @@ fn only_a_committed_round_of_steps_bypasses_the_pacer() {
         assert!(!schedule.has_unsent_step_round());
         poll_transmit_time(&mut schedule, 1003, &[]);
         assert_eq!(schedule.has_unsent_step_round(), is_step);
-        schedule.handle_transmitted(to_instant(1003), false);
+        schedule.handle_transmitted(false);
         assert!(!schedule.has_unsent_step_round());
     }
 }
