@@ -122,7 +122,8 @@ impl Node {
 
     /// Sends the acks that no data has taken along, once no more acks and no data are about to follow.
     pub(super) fn send_acks(&mut self) {
-        let is_complete = !self.iter_hosts().any(ShardHost::has_uncommitted_acks)
+        let is_complete = !self.iter_active_hosts().any(ShardHost::has_uncommitted_acks)
+            && !self.shards.iter_idle().any(|summary| summary.has_uncommitted_acks)
             && !self.outbox.can_transmit(|peer| self.links.get_backlog(peer));
         while let Some((peer, acks)) = self.outbox.get_pending_acks().poll_urgent_acks(self.now) {
             acks.into_iter()

@@ -22,6 +22,7 @@ pub(super) enum Activity {
 pub(super) struct IdleSummary {
     pub is_primary: bool,
     pub has_arrivals: bool,
+    pub has_uncommitted_acks: bool,
     pub has_unsynced_update: bool,
     pub is_committing: bool,
     pub uncommitted_since: Option<Instant>,
@@ -42,6 +43,7 @@ impl IdleSummary {
         is_idle.then(|| Self {
             is_primary: host.is_some(),
             has_arrivals: host.is_some_and(|host| host.has_arrivals()),
+            has_uncommitted_acks: host.is_some_and(|host| host.has_uncommitted_acks()),
             has_unsynced_update: local.replica.has_unsynced_update(),
             is_committing: local.is_committing,
             uncommitted_since: local.replica.get_uncommitted_since(),

@@ -36,8 +36,11 @@ const MIN_TIMEOUT: Duration = Duration::from_millis(2);
 /// would cost, which is a second frame on every link.
 const STEP_TIMEOUT_ROUND_COUNT: u32 = 2;
 const MAX_STEP_TIMEOUT_PER_PEER: Duration = Duration::from_millis(8);
-/// A peer's timers do not depend on this node's, so a wait for them only saves work. It lasts at most
-/// this long for each delivery that the round has sent.
+/// Timers fire whether or not their last messages have arrived, so a wait in their round saves work and
+/// costs latency. It lasts at most this long, or this long for each peer if that is more.
+const MAX_TIMER_TIMEOUT: Duration = Duration::from_millis(16);
+const MAX_TIMER_TIMEOUT_PER_PEER: Duration = Duration::from_micros(250);
+/// A wait for a peer's round is also limited to this for each delivery that the node's own has sent.
 const TIMER_WAIT_PER_DELIVERY: Duration = Duration::from_micros(2);
 /// A turn saves and replicates its actor, so it counts as this many deliveries.
 const DELIVERIES_PER_TURN: usize = 16;
@@ -188,9 +191,13 @@ impl Schedule {
         self.arrival_pending_since = None;
     }
 
-    /// Returns when timers may fire next.
+    /// Returns when timers may fire next. They would keep a running round of timers from ending.
     pub fn poll_timer_start(&mut self, now: Instant) -> Instant {
-        self.timer_slack.get_next_start().max(self.timer_credit.poll_timer_start(now))
+        let start = self.timer_slack.get_next_start().max(self.timer_credit.poll_timer_start(now));
+        match self.is_step_round || self.round_shards.is_empty() {
+            true => start,
+            false => start.max(self.round_started_at + MAX_TIMER_TIMEOUT),
+        }
     }
 
     pub fn set_next_timer(&mut self, next_timer_at: Instant) {
@@ -361,8 +368,17 @@ impl Schedule {
         self.round_shards.extend(shards);
     }
 
-    /// Returns how long a stage waits for a late peer.
+    /// Returns how long a stage of the last round waits for a late peer.
     fn get_timeout(&self) -> Duration {
+        let peer_count = self.get_peer_count() as u32;
+        let timeout = self.get_peer_timeout();
+        match self.is_step_round {
+            true => timeout,
+            false => timeout.min(MAX_TIMER_TIMEOUT.max(MAX_TIMER_TIMEOUT_PER_PEER * peer_count)),
+        }
+    }
+
+    fn get_peer_timeout(&self) -> Duration {
         let peer_time = TIMEOUT_PER_PEER * self.get_peer_count() as u32;
         (MIN_TIMEOUT + self.commit_latency * TIMEOUT_COMMIT_COUNT + peer_time).min(self.max_timeout)
     }
@@ -371,7 +387,7 @@ impl Schedule {
         let split_cost = MAX_STEP_TIMEOUT_PER_PEER * self.get_peer_count() as u32;
         (self.steps.get_round_interval() * STEP_TIMEOUT_ROUND_COUNT)
             .min(split_cost)
-            .clamp(self.get_timeout(), self.max_timeout)
+            .clamp(self.get_peer_timeout(), self.max_timeout)
     }
 
     /// Like `get_timeout`, for an input that may never come. It is zero after a small round.

@@ -84,7 +84,7 @@ fn work_outside_a_round_waits_at_no_stage() {
 
 #[test]
 fn frames_wait_for_every_peer_only_after_a_large_round_of_timers() {
-    for (sent_count, expected) in [(10, 1110), (50_000, 1110 + TIMEOUT)] {
+    for (sent_count, expected) in [(10, 1110), (50_000, 1126)] {
         let mut schedule = build_schedule();
         run_timers(&mut schedule, 1000, sent_count);
         receive_frames(&mut schedule, 1010, 0..8);
@@ -93,6 +93,15 @@ fn frames_wait_for_every_peer_only_after_a_large_round_of_timers() {
         assert_eq!(receive_frames(&mut schedule, 1110, 0..7), expected);
         assert_eq!(receive_frames(&mut schedule, 1110, 7..8), 1110);
     }
+}
+
+#[test]
+fn timers_wait_for_the_end_of_a_round_of_timers() {
+    let mut schedule = build_schedule();
+    run_timers(&mut schedule, 1000, 10);
+    assert_eq!(schedule.poll_timer_start(to_instant(1001)), to_instant(1016));
+    end_round(&mut schedule, 1002);
+    assert!(schedule.poll_timer_start(to_instant(1002)) <= to_instant(1002));
 }
 
 #[test]
