@@ -208,6 +208,7 @@ impl Cluster {
         let Process { node, disk, .. } = &mut self.nodes[index];
         match output {
             Output::Network(command) => self.execute(index, command),
+            Output::Ping { .. } => {}
             Output::Write(write) => {
                 disk.write(&write);
                 node.handle_journal_synced();

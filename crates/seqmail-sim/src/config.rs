@@ -9,6 +9,7 @@ use seqmail_core::journal::BLOCK_BYTES;
 use crate::payload::MIN_PAYLOAD_BYTES;
 use crate::random::{Draw, Rng, micros, millis};
 use crate::workload::steps::StepGraph;
+use crate::world::pings::PingBehavior;
 
 #[derive(Clone, Debug)]
 pub struct WorldConfig {
@@ -26,6 +27,7 @@ pub struct WorldConfig {
     pub limits: Limits,
     pub timeouts: Timeouts,
     pub network: NetworkConfig,
+    pub pings: PingBehavior,
     pub process: ProcessConfig,
     pub workload: WorkloadConfig,
 }
@@ -107,6 +109,7 @@ impl WorldConfig {
                 ..Limits::default()
             },
             timeouts: Timeouts::default(),
+            pings: PingBehavior::Normal,
             network: NetworkConfig {
                 min_delay: micros(100),
                 max_delay: micros(500),
@@ -165,6 +168,11 @@ impl WorldConfig {
             client_count: rng.usize(1..=3),
             limits: draw_limits(rng),
             timeouts: draw_timeouts(rng),
+            pings: match seed / 4 % 4 {
+                0 => PingBehavior::AnsweredInPause,
+                1 => PingBehavior::Blocked,
+                _ => PingBehavior::Normal,
+            },
             network: NetworkConfig {
                 min_delay,
                 max_delay: rng.draw_duration(min_delay, millis(15)),

@@ -47,8 +47,13 @@ impl Cpu {
     /// Returns the first time from `time` on at which the process can poll.
     pub fn get_next_run_time(&self, time: Instant) -> Instant {
         let time = time.max(self.busy_until);
-        let Some((stopped, period)) = self.condition.stops else { return time };
-        time + stopped.saturating_sub(micros(time.0 % period.as_micros() as u64))
+        time + self.get_remaining_stop(time)
+    }
+
+    /// Returns for how much longer all threads of the process are stopped.
+    pub fn get_remaining_stop(&self, time: Instant) -> Duration {
+        let Some((stopped, period)) = self.condition.stops else { return Duration::ZERO };
+        stopped.saturating_sub(micros(time.0 % period.as_micros() as u64))
     }
 
     /// Returns how long work of `cpu_time` takes, on average.

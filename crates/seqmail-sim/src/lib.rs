@@ -48,4 +48,5 @@ pub use step_schedule::run_step_seed;
 pub use workload::Reaction;
 pub use workload::steps::{StepGraph, Vertex};
 pub use world::observation::CapturedMessage;
+pub use world::pings::PingBehavior;
 pub use world::{Fault, Slowdown, Totals, World};

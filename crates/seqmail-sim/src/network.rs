@@ -247,6 +247,17 @@ impl Network {
         }
     }
 
+    /// Returns the host at `address`, if a datagram of `source` reaches it and its answer returns.
+    pub fn exchange_datagrams(&mut self, source: HostId, address: &str) -> Option<HostId> {
+        let target = self.addresses[address];
+        let is_lossy = [source, target].iter().any(|host| self.lossy_hosts.contains(host));
+        let loss_percent = [source, target].map(|host| self.hosts[host.0].link.loss_percent);
+        let loss_percent = loss_percent[0].max(loss_percent[1]).max(u8::from(is_lossy) * 10);
+        let is_lost = loss_percent > 0 && (0..2).any(|_| self.rng.u8(..100) < loss_percent);
+        (self.is_reachable(source, target) && self.is_reachable(target, source) && !is_lost)
+            .then_some(target)
+    }
+
     pub fn take_traffic(&mut self, host: HostId) -> Traffic {
         std::mem::take(&mut self.hosts[host.0].traffic)
     }

@@ -45,6 +45,8 @@ pub(crate) struct NodeProcess {
     pub timeouts: Option<Timeouts>,
     pub crashing_actor: Option<ActorId>,
     pub handler_crash_count: usize,
+    /// The address and incarnation of each ping of the last poll.
+    pub pings: Vec<(String, Incarnation)>,
     /// What the real driver keeps in its turn markers.
     stored_crashes: Vec<Crash>,
     ended_work_counts: WorkCounts,
@@ -97,6 +99,7 @@ impl NodeProcess {
             timeouts: None,
             crashing_actor: None,
             handler_crash_count: 0,
+            pings: Vec::new(),
             stored_crashes: Vec::new(),
             ended_work_counts: WorkCounts::default(),
             run: None,
@@ -117,6 +120,14 @@ impl NodeProcess {
         let mut counts = self.ended_work_counts;
         self.run.iter().for_each(|run| counts += run.node.get_work_counts());
         counts
+    }
+
+    pub fn get_incarnation(&self) -> Option<Incarnation> {
+        self.run.as_ref().map(|run| run.incarnation)
+    }
+
+    pub fn handle_pong(&mut self, incarnation: Incarnation) {
+        self.run.iter_mut().for_each(|run| run.node.handle_pong(incarnation));
     }
 
     /// Starts or crashes the process, unless it is in `state` already.
@@ -203,6 +214,7 @@ impl NodeProcess {
                     }
                     network.execute(scheduler, self.host, command)
                 }
+                Output::Ping { address, incarnation } => self.pings.push((address, incarnation)),
                 Output::Write(write) => {
                     scheduler.add_to_digest(self.disk.submit(&write, time, rng))
                 }

@@ -2,22 +2,25 @@
 
 use std::net::{IpAddr, Ipv4Addr, TcpListener, UdpSocket};
 use std::ops::RangeInclusive;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 
 use anyhow::{Result, ensure};
 
-/// A TCP port outside the ephemeral range, so no outgoing connection takes it.
+/// A TCP and UDP port outside the ephemeral range, so no outgoing connection takes it.
 ///
-/// A UDP socket with the same number is the lock between launchers: it does not conflict with the
-/// node's listener, and the kernel releases it however its owner ends.
+/// An abstract Unix socket is the lock between launchers: like the port it belongs to a network
+/// namespace, and the kernel releases it however its owner ends.
 pub struct PortReservation {
     port: u16,
-    _lock: UdpSocket,
+    _lock: UnixDatagram,
 }
 
 impl PortReservation {
-    /// Ignores a TCP listener, which may be a killed node that has not ended yet.
+    /// Ignores the sockets on the port, which may be of a killed node that has not ended yet.
     pub fn try_lock(port: u16) -> Option<Self> {
-        UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok().map(|lock| Self { port, _lock: lock })
+        let name = SocketAddr::from_abstract_name(format!("seqmail-port-{port}")).ok()?;
+        UnixDatagram::bind_addr(&name).ok().map(|lock| Self { port, _lock: lock })
     }
 
     pub fn get_port(&self) -> u16 {
@@ -27,7 +30,9 @@ impl PortReservation {
     fn try_reserve(host: &str, port: u16) -> Option<Self> {
         // A node that has a host name for its address listens on every interface.
         let address = host.parse::<IpAddr>().unwrap_or(Ipv4Addr::UNSPECIFIED.into());
-        Self::try_lock(port).filter(|_| TcpListener::bind((address, port)).is_ok())
+        Self::try_lock(port).filter(|_| {
+            TcpListener::bind((address, port)).is_ok() && UdpSocket::bind((address, port)).is_ok()
+        })
     }
 }
 
@@ -77,6 +82,7 @@ mod tests {
         let reservation = reserve_ports(HOST, None, 1).unwrap().remove(0);
         assert!(PortReservation::try_reserve(HOST, reservation.port).is_none());
         let _listener = TcpListener::bind((HOST, reservation.port)).unwrap();
+        let _ping_socket = UdpSocket::bind((HOST, reservation.port)).unwrap();
         let port = reservation.port;
         drop(reservation);
         assert!(

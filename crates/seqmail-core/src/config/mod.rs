@@ -100,7 +100,8 @@ impl Limits {
 /// Timeouts. They affect availability and cost only.
 #[derive(Clone, Debug, Serialize)]
 pub struct Timeouts {
-    /// Silence or a stalled disk for this long makes a replica's partners report it.
+    /// Silence or a stalled disk for this long makes a replica's partners report it. They report up to
+    /// 600 ms sooner if its process does not answer pings either.
     pub failure: Duration,
     /// How long a receipt may stay unrecorded in the hope of sharing a record with a later send.
     pub receipt_delay: Duration,

@@ -198,7 +198,7 @@ impl<S: StateMachine> Consensus<S> {
         Ok(())
     }
 
-    /// Reports that the process of `peer` is known to have ended, which skips the election timeout.
+    /// Reports that the process of `peer` has ended or is silent, which skips the election timeout.
     pub fn handle_peer_failure(&mut self, now: Instant, peer: NodeId) {
         self.now = now;
         self.release_lease_of(peer);

@@ -17,6 +17,9 @@ use crate::time::Instant;
 /// link, which has time to answer if it was only congested.
 const BAD_LINK_TIMEOUT_FACTOR: u32 = 4;
 
+/// The leader hears a node whose link has made progress within this fraction of the failure timeout.
+const HEARD_DIVISOR: u32 = 4;
+
 #[derive(Default)]
 pub(super) struct Evictions {
     /// Since when each (suspect, reporter) has been reported without a break.
@@ -35,6 +38,14 @@ pub(super) struct EvictionDecision {
     pub bad_links: BTreeSet<(NodeId, NodeId)>,
 }
 
+/// What the leader itself observes.
+pub(super) struct LeaderView<'a> {
+    pub node_id: NodeId,
+    pub is_disk_hung: bool,
+    /// Returns the last sign of life on its link to a node.
+    pub get_last_progress: &'a dyn Fn(NodeId) -> Option<Instant>,
+}
+
 /// The current reports, by suspect.
 struct Suspicions<'a> {
     table: &'a Table,
@@ -45,6 +56,8 @@ struct Suspicions<'a> {
     machine_nodes: BTreeMap<&'a str, Vec<NodeId>>,
     /// Has an entry for each of `machine_nodes`.
     partners: BTreeMap<NodeId, BTreeSet<NodeId>>,
+    /// The suspects of several machines that send no report, and that the leader does not hear either.
+    silent: BTreeSet<NodeId>,
 }
 
 impl Evictions {
@@ -54,15 +67,19 @@ impl Evictions {
     pub fn evaluate_reports(
         &mut self,
         now: Instant,
-        leader: NodeId,
-        is_leader_disk_hung: bool,
+        leader: &LeaderView<'_>,
         failure_timeout: Duration,
         table: &Table,
         reports: &[&ControlReport],
     ) -> EvictionDecision {
         self.record_congestion(now, failure_timeout * CONGESTION_TIMEOUT_FACTOR, table, reports);
         let is_congested = |id: NodeId| self.congested_at.contains_key(&table.members[&id].machine);
-        let suspicions = Suspicions::new(table, reports, is_congested);
+        let is_heard = |id| {
+            let last_progress_at = (leader.get_last_progress)(id);
+            id == leader.node_id
+                || last_progress_at.is_some_and(|time| now - time < failure_timeout / HEARD_DIVISOR)
+        };
+        let suspicions = Suspicions::new(table, reports, is_congested, is_heard);
         let Suspicions { reporters, reporting, .. } = &suspicions;
         self.suspected_since
             .retain(|(suspect, reporter), _| suspicions.is_reported(*suspect, *reporter));
@@ -80,7 +97,7 @@ impl Evictions {
             let cut_since = reporters.iter().copied().filter(is_cut).map(get_since).min();
             // Against a running node, one machine shows only a bad link, and links that partly work
             // may show only congestion.
-            let is_running = is_reporting || (suspect == leader && !is_leader_disk_hung);
+            let is_running = is_reporting || (suspect == leader.node_id && !leader.is_disk_hung);
             let is_confirmed =
                 has_majority && (!is_running || (machine_count > 1 && cut_since.is_some()));
             if is_confirmed && !is_reporting {
@@ -107,7 +124,7 @@ impl Evictions {
                 || cut_since.is_some_and(|since| has_lasted(since, BAD_LINK_TIMEOUT_FACTOR))
                 || has_lasted(since, CONGESTION_TIMEOUT_FACTOR)
             {
-                let is_remote = !table.is_same_machine(suspect, leader);
+                let is_remote = !table.is_same_machine(suspect, leader.node_id);
                 candidates.push((machine_count, !is_reporting, is_remote, suspect));
             }
         }
@@ -154,17 +171,22 @@ impl<'a> Suspicions<'a> {
         table: &'a Table,
         reports: &[&ControlReport],
         is_congested: impl Fn(NodeId) -> bool,
+        is_heard: impl Fn(NodeId) -> bool,
     ) -> Self {
         let reporters = collect_reporters(table, reports, is_congested);
         let admitted = reports.iter().filter(|report| is_admitted(table, report));
-        let reporting = admitted.map(|report| report.node_id).collect();
+        let reporting: BTreeSet<_> = admitted.map(|report| report.node_id).collect();
+        let is_silent = |id: &NodeId| {
+            !reporting.contains(id) && !is_heard(*id) && count_machines(table, &reporters[id]) > 1
+        };
+        let silent = reporters.keys().copied().filter(is_silent).collect();
         let mut machine_nodes: BTreeMap<_, _> =
             reporters.keys().map(|id| (table.members[id].machine.as_str(), Vec::new())).collect();
         for (node_id, member) in table.members.iter().filter(|(_, member)| member.is_up) {
             machine_nodes.entry(&member.machine).and_modify(|nodes| nodes.push(*node_id));
         }
         let partners = find_partners(table, machine_nodes.values().flatten().copied());
-        Self { table, reporters, reporting, machine_nodes, partners }
+        Self { table, reporters, reporting, machine_nodes, partners, silent }
     }
 
     fn is_reported(&self, suspect: NodeId, reporter: NodeId) -> bool {
@@ -184,7 +206,12 @@ impl<'a> Suspicions<'a> {
             }
         }
         reporters.retain(|id| margins.get(get_machine(id)).is_none_or(|margin| *margin > 0));
-        is_majority(self.table, &reporters, &self.partners[&suspect])
+        // After the loss of a rack, half of a silent node's partners may be silent too.
+        let mut partners = self.partners[&suspect].clone();
+        if self.silent.contains(&suspect) {
+            partners.retain(|partner| !self.silent.contains(partner));
+        }
+        is_majority(self.table, &reporters, &partners)
     }
 
     /// Whether no monitored connection works between the machines of `suspect` and `reporter`.
@@ -283,7 +310,7 @@ mod tests {
         table: &Table,
         is_suspected: impl Fn(u64, u64) -> bool,
     ) -> (Vec<u64>, u32) {
-        find_eviction_with_stalls(table, is_suspected, &[]).unwrap()
+        find_eviction_with_stalls(table, is_suspected, &[], &[]).unwrap()
     }
 
     /// `stalls` has the ids of a reporter and of one of its `stalled_peers`.
@@ -291,6 +318,7 @@ mod tests {
         table: &Table,
         is_suspected: impl Fn(u64, u64) -> bool,
         stalls: &[(u64, u64)],
+        heard_ids: &[u64],
     ) -> Option<(Vec<u64>, u32)> {
         let build_report = |(node_id, partners): (NodeId, BTreeSet<NodeId>)| ControlReport {
             node_id,
@@ -312,8 +340,9 @@ mod tests {
         let (mut evictions, timeout) = (Evictions::default(), Duration::from_secs(1));
         let evaluate = |count| {
             let now = Instant(0) + timeout * count;
-            let decision =
-                evictions.evaluate_reports(now, NodeId(1), false, timeout, table, &reports);
+            let get_last_progress = &|peer: NodeId| heard_ids.contains(&peer.0).then_some(now);
+            let leader = LeaderView { node_id: NodeId(1), is_disk_hung: false, get_last_progress };
+            let decision = evictions.evaluate_reports(now, &leader, timeout, table, &reports);
             (Vec::from_iter(decision.evicted.iter().map(|node_id| node_id.0)), count)
         };
         (0..100).map(evaluate).find(|(evicted, _)| !evicted.is_empty())
@@ -343,7 +372,7 @@ mod tests {
     #[test]
     fn stalled_peer_is_evicted_only_if_neither_machine_has_another_stalled_connection() {
         let table = build_table(3, 4);
-        let find_eviction = |stalls| find_eviction_with_stalls(&table, |_, _| false, stalls);
+        let find_eviction = |stalls| find_eviction_with_stalls(&table, |_, _| false, stalls, &[]);
         assert_eq!(find_eviction(&[(12, 21)]), Some((vec![21], BAD_LINK_TIMEOUT_FACTOR)));
         assert_eq!(find_eviction(&[(12, 21), (2, 22)]), None);
         assert_eq!(find_eviction(&[(12, 21), (13, 2)]), None);
@@ -362,6 +391,16 @@ mod tests {
         let is_suspected =
             |reporter, partner| silent.contains(&partner) && !silent.contains(&reporter);
         assert_eq!(find_first_eviction(&build_table(3, 4), is_suspected), (silent.to_vec(), 0));
+    }
+
+    #[test]
+    fn silent_partners_count_against_a_majority_only_while_the_leader_hears_them() {
+        let (table, silent) = (build_table(7, 1), [31, 41, 51, 61]);
+        let is_suspected =
+            |reporter, partner| silent.contains(&partner) && !silent.contains(&reporter);
+        assert_eq!(find_first_eviction(&table, is_suspected), (silent.to_vec(), 0));
+        let (evicted, _) = find_eviction_with_stalls(&table, is_suspected, &[], &silent).unwrap();
+        assert!(evicted.len() < silent.len(), "{evicted:?}");
     }
 
     #[test]

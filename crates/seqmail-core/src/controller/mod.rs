@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use self::eviction::Evictions;
+use self::eviction::{Evictions, LeaderView};
 use self::lost_nodes::LostNodes;
 use self::rebalance::{MoveDecision, Rebalancer};
 use crate::config::NodeConfig;
@@ -202,7 +202,7 @@ impl Controller {
         consensus.handle_message(now, peer, message)
     }
 
-    pub fn handle_peer_exit(&mut self, now: Instant, peer: NodeId) {
+    pub fn handle_peer_failure(&mut self, now: Instant, peer: NodeId) {
         if let Some(consensus) = &mut self.consensus {
             consensus.handle_peer_failure(now, peer);
         }
@@ -419,14 +419,10 @@ impl Controller {
         let is_disk_hung = storage
             .get_write_started_at()
             .is_some_and(|since| now - since > config.timeouts.failure);
-        let decision = self.evictions.evaluate_reports(
-            now,
-            config.node_id,
-            is_disk_hung,
-            config.timeouts.failure,
-            table,
-            &reports,
-        );
+        let timeout = config.timeouts.failure;
+        let get_last_progress = &|peer| links.observe_peer(peer).last_progress_at;
+        let leader = LeaderView { node_id: config.node_id, is_disk_hung, get_last_progress };
+        let decision = self.evictions.evaluate_reports(now, &leader, timeout, table, &reports);
         let mut administration = mem::take(&mut self.administration);
         administration.extend(self.lost_nodes.iter_declarations());
         let current_voters = consensus.get_voters();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::{REPORT_INTERVAL, REPORT_INTERVAL_PER_NODE};
 use crate::config::NodeConfig;
-use crate::failure_detector::{find_suspects, is_unresponsive, may_be_congested};
+use crate::failure_detector::FailureDetector;
 use crate::format::handshake::NodeHello;
 use crate::format::peer::{ControlReport, FloorReport, JoinRequest, PeerMessage, ShardReport};
 use crate::id::{Epoch, Incarnation, NodeId, ShardId};
@@ -13,9 +13,6 @@ use crate::link::Links;
 use crate::placement::{LostRecords, ShardHealth, Table};
 use crate::time::Instant;
 
-/// After a creation or a restart of the whole cluster, all nodes dial their partners at once. Until
-/// this much time for each member has passed since a node joined, silence is no evidence.
-const STARTUP_TIMEOUT_PER_MEMBER: Duration = Duration::from_millis(5);
 /// The interval doubles up to a share for each seed, because while no node has a table, all of
 /// them are dialing.
 const MIN_SEED_INTERVAL: Duration = Duration::from_millis(200);
@@ -31,7 +28,6 @@ pub(crate) struct Reporter {
     /// The most nodes that can have a report under the current table, times their share.
     paced_interval: Duration,
     last_check_at: Instant,
-    joined_at: Option<Instant>,
     was_evicted: bool,
     /// What this node knows of beyond the table's forks.
     lost_records: Vec<LostRecords>,
@@ -49,9 +45,8 @@ pub(crate) struct ReportInput {
 
 impl Reporter {
     /// A node that has not joined cannot tell whether all others are joining too.
-    pub fn handle_table(&mut self, now: Instant, table: &Table, is_joined: bool) {
+    pub fn handle_table(&mut self, table: &Table, is_joined: bool) {
         let mut reporter_count = table.members.len();
-        self.joined_at = is_joined.then(|| self.joined_at.unwrap_or(now));
         if is_joined && !table.has_unconfirmed_replica() {
             let entries = table.assignments.iter();
             let unfinished = entries.filter(|entry| entry.get_health() != ShardHealth::Redundant);
@@ -103,17 +98,19 @@ impl Reporter {
         now: Instant,
         table: &Table,
         input: ReportInput,
+        detector: &FailureDetector,
         config: &NodeConfig,
         links: &mut Links,
     ) {
         let ReportInput { is_joined, is_table_durable, has_unrecorded_conflict, shards, floors } =
             input;
-        let timeout = config.timeouts.failure.max(self.get_startup_timeout(now, table));
-        let mut suspects = find_suspects(now, timeout, links, table);
-        let is_usable =
-            |id: &NodeId| table.is_up(*id) && !is_unresponsive(now, timeout, links, *id);
+        let timeout = detector.get_timeout(now);
+        let mut suspects = detector.find_suspects(now, links, table);
+        let is_usable = |id: &NodeId, links: &Links| {
+            table.is_up(*id) && !detector.is_unresponsive(now, *id, links.observe_peer(*id))
+        };
         let relay = (self.paced_interval > REPORT_INTERVAL)
-            .then(|| choose_relay(table, config.incarnation, is_usable));
+            .then(|| choose_relay(table, config.incarnation, |id| is_usable(id, links)));
         let mut join = None;
         if !is_joined {
             // An evicted node stays out while the cause lasts. The table that evicted it becomes
@@ -138,7 +135,7 @@ impl Reporter {
             suspects.retain(|(id, _)| links.is_partner(*id) || !table.controllers.contains(id));
         }
         let (stalled_peers, suspects) = (suspects.into_iter())
-            .partition(|(id, _)| may_be_congested(now, timeout, links, table, *id));
+            .partition(|(id, _)| detector.may_be_congested(now, links, table, *id));
         let report = ControlReport {
             node_id: config.node_id,
             incarnation: config.incarnation,
@@ -168,7 +165,10 @@ impl Reporter {
             self.next_report_at = now + REPORT_INTERVAL;
             let is_reachable = |controller: &NodeId| {
                 *controller == config.node_id
-                    || links.get_link(*controller).is_some_and(|link| link.is_working(now, timeout))
+                    || (is_usable(controller, links)
+                        && links
+                            .get_link(*controller)
+                            .is_some_and(|link| link.is_working(now, timeout)))
             };
             let has_link = |id| links.get_link(id).is_some_and(|link| link.get_hello().is_some());
             // An empty report only ends an earlier one sooner, which is not worth a dial.
@@ -182,13 +182,6 @@ impl Reporter {
             }
             self.last_report = Some(report);
         }
-    }
-
-    /// Returns zero once the node has been joined for longer than the timeout.
-    fn get_startup_timeout(&self, now: Instant, table: &Table) -> Duration {
-        let timeout = STARTUP_TIMEOUT_PER_MEMBER * table.members.len() as u32;
-        let is_starting = self.joined_at.is_some_and(|time| now - time < timeout);
-        if is_starting { timeout } else { Duration::ZERO }
     }
 }
 

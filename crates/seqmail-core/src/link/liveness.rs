@@ -3,22 +3,57 @@
 use std::mem;
 use std::time::Duration;
 
-use super::echo_delay::EchoDelay;
-use super::{Established, IDLE_TIMEOUT, Link, Links, NON_PARTNER_TIMEOUT_FACTOR};
+use super::{Established, IDLE_TIMEOUT, Link, Links};
 use crate::format::peer::FrameHeader;
 use crate::id::{Incarnation, NodeId};
 use crate::placement::Table;
 use crate::time::Instant;
 
+/// A peer that only exchanges messages with this node has partners that will report it sooner.
+/// This longer timeout matters when only the link to it has failed.
+pub(crate) const NON_PARTNER_TIMEOUT_FACTOR: u32 = 3;
+
+/// What a link shows of its peer. The failure detector draws the conclusions.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct PeerObservation {
+    /// Since when the peer has owed an echo with a working disk.
+    pub unanswered_since: Option<Instant>,
+    /// The last dial found the peer's process gone.
+    pub has_exited: bool,
+    /// The run at the other end. This and the following fields are `None` without a connection.
+    pub incarnation: Option<Incarnation>,
+    /// The last echo, or the last part of a frame that may be ahead of one.
+    pub last_progress_at: Option<Instant>,
+    /// Since when every header has reported a stall.
+    pub disk_stalled_since: Option<Instant>,
+}
+
+impl PeerObservation {
+    pub fn is_echo_overdue(&self, now: Instant, timeout: Duration) -> bool {
+        self.unanswered_since.is_some_and(|since| now - since > timeout)
+    }
+}
+
 impl Link {
+    fn observe(&self) -> PeerObservation {
+        let established = self.established.as_ref();
+        PeerObservation {
+            unanswered_since: self.unanswered_since,
+            has_exited: self.has_exited,
+            incarnation: established.map(|it| it.hello.incarnation),
+            last_progress_at: established.map(|it| it.last_progress_at),
+            disk_stalled_since: established.and_then(|it| it.disk_stalled_since),
+        }
+    }
+
     /// Whether the current connection has carried an echo, and none is overdue by `timeout`.
     pub fn is_working(&self, now: Instant, timeout: Duration) -> bool {
         self.established.as_ref().is_some_and(|established| established.progress.has_echo())
             && !self.is_echo_overdue(now, timeout)
     }
 
-    pub fn is_echo_overdue(&self, now: Instant, timeout: Duration) -> bool {
-        self.unanswered_since.is_some_and(|since| now - since > timeout)
+    pub(super) fn is_echo_overdue(&self, now: Instant, timeout: Duration) -> bool {
+        self.observe().is_echo_overdue(now, timeout)
     }
 
     /// Restarts the timeouts, because the peer has shown that it runs. With `is_measured`, the wait
@@ -27,7 +62,7 @@ impl Link {
         let Some(established) = &mut self.established else { return };
         let previous_progress_at = mem::replace(&mut established.last_progress_at, now);
         if let Some(since) = self.unanswered_since.filter(|_| is_measured) {
-            self.echo_delay.record(now - since.max(previous_progress_at));
+            self.echo_delay = self.echo_delay.max(now - since.max(previous_progress_at));
         }
         // A node whose disk hangs is as useless as a silent one.
         if established.disk_stalled_since.is_none() {
@@ -37,6 +72,20 @@ impl Link {
 }
 
 impl Links {
+    pub fn observe_peer(&self, peer: NodeId) -> PeerObservation {
+        self.get_link(peer).map(Link::observe).unwrap_or_default()
+    }
+
+    pub fn iter_observations(&self) -> impl Iterator<Item = (NodeId, PeerObservation)> {
+        self.iter_links().map(|(peer, link)| (peer, link.observe()))
+    }
+
+    /// Returns the longest wait for an echo of partner `peer` since the previous call.
+    pub fn take_echo_delay(&mut self, peer: NodeId) -> Duration {
+        let link = self.sender.find_index(peer).and_then(|it| self.links.get_mut(it.to_index()));
+        link.map(|link| mem::take(&mut link.echo_delay)).unwrap_or_default()
+    }
+
     /// Whether a node of `machine` other than `excluded` has shown within `max_age` that it runs.
     pub fn has_recent_progress(
         &self,
@@ -100,23 +149,6 @@ impl Links {
         }
     }
 
-    /// Gives the peers' disks twice as long as this node's pending write has taken. Beyond
-    /// `failure_timeout`, their timeout starts only after that, because its extension is limited.
-    pub fn excuse_disk_stalls(&mut self, write_age: Duration, failure_timeout: Duration) {
-        for link in &mut self.links {
-            if let (Some(since), Some(established)) =
-                (&mut link.unanswered_since, &link.established)
-                && let Some(stalled_since) = established.disk_stalled_since
-            {
-                link.echo_delay.record(write_age);
-                if write_age > failure_timeout {
-                    let excused_until = stalled_since + write_age * 2;
-                    *since = established.last_progress_at.min(excused_until).max(*since);
-                }
-            }
-        }
-    }
-
     /// Forgets the evidence against `peer`, which has just been admitted again. A half-open
     /// connection to a run before `incarnation` would count as such evidence.
     pub fn clear_suspicion(&mut self, peer: NodeId, incarnation: Incarnation) {
@@ -128,7 +160,7 @@ impl Links {
             let link = self.get_link_mut(peer);
             (link.unanswered_since, link.has_exited) = (None, false);
             (link.next_dial_at, link.dial_count) = (Instant(0), 0);
-            link.echo_delay = EchoDelay::default();
+            link.echo_delay = Duration::ZERO;
             self.request_frame(peer);
         }
     }
@@ -151,7 +183,6 @@ impl Links {
             self.extend_links(index);
             let (link, queue) = (&mut self.links[index.to_index()], self.sender.get_queue(index));
             let is_monitored = queue.is_partner || link.unanswered_since.is_some();
-            link.echo_delay.decay();
             let Some(established) = &link.established else {
                 let is_up = table.is_some_and(|table| table.is_up(queue.peer));
                 if queue.has_messages() || (is_monitored && is_up) {

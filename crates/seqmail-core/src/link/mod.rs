@@ -6,7 +6,6 @@ mod batch;
 mod connection;
 mod control;
 mod creation;
-mod echo_delay;
 mod identity;
 mod liveness;
 mod pacer;
@@ -26,8 +25,7 @@ use rustc_hash::FxHashMap;
 use self::connection::Connection;
 use self::control::ControlAction;
 use self::creation::ProbeRound;
-use self::echo_delay::EchoDelay;
-pub(crate) use self::echo_delay::NON_PARTNER_TIMEOUT_FACTOR;
+pub(crate) use self::liveness::{NON_PARTNER_TIMEOUT_FACTOR, PeerObservation};
 use self::peer_set::PeerIndex;
 use self::progress::Progress;
 pub(crate) use self::sender::Sender;
@@ -73,15 +71,16 @@ pub(crate) struct Link {
     /// when the table's address has failed.
     announced_address: Option<String>,
     /// Since when the peer has owed an echo. It survives reconnects.
-    pub unanswered_since: Option<Instant>,
+    unanswered_since: Option<Instant>,
     /// The time of the handshake, or the send time of a later frame that the peer has confirmed.
     /// Arrival times are not used, since a frame can wait in the socket while this node is paused.
     pub last_alive_at: Option<Instant>,
     /// From the last handshake, also after its connection has closed.
     pub last_incarnation: Option<Incarnation>,
-    pub echo_delay: EchoDelay,
+    /// The longest wait for a partner's echo since the last `take_echo_delay`.
+    echo_delay: Duration,
     /// The last dial found the peer's process gone.
-    pub has_exited: bool,
+    has_exited: bool,
     pub table_version: u64,
     /// From the peer's last frame, with the table version that it had then.
     pub idle_percent: (u8, u64),

@@ -21,7 +21,7 @@ impl Node {
 
     /// Returns for how long `peer` has owed this node an echo, if it does.
     pub fn get_peer_silence(&self, peer: NodeId) -> Option<Duration> {
-        Some(self.now - self.links.get_link(peer)?.unanswered_since?)
+        Some(self.now - self.links.observe_peer(peer).unanswered_since?)
     }
 
     /// Returns the silence of `peer` only if this node has observed its start. After this node's own

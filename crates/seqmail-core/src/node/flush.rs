@@ -25,6 +25,7 @@ impl Node {
             self.handle_tick();
         }
         self.deadline = self.last_tick_at + TICK_INTERVAL;
+        self.check_partners();
         self.handle_deferred_requests();
         self.schedule.handle_flush(self.links.pacer.get_commit_latency());
         self.end_round_if_finished();
@@ -78,16 +79,9 @@ impl Node {
     }
 
     fn handle_tick(&mut self) {
-        let is_disk_stalled = self.is_disk_stalled();
         let now = self.now;
-        // A node that was paused cannot tell whether others are late.
-        let was_paused = now - mem::replace(&mut self.last_tick_at, now)
-            > TICK_INTERVAL + self.config.timeouts.failure / 4;
-        if was_paused {
-            self.links.restart_timeouts(now);
-        } else if is_disk_stalled && let Some(started_at) = self.storage.get_write_started_at() {
-            self.links.excuse_disk_stalls(now - started_at, self.config.timeouts.failure);
-        }
+        let delay = now - (mem::replace(&mut self.last_tick_at, now) + TICK_INTERVAL);
+        self.detector.handle_tick(now, delay, self.storage.get_write_started_at(), &mut self.links);
         // A frame requests an echo by itself, so only a link that has been idle needs this.
         if self.links.has_idle_unmonitored_link(now) {
             for peer in self.outbox.iter_awaited_peers() {
@@ -142,8 +136,7 @@ impl Node {
     }
 
     fn is_disk_stalled(&self) -> bool {
-        let limit = self.config.timeouts.failure / 4;
-        self.storage.get_write_started_at().is_some_and(|since| self.now - since > limit)
+        self.detector.is_disk_stalled(self.now, self.storage.get_write_started_at())
     }
 
     fn record_chunk_changes(&mut self) {
@@ -251,6 +244,13 @@ impl Node {
             shards,
             floors: self.evidence.build_report(table),
         };
-        self.reporter.send_report(self.now, table, input, &self.config, &mut self.links);
+        self.reporter.send_report(
+            self.now,
+            table,
+            input,
+            &self.detector,
+            &self.config,
+            &mut self.links,
+        );
     }
 }

@@ -18,6 +18,7 @@ mod lendable;
 mod load;
 mod loan;
 mod metrics;
+mod partners;
 mod pause;
 mod peers;
 mod replicas;
@@ -58,12 +59,13 @@ use crate::checkpoint::RunDescription;
 use crate::config::NodeConfig;
 use crate::controller::Controller;
 use crate::controller::reporter::Reporter;
+use crate::failure_detector::FailureDetector;
 use crate::format::DecodeError;
 use crate::format::client::RequestId;
 use crate::format::code::NodeCode;
 use crate::format::handshake::{Hello, NodeHello};
 use crate::gossip::TableCopy;
-use crate::id::{ConnectionId, Epoch, NodeId, ShardId, Slot};
+use crate::id::{ConnectionId, Epoch, Incarnation, NodeId, ShardId, Slot};
 use crate::io::{Frame, FrameBytes, NetworkCommand, NetworkEvent};
 use crate::journal::{JournalWrite, SegmentSource};
 use crate::link::{LinkEvent, Links, Origin};
@@ -86,6 +88,12 @@ pub enum Output {
     Write(JournalWrite),
     /// Run it on another thread, then call [`Node::handle_finished_file_job`].
     File(Box<FileJob>),
+    /// Ask the node at `address` whether it runs as `incarnation`. It must answer without waiting for
+    /// its `Node`. Report an answer with [`Node::handle_pong`]. Either may be lost.
+    Ping {
+        address: String,
+        incarnation: Incarnation,
+    },
     /// Answer with [`Node::answer_query`].
     Query {
         connection: ConnectionId,
@@ -137,6 +145,7 @@ pub struct Node {
     received_count: u64,
     controller: Controller,
     reporter: Reporter,
+    detector: FailureDetector,
     load: LoadMeter,
     crashes: Crashes,
     is_report_due: bool,
@@ -225,6 +234,7 @@ impl Node {
             received_count: 0,
             controller: Controller::recover(now.monotonic, &recovered.consensus_entries, &config)?,
             reporter: Reporter::default(),
+            detector: FailureDetector::new(config.timeouts.failure),
             load: LoadMeter::default(),
             crashes: Crashes::recover(now.monotonic, recovered.crashes),
             is_report_due: true,
@@ -466,7 +476,7 @@ impl Node {
                     }
                 }
                 LinkEvent::PeerExited(peer) => {
-                    self.controller.handle_peer_exit(self.now, peer);
+                    self.controller.handle_peer_failure(self.now, peer);
                     self.is_report_due = true;
                 }
                 LinkEvent::DialAnswered(address, hello) => {

@@ -4,7 +4,6 @@ use std::mem;
 use std::sync::Arc;
 
 use super::Node;
-use crate::failure_detector::find_partners;
 use crate::id::CLIENT_GROUP;
 use crate::placement::Assignment;
 use crate::shard::WindowBudget;
@@ -62,16 +61,16 @@ impl Node {
         if is_joined {
             self.links.clear_seed_addresses();
         }
-        let mut partners = find_partners(table, is_joined.then_some(node_id));
-        self.links.set_partners(partners.remove(&node_id).unwrap_or_default());
-        self.reporter.handle_table(self.now, table, is_joined);
+        self.detector.handle_table(self.now, table, is_joined.then_some(node_id), &mut self.links);
+        self.reporter.handle_table(table, is_joined);
         let join_versions = table.members.iter().map(|(id, member)| (*id, member.join_version));
         if !join_versions.clone().eq(self.join_versions.iter().copied()) {
             for entry in join_versions
                 .clone()
                 .filter(|entry| self.join_versions.binary_search(entry).is_err())
             {
-                self.links.clear_suspicion(entry.0, table.members[&entry.0].incarnation);
+                let incarnation = table.members[&entry.0].incarnation;
+                self.detector.handle_admission(entry.0, incarnation, &mut self.links);
             }
             self.join_versions = join_versions.collect();
         }

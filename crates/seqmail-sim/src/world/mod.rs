@@ -11,6 +11,7 @@ mod creation_record;
 mod fault;
 pub(crate) mod observation;
 mod operator;
+pub(crate) mod pings;
 mod step_models;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -426,6 +427,7 @@ impl World {
             Event::Poll(host) => {
                 if let Ok(index) = self.nodes.binary_search_by_key(&host, |node| node.host) {
                     self.nodes[index].poll(environment)?;
+                    self.answer_pings(index);
                     if let Some(node) = self.nodes[index].get_node() {
                         self.held_recipients.extend(node.iter_held_recipients());
                         self.grown_shards.record_growth(node, self.get_node_id(index));

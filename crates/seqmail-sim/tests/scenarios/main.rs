@@ -26,6 +26,7 @@ mod regressions;
 mod relief;
 mod replaced_disks;
 mod schedule;
+mod silence;
 mod slow_disks;
 mod slow_links;
 mod slow_machines;

@@ -2,7 +2,9 @@
 
 use seqmail_core::config::Limits;
 use seqmail_core::id::ActorId;
-use seqmail_sim::{DiskCondition, Fault, Reaction, World, WorldConfig, assert_scenario};
+use seqmail_sim::{
+    DiskCondition, Fault, PingBehavior, Reaction, World, WorldConfig, assert_scenario,
+};
 
 use super::support::*;
 
@@ -18,16 +20,26 @@ fn inject_for(world: &mut World, fault: Fault, duration_ms: u64) -> Outcome {
 
 #[test]
 fn node_whose_answers_come_later_and_later_is_not_evicted() {
-    assert_scenario(build_five_machines, |world| {
-        world.create_cluster()?;
-        world.run_load(millis(500))?;
-        for pause_ms in [500, 700, 1000, 1400, 1400] {
-            inject_for(world, Fault::Pause(2), pause_ms)?;
-            world.run_for(millis(300))?;
-        }
-        assert_no_eviction(world);
-        world.check_convergence()
-    });
+    let loop_pauses = [500, 700, 1000, 1400, 1400];
+    // A process that stops entirely has less time at first.
+    let process_pauses = [180, 220, 270, 340, 420, 520, 700, 1000, 1400];
+    for (pings, pauses) in [
+        (PingBehavior::AnsweredInPause, &loop_pauses[..]),
+        (PingBehavior::Blocked, &loop_pauses),
+        (PingBehavior::Normal, &process_pauses),
+    ] {
+        let build_config = |seed| WorldConfig { pings, ..build_five_machines(seed) };
+        assert_scenario(build_config, |world| {
+            world.create_cluster()?;
+            world.run_load(millis(500))?;
+            for &pause_ms in pauses {
+                inject_for(world, Fault::Pause(2), pause_ms)?;
+                world.run_for(millis(300))?;
+            }
+            assert_no_eviction(world);
+            world.check_convergence()
+        });
+    }
 }
 
 #[test]
@@ -50,6 +62,7 @@ fn kill_after_a_hung_disk_evicts_no_healthy_node_of_a_slow_host() {
         let mut config = build_five_machines(seed);
         config.node_counts = vec![1 + seed as usize % 2; 5];
         config.process.max_sync_time = millis(100);
+        config.pings = PingBehavior::AnsweredInPause;
         config
     };
     assert_scenario(build_config, |world| {

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use seqmail_core::id::ShardId;
-use seqmail_sim::{DiskCondition, Fault, Reaction, World, WorldConfig, assert_scenario};
+use seqmail_sim::{
+    DiskCondition, Fault, PingBehavior, Reaction, World, WorldConfig, assert_scenario,
+};
 
 use super::support::*;
 
@@ -434,6 +436,8 @@ fn delayed_open_of_a_crashed_client_does_not_fence_its_successor() {
 
 #[test]
 fn leader_that_has_evicted_its_own_node_gets_the_reports_of_a_follower_that_cannot_reach_it() {
+    // The order of the suspicions below follows from the failure timeout alone.
+    let build_config = |seed| WorldConfig { pings: PingBehavior::Blocked, ..build_config(seed) };
     assert_scenario(build_config, |world| {
         world.create_cluster()?;
         let leader = world.find_leader().unwrap();

@@ -20,7 +20,7 @@ use crate::Usage;
 use crate::disk::Disk;
 use crate::events::TableFeed;
 use crate::query::{OUTAGE_RETENTION, Query};
-use crate::transport::{EventSink, Transport};
+use crate::transport::{EventSink, Pinger, Transport};
 
 /// Timers are due by the wall clock, which can step during a poll.
 const MAX_POLL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -28,6 +28,8 @@ const MAX_POLL_TIMEOUT: Duration = Duration::from_secs(1);
 /// Everything that one thread at a time needs for an I/O pass.
 pub(super) struct Io {
     transport: Transport,
+    /// `None` if its UDP port was taken.
+    pinger: Option<Pinger>,
     disk: Disk,
     data_directory: PathBuf,
     queries: QueryQueue,
@@ -55,6 +57,7 @@ struct CoreSink<'a> {
 impl Io {
     pub fn new(
         transport: Transport,
+        pinger: Option<Pinger>,
         disk: Disk,
         data_directory: PathBuf,
         queries: QueryQueue,
@@ -63,6 +66,7 @@ impl Io {
     ) -> Self {
         Self {
             transport,
+            pinger,
             disk,
             data_directory,
             queries,
@@ -107,6 +111,7 @@ impl Io {
         state.core.record_output_end(output_end);
         state.core.set_time(runtime.clock.get_now());
         self.inputs.deliver_to(&mut state.core);
+        self.pinger.iter().flat_map(Pinger::iter_pongs).for_each(|it| state.core.handle_pong(it));
         self.transport.adopt_connections(|| state.core.accept_connection());
         if completion.is_some() {
             state.core.handle_journal_synced();
@@ -138,6 +143,9 @@ impl Io {
         for output in outputs.drain(..) {
             match output {
                 Output::Network(command) => self.transport.execute(command),
+                Output::Ping { address, incarnation } => {
+                    self.pinger.iter().for_each(|pinger| pinger.send_ping(&address, incarnation))
+                }
                 Output::Write(write) => self.disk.submit(write),
                 // The thread ends only when the node stops.
                 Output::File(job) => drop(self.queries.files.send(FileWork::Job(job))),

@@ -48,7 +48,7 @@ use crate::code::add_parameters;
 use crate::data_directory::{DataDirectory, DataDirectoryError, check_file_system};
 use crate::disk::Disk;
 use crate::events::{Location, Recorder};
-use crate::transport::Transport;
+use crate::transport::{Pinger, Transport};
 use crate::{App, ClusterFile, CodeUpgrade, CreationConflict, OtherCreation};
 
 /// A running node. Dropping it stops it.
@@ -123,6 +123,7 @@ impl Node {
         let address = options.resolve_address(cluster)?;
         let listener =
             options.bind_listener(&cluster.get_redirects().get_current_address(&address))?;
+        let socket_address = listener.local_addr().map_err(NodeError::Start)?;
         let transport = Transport::new(cluster, Some(listener)).map_err(NodeError::Start)?;
         let incarnation = getrandom::u64().map_err(|error| NodeError::Start(error.into()))?;
         let code = app.get_code().compute_version().map_err(NodeError::Start)?;
@@ -184,7 +185,20 @@ impl Node {
         let (query_queue, queries) = create_query_queue();
         let (creation_feed, creation_ids) = create_creation_feed();
         let path = options.data_directory;
-        let io = Io::new(transport, disk, path.clone(), query_queue, table_feed, creation_feed);
+        let redirects = cluster.get_redirects().clone();
+        let pinger = Pinger::start(socket_address, Incarnation(incarnation), redirects);
+        if let Err(error) = &pinger {
+            tracing::warn!(%error, "cannot answer pings on UDP {socket_address}, so a failure of this node takes longer to detect");
+        }
+        let io = Io::new(
+            transport,
+            pinger.ok(),
+            disk,
+            path.clone(),
+            query_queue,
+            table_feed,
+            creation_feed,
+        );
         let runtime = Runtime::new(core, application, io, markers, clock, app);
         let runtime = Arc::new(runtime.map_err(NodeError::Start)?);
 

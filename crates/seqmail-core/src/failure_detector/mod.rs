@@ -1,0 +1,263 @@
+//! Decides which members a node reports as failed. A wrong suspicion costs time, never data.
+//!
+//! Replicas of a shard monitor each other, so the controller receives no heartbeats. Each rule reads
+//! a [`PeerObservation`] of their link. A peer is a suspect once any of these holds:
+//!
+//! - Its process has exited, or has restarted.
+//! - Its link is silent, and so is the thread that answers its pings (`pings`).
+//! - It has owed an echo, or reported a stalled disk, for the failure timeout.
+
+mod partners;
+mod pings;
+mod recent_max;
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::time::Duration;
+
+pub(crate) use self::partners::find_partners;
+
+use self::pings::Pings;
+use self::recent_max::RecentMax;
+use crate::id::{Incarnation, NodeId};
+use crate::link::{Links, NON_PARTNER_TIMEOUT_FACTOR, PeerObservation};
+use crate::placement::{Member, Table};
+use crate::time::Instant;
+
+/// While other connections between two machines carry data, a silent one is probably in TCP's
+/// retransmission backoff. It gets this many failure timeouts, because an eviction would add load.
+pub(crate) const CONGESTION_TIMEOUT_FACTOR: u32 = 16;
+/// After a creation or a restart of the whole cluster, all nodes dial their partners at once. Until
+/// this much time for each member has passed since a node joined, silence is no evidence.
+const STARTUP_TIMEOUT_PER_MEMBER: Duration = Duration::from_millis(5);
+/// A pause of this node, a write or a gap between echoes is long from this fraction of the failure timeout.
+const STALL_DIVISOR: u32 = 4;
+
+pub(crate) struct FailureDetector {
+    failure_timeout: Duration,
+    partners: BTreeMap<NodeId, Partner>,
+    /// How late this node's ticks have been. A node that is late itself waits longer for pings.
+    own_delay: RecentMax,
+    joined_at: Option<Instant>,
+    startup_timeout: Duration,
+    next_check_at: Instant,
+}
+
+#[derive(Default)]
+struct Partner {
+    /// An overloaded machine answers late before it seems silent, whichever end of the link it is.
+    /// The timeout grows with this delay, because an eviction would only add load.
+    echo_delay: RecentMax,
+    /// The timeout of a stalled disk starts no earlier.
+    excused_until: Instant,
+    /// It outlasts the connection.
+    last_progress_at: Option<Instant>,
+    pings: Pings,
+    is_silent: bool,
+}
+
+/// What the node must do after a check.
+pub(crate) enum Action {
+    /// Answer with [`FailureDetector::handle_pong`] if that run of the node replies.
+    Ping { address: String, incarnation: Incarnation },
+    /// The partner has just been found silent.
+    ReportSilence(NodeId),
+}
+
+impl FailureDetector {
+    pub fn new(failure_timeout: Duration) -> Self {
+        Self {
+            failure_timeout,
+            partners: BTreeMap::new(),
+            own_delay: RecentMax::default(),
+            joined_at: None,
+            startup_timeout: Duration::ZERO,
+            next_check_at: Instant::NEVER,
+        }
+    }
+
+    /// Starts to monitor the partners of `node_id`, which is `None` while it is not admitted.
+    pub fn handle_table(
+        &mut self,
+        now: Instant,
+        table: &Table,
+        node_id: Option<NodeId>,
+        links: &mut Links,
+    ) {
+        self.joined_at = node_id.map(|_| self.joined_at.unwrap_or(now));
+        self.startup_timeout = STARTUP_TIMEOUT_PER_MEMBER * table.members.len() as u32;
+        let partners = find_partners(table, node_id).into_values().next().unwrap_or_default();
+        self.partners.retain(|peer, _| partners.contains(peer));
+        partners.iter().for_each(|peer| _ = self.partners.entry(*peer).or_default());
+        links.set_partners(partners);
+    }
+
+    /// Forgets the evidence against `peer`, which has just been admitted again as `incarnation`.
+    pub fn handle_admission(&mut self, peer: NodeId, incarnation: Incarnation, links: &mut Links) {
+        self.partners.entry(peer).and_modify(|partner| *partner = Partner::default());
+        links.clear_suspicion(peer, incarnation);
+    }
+
+    /// Whether a write that has been pending since `write_started_at` is reported as stalled.
+    pub fn is_disk_stalled(&self, now: Instant, write_started_at: Option<Instant>) -> bool {
+        write_started_at.is_some_and(|since| now - since > self.failure_timeout / STALL_DIVISOR)
+    }
+
+    /// The tick is `delay` late.
+    pub fn handle_tick(
+        &mut self,
+        now: Instant,
+        delay: Duration,
+        write_started_at: Option<Instant>,
+        links: &mut Links,
+    ) {
+        self.own_delay.record(delay);
+        self.own_delay.decay();
+        // A node that was paused cannot tell whether others are late.
+        let was_paused = delay > self.failure_timeout / STALL_DIVISOR;
+        if was_paused {
+            links.restart_timeouts(now);
+        }
+        let is_stalled = !was_paused && self.is_disk_stalled(now, write_started_at);
+        let write_age = write_started_at.filter(|_| is_stalled).map(|since| now - since);
+        for (&peer, partner) in &mut self.partners {
+            let echo_delay = links.take_echo_delay(peer);
+            partner.echo_delay.record(echo_delay);
+            partner.pings.handle_tick(echo_delay);
+            if let Some(write_age) = write_age {
+                partner.excuse_disk_stall(
+                    links.observe_peer(peer),
+                    write_age,
+                    self.failure_timeout,
+                );
+            }
+            partner.echo_delay.decay();
+        }
+        self.next_check_at = now;
+    }
+
+    pub fn handle_pong(&mut self, now: Instant, incarnation: Incarnation, table: &Table) {
+        for (peer, partner) in &mut self.partners {
+            if table.members.get(peer).is_some_and(|member| member.incarnation == incarnation) {
+                partner.pings.handle_pong(now);
+            }
+        }
+    }
+
+    pub fn get_deadline(&self) -> Instant {
+        self.next_check_at
+    }
+
+    /// Call at the deadline.
+    pub fn check_partners(&mut self, now: Instant, table: &Table, links: &Links) -> Vec<Action> {
+        let (timeout, mut actions) = (self.get_timeout(now), Vec::new());
+        let ping_timeout = pings::get_timeout(timeout, self.own_delay.get());
+        let max_gap = self.failure_timeout / STALL_DIVISOR;
+        self.next_check_at = Instant::NEVER;
+        for (&peer, partner) in &mut self.partners {
+            let observation = links.observe_peer(peer);
+            partner.last_progress_at = observation.last_progress_at.or(partner.last_progress_at);
+            let Some(member) = table.members.get(&peer) else { continue };
+            let Some(last_progress_at) = partner.last_progress_at else { continue };
+            if partner.pings.poll_ping(now, last_progress_at, max_gap, ping_timeout) {
+                let (address, incarnation) = (member.address.clone(), member.incarnation);
+                actions.push(Action::Ping { address, incarnation });
+            }
+            self.next_check_at = self.next_check_at.min(partner.pings.get_deadline());
+            let is_silent = partner.pings.has_expired(last_progress_at)
+                || (observation.disk_stalled_since.is_none()
+                    && partner.is_echo_overdue(now, observation, timeout));
+            if !mem::replace(&mut partner.is_silent, is_silent) && is_silent {
+                tracing::debug!(%peer, silence = ?(now - last_progress_at), ?ping_timeout, "a partner is silent");
+                actions.push(Action::ReportSilence(peer));
+            }
+        }
+        actions
+    }
+
+    /// Returns the failure timeout, which is longer while a large cluster starts.
+    pub fn get_timeout(&self, now: Instant) -> Duration {
+        let is_starting = self.joined_at.is_some_and(|time| now - time < self.startup_timeout);
+        self.failure_timeout.max(self.startup_timeout * u32::from(is_starting))
+    }
+
+    /// Returns each unresponsive or restarted member, with the `join_version` that the suspicion is about.
+    pub fn find_suspects(&self, now: Instant, links: &Links, table: &Table) -> Vec<(NodeId, u64)> {
+        let suspects = links.iter_observations().filter_map(|(peer, observation)| {
+            let member = table.members.get(&peer).filter(|member| member.is_up)?;
+            (self.is_unresponsive(now, peer, observation) || has_restarted(observation, member))
+                .then_some((peer, member.join_version))
+        });
+        suspects.collect()
+    }
+
+    /// Whether `peer` is silent or has exited. A peer that has restarted answers, though it is a suspect.
+    pub fn is_unresponsive(
+        &self,
+        now: Instant,
+        peer: NodeId,
+        observation: PeerObservation,
+    ) -> bool {
+        let timeout = self.get_timeout(now);
+        let Some(partner) = self.partners.get(&peer) else {
+            return observation.has_exited
+                || observation.is_echo_overdue(now, timeout * NON_PARTNER_TIMEOUT_FACTOR);
+        };
+        let last_progress_at = observation.last_progress_at.or(partner.last_progress_at);
+        observation.has_exited
+            || partner.is_echo_overdue(now, observation, timeout)
+            || last_progress_at.is_some_and(|time| partner.pings.has_expired(time))
+    }
+
+    /// Whether `suspect` is no partner, and other connections to its machine work. The controller can
+    /// tell the latter from the reports only for partners.
+    pub fn may_be_congested(
+        &self,
+        now: Instant,
+        links: &Links,
+        table: &Table,
+        suspect: NodeId,
+    ) -> bool {
+        let (member, observation) = (&table.members[&suspect], links.observe_peer(suspect));
+        let timeout = self.get_timeout(now);
+        !self.partners.contains_key(&suspect)
+            && !observation.has_exited
+            && !has_restarted(observation, member)
+            && !observation.is_echo_overdue(now, timeout * CONGESTION_TIMEOUT_FACTOR)
+            && links.has_recent_progress(now, timeout * 2, &member.machine, suspect)
+    }
+}
+
+impl Partner {
+    fn is_echo_overdue(
+        &self,
+        now: Instant,
+        observation: PeerObservation,
+        timeout: Duration,
+    ) -> bool {
+        let timeout =
+            (self.echo_delay.get() * 2).clamp(timeout, timeout * NON_PARTNER_TIMEOUT_FACTOR);
+        observation.is_echo_overdue(now, timeout) && now - self.excused_until > timeout
+    }
+
+    /// Gives the peer's disk twice as long as this node's pending write has taken. Beyond
+    /// `failure_timeout`, its timeout starts only after that, because the extension is limited.
+    fn excuse_disk_stall(
+        &mut self,
+        observation: PeerObservation,
+        write_age: Duration,
+        failure_timeout: Duration,
+    ) {
+        let times = observation.disk_stalled_since.zip(observation.last_progress_at);
+        let Some((stalled_since, last_progress_at)) = times else { return };
+        self.echo_delay.record(write_age);
+        if write_age > failure_timeout {
+            let end = last_progress_at.min(stalled_since + write_age * 2);
+            self.excused_until = self.excused_until.max(end);
+        }
+    }
+}
+
+fn has_restarted(observation: PeerObservation, member: &Member) -> bool {
+    observation.incarnation.is_some_and(|incarnation| incarnation != member.incarnation)
+}
