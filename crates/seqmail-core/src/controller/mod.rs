@@ -224,7 +224,7 @@ impl Controller {
         {
             recipients.push(leader);
             let message = PeerMessage::Report { report: Box::new(report.clone()), recipients };
-            links.send(leader, message);
+            links.sender.send(leader, message);
         }
         let previous = self.reports.get(&report.node_id).map(|(previous, _)| previous);
         if report.join.is_some() && self.join_requesters.insert(report.node_id) {
@@ -334,7 +334,7 @@ impl Controller {
             match output {
                 Output::Send { recipient, message } => {
                     let generation = tables.get_generation();
-                    links.send_with_body(
+                    links.sender.send_with_body(
                         recipient,
                         PeerMessage::Consensus { generation },
                         |writer| writer.write_slice(&message),

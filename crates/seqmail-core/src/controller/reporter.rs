@@ -132,7 +132,8 @@ impl Reporter {
         }
         if relay.is_some() {
             // A member that is slow to answer so many nodes would otherwise get urgent reports too.
-            suspects.retain(|(id, _)| links.is_partner(*id) || !table.controllers.contains(id));
+            suspects
+                .retain(|(id, _)| links.sender.is_partner(*id) || !table.controllers.contains(id));
         }
         let (stalled_peers, suspects) = (suspects.into_iter())
             .partition(|(id, _)| detector.may_be_congested(now, links, table, *id));
@@ -178,7 +179,7 @@ impl Reporter {
             let recipients = targets.iter().copied().filter(is_reachable).collect();
             let message = PeerMessage::Report { report: Box::new(report.clone()), recipients };
             for controller in targets {
-                links.send(controller, message.clone());
+                links.sender.send(controller, message.clone());
             }
             self.last_report = Some(report);
         }

@@ -89,7 +89,7 @@ impl FailureDetector {
         let partners = find_partners(table, node_id).into_values().next().unwrap_or_default();
         self.partners.retain(|peer, _| partners.contains(peer));
         partners.iter().for_each(|peer| _ = self.partners.entry(*peer).or_default());
-        links.set_partners(partners);
+        links.sender.set_partners(partners);
     }
 
     /// Forgets the evidence against `peer`, which has just been admitted again as `incarnation`.

@@ -157,7 +157,7 @@ impl Conflicts {
         }) {
             for &controller in &table.controllers {
                 let message = PeerMessage::Table(TableMessage::Rejected { version });
-                links.send(controller, message);
+                links.sender.send(controller, message);
             }
         }
         if self.iter_generations().next().is_none()
@@ -172,7 +172,7 @@ impl Conflicts {
             if !table.recovery.conflicting_generations.contains(other) {
                 for &controller in &table.controllers {
                     let request = Administration::RecordConflict(report.clone());
-                    links.send(controller, PeerMessage::Administer(request));
+                    links.sender.send(controller, PeerMessage::Administer(request));
                 }
             }
         }
@@ -190,7 +190,7 @@ impl Conflicts {
             };
             for &peer in &peers {
                 let request = Administration::RecordConflict(report.clone());
-                links.send(peer, PeerMessage::Administer(request));
+                links.sender.send(peer, PeerMessage::Administer(request));
             }
         }
     }

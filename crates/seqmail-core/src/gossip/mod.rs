@@ -161,7 +161,7 @@ impl TableCopy {
         }
         let timeout = PULL_TIMEOUT_PER_SEED * config.seed_addresses.len() as u32;
         self.pull = Some((peer_version, now + timeout.max(MIN_PULL_TIMEOUT)));
-        links.send(peer, PeerMessage::Table(TableMessage::Request { known_version }));
+        links.sender.send(peer, PeerMessage::Table(TableMessage::Request { known_version }));
     }
 
     pub fn handle_message(
@@ -187,7 +187,7 @@ impl TableCopy {
                     && let Some(table) = &self.table
                 {
                     let message = TableMessage::Full(Box::new(table.clone()));
-                    links.send(peer, PeerMessage::Table(message));
+                    links.sender.send(peer, PeerMessage::Table(message));
                 }
             }
         }
@@ -201,7 +201,9 @@ impl TableCopy {
         if !self.send_deltas(peer, known_version, MAX_SPECULATIVE_ENTRY_COUNT, links)
             && !self.send_deltas(peer, version - 1, usize::MAX, links)
         {
-            links.send(peer, PeerMessage::Table(TableMessage::Request { known_version: version }));
+            links
+                .sender
+                .send(peer, PeerMessage::Table(TableMessage::Request { known_version: version }));
         }
         links.get_link_mut(peer).table_version = known_version.max(version);
     }
@@ -290,7 +292,9 @@ impl TableCopy {
             return false;
         };
         for delta in deltas {
-            links.send(peer, PeerMessage::Table(TableMessage::Delta(Box::new(delta.clone()))));
+            links
+                .sender
+                .send(peer, PeerMessage::Table(TableMessage::Delta(Box::new(delta.clone()))));
         }
         true
     }

@@ -380,7 +380,7 @@ impl Links {
             let replaced = current.connection;
             self.close_connection(replaced);
         }
-        self.sender.set_connection(index, connection);
+        self.sender.set_connection(index, connection, hello.incarnation);
         let link = &mut self.links[index.to_index()];
         link.has_exited = false;
         link.last_alive_at = Some(now);

@@ -17,7 +17,6 @@ pub(crate) mod tests;
 
 use std::collections::VecDeque;
 use std::mem;
-use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -250,19 +249,5 @@ impl Links {
     fn request_frame(&mut self, peer: NodeId) {
         let index = self.add_link(peer);
         self.sender.request_frame(index);
-    }
-}
-
-impl Deref for Links {
-    type Target = Sender;
-
-    fn deref(&self) -> &Sender {
-        &self.sender
-    }
-}
-
-impl DerefMut for Links {
-    fn deref_mut(&mut self) -> &mut Sender {
-        &mut self.sender
     }
 }

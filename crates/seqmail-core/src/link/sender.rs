@@ -18,7 +18,7 @@ use super::progress::Transit;
 use crate::config::NodeConfig;
 use crate::format::peer::{FrameBuilder, FrameHeader, PeerMessage};
 use crate::frame::{Frame, FramePool, FrameWriter};
-use crate::id::{ConnectionId, NodeId};
+use crate::id::{ConnectionId, Incarnation, NodeId};
 use crate::io::NetworkCommand;
 use crate::status::LinkTraffic;
 use crate::time::Instant;
@@ -61,7 +61,13 @@ pub(super) struct PeerQueue {
     pub is_partner: bool,
     pub last_sent_at: Instant,
     batch: FrameBatch,
-    connection: Option<(ConnectionId, Transit)>,
+    connection: Option<PeerConnection>,
+}
+
+struct PeerConnection {
+    id: ConnectionId,
+    incarnation: Incarnation,
+    transit: Transit,
 }
 
 impl Sender {
@@ -137,7 +143,7 @@ impl Sender {
     pub fn get_backlog(&self, peer: NodeId) -> usize {
         self.find_queue(peer).map_or(0, |queue| {
             let connection = queue.connection.as_ref();
-            queue.batch.get_length() + connection.map_or(0, |it| self.get_connection_backlog(it.0))
+            queue.batch.get_length() + connection.map_or(0, |it| self.get_connection_backlog(it.id))
         })
     }
 
@@ -153,6 +159,15 @@ impl Sender {
 
     pub fn is_partner(&self, peer: NodeId) -> bool {
         self.partners.contains(&peer)
+    }
+
+    pub fn iter_partners(&self) -> impl Iterator<Item = NodeId> {
+        self.partners.iter().copied()
+    }
+
+    /// Returns the run of `peer` that its link is connected to.
+    pub fn find_incarnation(&self, peer: NodeId) -> Option<Incarnation> {
+        Some(self.find_queue(peer)?.connection.as_ref()?.incarnation)
     }
 
     pub fn set_partners(&mut self, partners: BTreeSet<NodeId>) {
@@ -212,7 +227,9 @@ impl Sender {
 
     /// Whether a message would wait long behind what has been sent to the peer.
     fn is_congested(&self, index: PeerIndex) -> bool {
-        let PeerQueue { connection: Some((_, transit)), batch, .. } = self.get_queue(index) else {
+        let PeerQueue { connection: Some(PeerConnection { transit, .. }), batch, .. } =
+            self.get_queue(index)
+        else {
             return false;
         };
         let max_bytes = self.part_bytes / CONGESTED_PART_DIVISOR;
@@ -330,15 +347,24 @@ impl Sender {
         self.backlogs.get(&connection) == Some(&0)
     }
 
-    pub(super) fn set_connection(&mut self, index: PeerIndex, connection: ConnectionId) {
-        self.queues[index.to_index()].connection = Some((connection, Transit::default()));
+    pub(super) fn set_connection(
+        &mut self,
+        index: PeerIndex,
+        id: ConnectionId,
+        incarnation: Incarnation,
+    ) {
+        let connection = PeerConnection { id, incarnation, transit: Transit::default() };
+        self.queues[index.to_index()].connection = Some(connection);
         self.classify_connection(index);
     }
 
     /// Every commit's messages are between partners.
     fn classify_connection(&mut self, index: PeerIndex) {
-        if let &PeerQueue { connection: Some((connection, _)), is_partner, .. } =
-            self.get_queue(index)
+        if let &PeerQueue {
+            connection: Some(PeerConnection { id: connection, .. }),
+            is_partner,
+            ..
+        } = self.get_queue(index)
         {
             let command = NetworkCommand::SetDeferrable { connection, is_deferrable: !is_partner };
             self.commands.push_back(command);
@@ -357,7 +383,7 @@ impl Sender {
         index: PeerIndex,
         header: &FrameHeader,
     ) -> Option<Instant> {
-        self.queues[index.to_index()].connection.as_mut()?.1.handle_header(header)
+        self.queues[index.to_index()].connection.as_mut()?.transit.handle_header(header)
     }
 
     /// Sends the peer's messages, in at least one frame. The peer must have a connection.
@@ -369,14 +395,15 @@ impl Sender {
         mut floors: &[u8],
     ) {
         let queue = &mut self.queues[index.to_index()];
-        let (connection, mut transit) = queue.connection.take().expect("the link is established");
+        let mut connection = queue.connection.take().expect("the link is established");
         let mut byte_count = 0;
         queue.last_sent_at = now;
         for builder in queue.batch.take_frames(&mut self.pool) {
-            byte_count += self.send_peer_frame(connection, builder, header, mem::take(&mut floors));
+            byte_count +=
+                self.send_peer_frame(connection.id, builder, header, mem::take(&mut floors));
         }
-        transit.record_sent_bytes(now, byte_count);
-        self.queues[index.to_index()].connection = Some((connection, transit));
+        connection.transit.record_sent_bytes(now, byte_count);
+        self.queues[index.to_index()].connection = Some(connection);
     }
 
     /// Returns the frame's length.

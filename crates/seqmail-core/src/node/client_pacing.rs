@@ -76,7 +76,7 @@ impl Node {
 
     fn has_response_room(&self, connection: ConnectionId) -> bool {
         let copied_bytes = self.client_queues.get(&connection).map_or(0, |it| it.copied_bytes);
-        self.links.get_connection_backlog(connection) + copied_bytes < MAX_OWED_BYTES
+        self.links.sender.get_connection_backlog(connection) + copied_bytes < MAX_OWED_BYTES
     }
 }
 

@@ -132,7 +132,7 @@ impl Node {
         let controllers = self.tables.table.iter().flat_map(|table| &table.controllers);
         let node_id = self.config.node_id;
         for controller in controllers.copied().chain([node_id]).collect::<BTreeSet<_>>() {
-            self.links.send(controller, PeerMessage::Administer(request.clone()));
+            self.links.sender.send(controller, PeerMessage::Administer(request.clone()));
         }
     }
 
@@ -196,6 +196,6 @@ impl Node {
     }
 
     pub(super) fn respond(&mut self, connection: ConnectionId, response: &Response) {
-        self.links.send_to_client(connection, encode_value(response));
+        self.links.sender.send_to_client(connection, encode_value(response));
     }
 }

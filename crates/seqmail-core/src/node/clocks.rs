@@ -85,7 +85,7 @@ impl Node {
         let step_micros = offset.wrapping_sub(old_offset) as i64;
         if step_micros.abs() > TOLERANCE_MICROS {
             self.clocks.peers.clear();
-            self.links.send_to_partners(&PeerMessage::Clock(ClockMessage::Stepped));
+            self.links.sender.send_to_partners(&PeerMessage::Clock(ClockMessage::Stepped));
             for local in self.shards.iter().filter(|local| local.host.is_none()) {
                 let recorded = local.replica.copy.log.get_clock_offset(self.config.node_id);
                 let earlier =
@@ -106,7 +106,7 @@ impl Node {
         match message {
             ClockMessage::Request { sent_at } => {
                 let reply = ClockMessage::Reply { sent_at, wall_time: self.wall_time };
-                self.links.send(peer, PeerMessage::Clock(reply));
+                self.links.sender.send(peer, PeerMessage::Clock(reply));
             }
             ClockMessage::Stepped => self.clocks.discard_sample(peer),
             ClockMessage::Reply { sent_at, wall_time } => {
@@ -129,7 +129,7 @@ impl Node {
         }
         let (now, node_id) = (self.now, self.config.node_id);
         let (peers, links) = (&mut self.clocks.peers, &mut self.links);
-        peers.retain(|peer, _| links.is_partner(*peer));
+        peers.retain(|peer, _| links.sender.is_partner(*peer));
         for local in self.shards.iter_mut() {
             let assignment = table.get_assignment(local.id);
             let Some(assignment) = assignment.filter(|entry| entry.primary == Some(node_id)) else {
@@ -140,7 +140,7 @@ impl Node {
                 if now >= clock.next_request_at {
                     clock.next_request_at = now + RETRY_INTERVAL;
                     let request = ClockMessage::Request { sent_at: now.0 };
-                    links.send(peer, PeerMessage::Clock(request));
+                    links.sender.send(peer, PeerMessage::Clock(request));
                 }
             }
             if let Some((_, log)) = local.get_host() {

@@ -14,7 +14,7 @@ use crate::crash_ledger::{CrashLedger, Verdict};
 use crate::format::crash::{Crash, CrashMessage};
 use crate::format::peer::PeerMessage;
 use crate::id::{ActorId, Epoch, NodeId, RecordIndex, ShardId};
-use crate::link::Links;
+use crate::link::Sender;
 use crate::placement::Table;
 use crate::storage::Storage;
 use crate::time::Instant;
@@ -84,11 +84,11 @@ impl Crashes {
         peer: NodeId,
         shard: ShardId,
         table: &Table,
-        links: &mut Links,
+        sender: &mut Sender,
     ) {
         let message = self.build_message(|crash| table.shard_map.get_shard(crash.actor) == shard);
         if !message.crashes.is_empty() || !message.cleared.is_empty() {
-            links.send(peer, PeerMessage::Crashes(message));
+            sender.send(peer, PeerMessage::Crashes(message));
         }
     }
 
@@ -154,7 +154,7 @@ impl Node {
         }
         if !cleared.is_empty() {
             let reply = CrashMessage { code_id, crashes: Vec::new(), cleared };
-            self.links.send(peer, PeerMessage::Crashes(reply));
+            self.links.sender.send(peer, PeerMessage::Crashes(reply));
         }
     }
 
@@ -313,7 +313,7 @@ impl Node {
         }
         for (peer, message) in messages {
             let message = CrashMessage { code_id: code_id.clone(), ..message };
-            self.links.send(peer, PeerMessage::Crashes(message));
+            self.links.sender.send(peer, PeerMessage::Crashes(message));
         }
     }
 

@@ -120,8 +120,9 @@ impl Node {
     /// without a controller quorum, each with the length of its silence.
     pub fn iter_unreachable_partners(&self) -> impl Iterator<Item = (NodeId, Duration)> {
         let members = self.tables.table.iter().flat_map(|table| &table.members);
-        let partners = members
-            .filter(|(id, member)| self.is_joined && member.is_up && self.links.is_partner(**id));
+        let partners = members.filter(|(id, member)| {
+            self.is_joined && member.is_up && self.links.sender.is_partner(**id)
+        });
         (partners.filter_map(|(id, _)| Some((*id, self.get_peer_silence(*id)?))))
             .filter(|(_, silence)| *silence / UNREACHABLE_FACTOR >= self.config.timeouts.failure)
     }

@@ -52,10 +52,10 @@ impl Node {
             let Some((host, log)) = self.shards.get_host(shard) else {
                 let primary = table.get_assignment(shard).and_then(|it| it.get_serving_primary());
                 if let Some(peer) = primary.filter(|peer| *peer != self.config.node_id)
-                    && self.links.get_backlog(peer) < 2 * limits.part_bytes
+                    && self.links.sender.get_backlog(peer) < 2 * limits.part_bytes
                 {
                     let message = PeerMessage::Lane(LaneMessage::Wait(Box::new(message)));
-                    self.links.send_paced(peer, message);
+                    self.links.sender.send_paced(peer, message);
                 }
                 return;
             };
@@ -82,7 +82,7 @@ impl Node {
     /// Returns whether it has transmitted.
     pub(super) fn transmit_data(&mut self) -> bool {
         let Self { now, links, config, .. } = self;
-        let has_data = self.outbox.can_transmit(|peer| links.get_backlog(peer));
+        let has_data = self.outbox.can_transmit(|peer| links.sender.get_backlog(peer));
         let commit_starts = (self.shards.iter_active().filter_map(LocalShard::get_commit_start))
             .chain(
                 self.shards
@@ -91,28 +91,28 @@ impl Node {
             );
         let round_end = self.schedule.poll_transmit_deadline(*now, has_data, commit_starts);
         if self.schedule.has_unsent_step_round() {
-            links.pacer.allow_sweep(*now);
+            links.sender.pacer.allow_sweep(*now);
         }
-        let transmit_at = round_end.max(links.pacer.get_next_sweep());
+        let transmit_at = round_end.max(links.sender.pacer.get_next_sweep());
         if *now < transmit_at {
             self.deadline = self.deadline.min(transmit_at);
             return false;
         }
-        self.outbox.start_sweep(*now, |peer| links.get_backlog(peer));
+        self.outbox.start_sweep(*now, |peer| links.sender.get_backlog(peer));
         links.pace_frames(|links| {
             let mut last_peer = None;
             while let Some(mut data) = self.outbox.poll_data() {
                 let (peer, table_version) = (data.peer, data.table_version);
                 for message in data.acks.take().into_iter().chain(data.lane_openings.drain(..)) {
-                    links.send(peer, PeerMessage::Lane(message));
+                    links.sender.send(peer, PeerMessage::Lane(message));
                 }
                 let message = PeerMessage::Lane(LaneMessage::Data { table_version });
-                links.send_with_body(peer, message, |frame| data.write_body(frame));
+                links.sender.send_with_body(peer, message, |frame| data.write_body(frame));
                 let is_new_frame = last_peer.replace(peer) != Some(peer) && peer != config.node_id;
                 self.meter.work_counts[Work::SentDataFrame] += u64::from(is_new_frame);
             }
         });
-        let has_more_data = self.outbox.can_transmit(|peer| links.get_backlog(peer));
+        let has_more_data = self.outbox.can_transmit(|peer| links.sender.get_backlog(peer));
         self.schedule.handle_transmitted(has_more_data);
         if has_more_data {
             self.deadline = *now;
@@ -124,11 +124,11 @@ impl Node {
     pub(super) fn send_acks(&mut self) {
         let is_complete = !self.iter_active_hosts().any(ShardHost::has_uncommitted_acks)
             && !self.shards.iter_idle().any(|summary| summary.has_uncommitted_acks)
-            && !self.outbox.can_transmit(|peer| self.links.get_backlog(peer));
+            && !self.outbox.can_transmit(|peer| self.links.sender.get_backlog(peer));
         while let Some((peer, acks)) = self.outbox.get_pending_acks().poll_urgent_acks(self.now) {
             acks.into_iter()
-                .for_each(|it| self.links.send_with_next_frame(peer, PeerMessage::Lane(it)));
-            self.links.request_paced_frame(peer);
+                .for_each(|it| self.links.sender.send_with_next_frame(peer, PeerMessage::Lane(it)));
+            self.links.sender.request_paced_frame(peer);
         }
         if is_complete {
             self.send_waiting_acks(Duration::ZERO);
@@ -138,7 +138,7 @@ impl Node {
     /// Puts the acks that have waited for `min_age` into their links' next frames.
     pub(super) fn send_waiting_acks(&mut self, min_age: Duration) {
         self.outbox.get_pending_acks().drain_acks(self.now, min_age, |peer, acks| {
-            self.links.send_with_next_frame(peer, PeerMessage::Lane(acks))
+            self.links.sender.send_with_next_frame(peer, PeerMessage::Lane(acks))
         });
     }
 
@@ -159,7 +159,7 @@ impl Node {
         if has_transmitted || self.outbox.is_admission_changed() || full_shards != self.full_shards
         {
             for (peer, request) in self.outbox.take_ack_requests(&full_shards) {
-                links.send_paced(peer, PeerMessage::Lane(request));
+                links.sender.send_paced(peer, PeerMessage::Lane(request));
             }
             self.full_shards = full_shards;
         }

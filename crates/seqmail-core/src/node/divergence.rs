@@ -19,7 +19,7 @@ impl Node {
         {
             if self.tables.conflicts.handle_report(report, table, &mut self.storage) {
                 self.tables.is_changed = true;
-                self.links.send_to_partners(&PeerMessage::Administer(request.clone()));
+                self.links.sender.send_to_partners(&PeerMessage::Administer(request.clone()));
             }
             // Its origin may be of the other generation, and have no link to this one's leader.
             if report.node_id == peer && peer != self.config.node_id {

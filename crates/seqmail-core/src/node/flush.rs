@@ -27,10 +27,10 @@ impl Node {
         self.deadline = self.last_tick_at + TICK_INTERVAL;
         self.check_partners();
         self.handle_deferred_requests();
-        self.schedule.handle_flush(self.links.pacer.get_commit_latency());
+        self.schedule.handle_flush(self.links.sender.pacer.get_commit_latency());
         self.end_round_if_finished();
         loop {
-            while let Some((message, body)) = self.links.loopback.pop_front() {
+            while let Some((message, body)) = self.links.sender.loopback.pop_front() {
                 let result = self.handle_peer_message(self.config.node_id, message, (&body).into());
                 result.expect("a node's messages to itself are well formed");
             }
@@ -55,7 +55,7 @@ impl Node {
             self.send_acks();
             self.request_acks(has_transmitted);
             self.send_report();
-            if self.links.loopback.is_empty() {
+            if self.links.sender.loopback.is_empty() {
                 break;
             }
         }
@@ -90,7 +90,7 @@ impl Node {
         }
         self.storage.append_sync_marker_if_idle();
         if let Some(table) = self.tables.table.as_ref().filter(|_| self.is_joined) {
-            self.evidence.handle_tick(now, table, &mut self.storage, &mut self.links);
+            self.evidence.handle_tick(now, table, &mut self.storage, &mut self.links.sender);
         }
         self.links.handle_tick(now, self.tables.table.as_ref());
         if !self.is_joined {
@@ -103,7 +103,7 @@ impl Node {
         let slow_nodes = self.speed.get_slow_nodes();
         self.controller.handle_tick(now, &self.tables, slow_nodes, &self.config, &mut self.links);
         self.schedule.handle_tick(now);
-        self.links.max_deferred_bytes =
+        self.links.sender.max_deferred_bytes =
             if self.schedule.is_running_rounds(now) { self.config.limits.part_bytes } else { 0 };
         self.is_report_due = true;
         let mut pass_cost = 0;
@@ -173,7 +173,7 @@ impl Node {
         let Some((host, log)) = local.get_host() else { return };
         host.park_client_mailboxes(self.now, &self.config, log);
         if is_committing && !is_busy && self.admission.is_some() {
-            let latency = self.links.pacer.get_commit_latency();
+            let latency = self.links.sender.pacer.get_commit_latency();
             let deadline = host.park_blocking_votes(self.now, latency, &self.config, log);
             self.deadline = self.deadline.min(deadline);
         }
@@ -220,8 +220,11 @@ impl Node {
         });
         host.set_window_budget(self.window_budget);
         self.meter.work_counts += mem::take(&mut host.work_counts);
-        let (outbox, links) = (&mut self.outbox, &mut self.links);
-        host.publish_committed_output(now, commit_index, log, &table.shard_map, outbox, links);
+        let (outbox, sender) = (&mut self.outbox, &mut self.links.sender);
+        host.publish_committed_output(now, commit_index, log, &table.shard_map, outbox, sender);
+        while let Some(peer) = host.poll_rejected_peer() {
+            self.links.close_link(peer);
+        }
     }
 
     fn send_report(&mut self) {

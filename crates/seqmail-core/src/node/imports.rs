@@ -120,7 +120,7 @@ impl Node {
                     Some(_) => Response::Imported { request_id },
                     None => Response::NotPrimary { request_id },
                 };
-                self.links.send_to_client(connection, encode_value(&response));
+                self.links.sender.send_to_client(connection, encode_value(&response));
                 import.uncommitted.pop_front();
             }
             commit_index.is_some()

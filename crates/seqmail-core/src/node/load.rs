@@ -52,7 +52,9 @@ impl Node {
         // that it has just been given a shard.
         let table_version = table.version;
         let targets = (links.iter_links())
-            .filter(|(peer, link)| links.is_partner(*peer) && link.idle_percent.1 >= table_version)
+            .filter(|(peer, link)| {
+                links.sender.is_partner(*peer) && link.idle_percent.1 >= table_version
+            })
             .filter(|(peer, _)| table.can_start_load_move(*peer))
             .map(|(peer, link)| (peer, link.idle_percent.0));
         let may_move = |shard: ShardId| {

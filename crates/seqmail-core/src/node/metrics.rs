@@ -71,7 +71,7 @@ impl Node {
             || self.shards.iter_idle().any(|summary| summary.uncommitted_since.is_some())
         {
             Activity::Commit
-        } else if self.outbox.can_transmit(|peer| self.links.get_backlog(peer)) {
+        } else if self.outbox.can_transmit(|peer| self.links.sender.get_backlog(peer)) {
             Activity::Sending
         } else {
             Activity::Waiting

@@ -192,7 +192,7 @@ impl Node {
         let (now, node_id) = (self.now, self.config.node_id);
         match (&message, &self.tables.table) {
             (ReplicationMessage::ProbeReply { .. }, Some(table)) => {
-                self.crashes.send_shard_entries(peer, shard, table, &mut self.links)
+                self.crashes.send_shard_entries(peer, shard, table, &mut self.links.sender)
             }
             (&ReplicationMessage::Probe { nonce }, _) => {
                 let probe = self.probes.entry(shard).or_insert((epoch, peer, nonce));
@@ -220,7 +220,7 @@ impl Node {
                 evidence.handle_witness_request(self.now, peer, floors, storage)
             }
             EvidenceMessage::FloorsStored(floors) => self.handle_floors_stored(peer, floors),
-            EvidenceMessage::Synced(mark) => evidence.handle_mark(peer, mark, links),
+            EvidenceMessage::Synced(mark) => evidence.handle_mark(peer, mark, &mut links.sender),
             EvidenceMessage::Observed(mark) => evidence.handle_observed_mark(peer, mark),
         }
     }
@@ -234,7 +234,7 @@ impl Node {
             let Some(assignment) = table.get_assignment(shard) else { return false };
             match self.shards.get_mut(shard) {
                 Some(_) if assignment.epoch == epoch => {
-                    self.crashes.send_shard_entries(peer, shard, table, &mut self.links);
+                    self.crashes.send_shard_entries(peer, shard, table, &mut self.links.sender);
                     due_probes.push((shard, peer, nonce));
                     false
                 }

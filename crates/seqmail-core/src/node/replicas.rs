@@ -27,7 +27,7 @@ impl Node {
         self.update_replica(shard, |replica| replica.advance(now, floor));
         while let Some(transmit) = self.shards[shard].replica.poll_fragment(
             now,
-            |peer| self.links.get_backlog(peer),
+            |peer| self.links.sender.get_backlog(peer),
             &mut self.repair_limit,
         ) {
             self.send_transmit(shard, transmit);
@@ -58,7 +58,7 @@ impl Node {
                 Effect::Committed(position) => self.record_commit(shard, position),
                 Effect::CommitLatency(times) => {
                     self.meter.record_commit(self.now, &times);
-                    self.links.pacer.record_commit(times.total);
+                    self.links.sender.pacer.record_commit(times.total);
                 }
             }
         }
@@ -121,11 +121,11 @@ impl Node {
         let write_body =
             |writer: &mut FrameWriter| body.iter().for_each(|part| writer.write_shared(part));
         if is_background {
-            self.links.send_in_background(peer, message, write_body);
+            self.links.sender.send_in_background(peer, message, write_body);
         } else if body.is_empty() {
-            self.links.send(peer, message);
+            self.links.sender.send(peer, message);
         } else {
-            self.links.send_with_body(peer, message, write_body);
+            self.links.sender.send_with_body(peer, message, write_body);
         }
     }
 }

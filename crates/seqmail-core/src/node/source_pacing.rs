@@ -59,7 +59,7 @@ impl Node {
             for (&peer, member) in &table.members {
                 // This node asks itself too, so that it remembers a source that is blocked only at times.
                 if member.is_up {
-                    self.links.send(peer, PeerMessage::Pacing(PacingMessage::Query));
+                    self.links.sender.send(peer, PeerMessage::Pacing(PacingMessage::Query));
                 }
             }
         }
@@ -70,7 +70,7 @@ impl Node {
             PacingMessage::Query => {
                 self.refresh_pacing_properties();
                 let properties = self.source_pacing.local_properties.iter().copied().collect();
-                self.links.send(peer, PeerMessage::Pacing(PacingMessage::Reply(properties)));
+                self.links.sender.send(peer, PeerMessage::Pacing(PacingMessage::Reply(properties)));
             }
             PacingMessage::Reply(properties) => {
                 let reports = properties.into_iter().map(|property| (property, self.now));

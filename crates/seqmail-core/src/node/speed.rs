@@ -43,7 +43,7 @@ impl Node {
             }
         }
         let is_connected = |peer| links.get_link(peer).is_some_and(|it| it.get_hello().is_some());
-        let is_partner = |peer| links.is_partner(peer);
+        let is_partner = |peer| links.sender.is_partner(peer);
         self.speed.send_probe(*now, self.config.node_id, table, is_partner, is_connected);
         self.send_speed_messages();
     }
@@ -55,7 +55,7 @@ impl Node {
 
     fn send_speed_messages(&mut self) {
         while let Some((peer, message)) = self.speed.poll_message() {
-            self.links.send(peer, PeerMessage::Speed(message));
+            self.links.sender.send(peer, PeerMessage::Speed(message));
         }
     }
 }

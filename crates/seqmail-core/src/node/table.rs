@@ -92,7 +92,7 @@ impl Node {
             let primary_epoch = local.replica.get_primary_epoch();
             if let Some(host) = local.host.take_if(|host| Some(host.primary_epoch) != primary_epoch)
             {
-                host.stop(&mut self.links);
+                host.stop(&mut self.links.sender);
                 self.outbox.remove_source(shard);
             }
             if let Some(entry) = self.tables.table.as_ref().and_then(|it| it.get_assignment(shard))

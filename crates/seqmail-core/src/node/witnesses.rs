@@ -10,7 +10,7 @@ impl Node {
     pub(super) fn flush_witnesses(&mut self) {
         let Self { now, evidence, witness_requests, storage, links, .. } = self;
         let may_wait = self.schedule.is_running_rounds(*now);
-        let write_at = evidence.answer_witness_requests(*now, may_wait, storage, links);
+        let write_at = evidence.answer_witness_requests(*now, may_wait, storage, &mut links.sender);
         self.deadline = self.deadline.min(write_at);
         let table = self.tables.table.as_ref().filter(|_| self.is_joined);
         let Some(table) = table.filter(|_| !witness_requests.is_idle()) else { return };
@@ -18,7 +18,7 @@ impl Node {
             .filter_map(|local| Some((local.id, local.replica.get_unreplicated_since()?)));
         let release_at = witness_requests.release_positions(*now, unreplicated);
         for (witness, floors) in witness_requests.poll_requests(*now, table) {
-            links.send(witness, PeerMessage::Evidence(EvidenceMessage::StoreFloors(floors)));
+            links.sender.send(witness, PeerMessage::Evidence(EvidenceMessage::StoreFloors(floors)));
         }
         self.deadline = self.deadline.min(release_at).min(witness_requests.get_deadline(*now));
     }

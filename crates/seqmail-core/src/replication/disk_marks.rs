@@ -9,7 +9,7 @@ use std::mem;
 
 use crate::format::peer::{DiskMark, EvidenceMessage, PeerMessage};
 use crate::id::{Incarnation, NodeId};
-use crate::link::Links;
+use crate::link::Sender;
 use crate::placement::Table;
 use crate::storage::Storage;
 
@@ -31,14 +31,13 @@ impl DiskMarks {
         Self { recovered_mark, partner_marks, ..Self::default() }
     }
 
-    pub fn handle_mark(&mut self, peer: NodeId, mark: DiskMark, links: &mut Links) {
-        let Some(hello) = links.get_link(peer).and_then(|link| link.get_hello()) else { return };
+    pub fn handle_mark(&mut self, peer: NodeId, mark: DiskMark, sender: &mut Sender) {
+        let Some(current) = sender.find_incarnation(peer) else { return };
         // A new run can announce its mark before a tick has returned that of the previous run.
-        if let Some((previous, incarnation)) =
-            self.partner_marks.insert(peer, (mark, hello.incarnation))
-            && incarnation != hello.incarnation
+        if let Some((previous, incarnation)) = self.partner_marks.insert(peer, (mark, current))
+            && incarnation != current
         {
-            links.send(peer, PeerMessage::Evidence(EvidenceMessage::Observed(previous)));
+            sender.send(peer, PeerMessage::Evidence(EvidenceMessage::Observed(previous)));
         }
     }
 
@@ -54,11 +53,10 @@ impl DiskMarks {
         self.informed_partners.remove(&peer);
     }
 
-    pub fn handle_tick(&mut self, table: &Table, storage: &Storage, links: &mut Links) {
+    pub fn handle_tick(&mut self, table: &Table, storage: &Storage, sender: &mut Sender) {
         self.partner_marks.retain(|&peer, &mut (mark, incarnation)| {
-            let hello = links.get_link(peer).and_then(|link| link.get_hello());
-            if hello.is_some_and(|hello| hello.incarnation != incarnation) {
-                links.send(peer, PeerMessage::Evidence(EvidenceMessage::Observed(mark)));
+            if sender.find_incarnation(peer).is_some_and(|current| current != incarnation) {
+                sender.send(peer, PeerMessage::Evidence(EvidenceMessage::Observed(mark)));
                 return false;
             }
             table.members.contains_key(&peer)
@@ -71,12 +69,12 @@ impl DiskMarks {
         if mem::replace(&mut self.announced_mark, mark) != mark {
             self.informed_partners.clear();
         }
-        let connected = links.iter_links().filter(|(_, link)| link.get_hello().is_some());
-        let partners = connected.map(|(peer, _)| peer).filter(|peer| links.is_partner(*peer));
+        let partners =
+            sender.iter_partners().filter(|peer| sender.find_incarnation(*peer).is_some());
         let informed_partners = mem::replace(&mut self.informed_partners, partners.collect());
         for &peer in self.informed_partners.difference(&informed_partners) {
             let message = PeerMessage::Evidence(EvidenceMessage::Synced(mark));
-            links.send_with_next_frame(peer, message);
+            sender.send_with_next_frame(peer, message);
         }
     }
 }

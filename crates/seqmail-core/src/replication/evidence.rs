@@ -15,7 +15,7 @@ use crate::format::peer::{
 use crate::format::{DecodeError, encode_value};
 use crate::id::{NodeId, Position, ShardId};
 use crate::journal::Lsn;
-use crate::link::Links;
+use crate::link::Sender;
 use crate::placement::Table;
 use crate::storage::{Priority, Recovered, Storage};
 use crate::time::Instant;
@@ -106,11 +106,11 @@ impl Evidence {
         now: Instant,
         may_wait: bool,
         storage: &mut Storage,
-        links: &mut Links,
+        sender: &mut Sender,
     ) -> Instant {
         while let Some((primary, floors)) = self.answers.poll_answer(storage.get_durable_end()) {
             let message = EvidenceMessage::FloorsStored(floors);
-            links.send(primary, PeerMessage::Evidence(message));
+            sender.send(primary, PeerMessage::Evidence(message));
         }
         let write_at = self.answers.poll_write_time(now, may_wait);
         if write_at > now {
@@ -120,8 +120,8 @@ impl Evidence {
         Instant::NEVER
     }
 
-    pub fn handle_mark(&mut self, peer: NodeId, mark: DiskMark, links: &mut Links) {
-        self.disk_marks.handle_mark(peer, mark, links);
+    pub fn handle_mark(&mut self, peer: NodeId, mark: DiskMark, sender: &mut Sender) {
+        self.disk_marks.handle_mark(peer, mark, sender);
     }
 
     pub fn handle_observed_mark(&mut self, peer: NodeId, mark: DiskMark) {
@@ -146,9 +146,9 @@ impl Evidence {
         now: Instant,
         table: &Table,
         storage: &mut Storage,
-        links: &mut Links,
+        sender: &mut Sender,
     ) {
-        self.disk_marks.handle_tick(table, storage, links);
+        self.disk_marks.handle_tick(table, storage, sender);
         if now >= self.next_store_at && self.floors.has_unstored_change() {
             self.next_store_at = now + STORE_INTERVAL;
             self.append_to_journal(false, true, storage);

@@ -24,7 +24,7 @@ use crate::format::DecodeError;
 use crate::format::peer::{Hold, LaneMessage, PeerMessage};
 use crate::id::{ActorId, CLIENT_GROUP, NodeId, Slot};
 use crate::image::ShardLog;
-use crate::link::Links;
+use crate::link::Sender;
 use crate::time::Instant;
 
 /// An actor that does not work off its backlog is paused beyond this fraction of the inbox, long
@@ -68,11 +68,14 @@ impl FlowControl {
         self.messages.iter().map(|(peer, _)| *peer)
     }
 
-    pub fn send_messages(&mut self, links: &mut Links) {
+    pub fn send_messages(&mut self, sender: &mut Sender) {
         for (peer, message) in self.messages.drain(..) {
-            links.send(peer, PeerMessage::Lane(message));
+            sender.send(peer, PeerMessage::Lane(message));
         }
-        self.rejected.drain(..).for_each(|peer| links.close_link(peer));
+    }
+
+    pub fn poll_rejected_peer(&mut self) -> Option<NodeId> {
+        self.rejected.pop()
     }
 
     pub fn is_held(&self, slot: Slot) -> bool {

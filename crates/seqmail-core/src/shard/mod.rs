@@ -82,9 +82,9 @@ use self::unused_votes::VoterlessActors;
 use crate::format::client::Response;
 use crate::format::encode_value;
 use crate::format::peer::PeerMessage;
-use crate::id::{ActorId, Epoch, RecordIndex, ShardId, Slot};
+use crate::id::{ActorId, Epoch, NodeId, RecordIndex, ShardId, Slot};
 use crate::image::{ActorImage, ShardLog};
-use crate::link::Links;
+use crate::link::Sender;
 use crate::metrics::WorkCounts;
 use crate::migration::migrate_step_actors;
 use crate::outbox::Outbox;
@@ -234,7 +234,7 @@ impl ShardHost {
         log: &ShardLog,
         shard_map: &ShardMap,
         outbox: &mut Outbox,
-        links: &mut Links,
+        sender: &mut Sender,
     ) {
         let sealed_index = log.image.position.get_record_index();
         let committed_index = if planted_bug!(OutputBeforeCommit) {
@@ -270,7 +270,7 @@ impl ShardHost {
         while let Some((peer, ack, is_urgent)) =
             self.inbox.poll_ack(now, self.shard, |peer, time| {
                 let taken_at = acks.get_taken_at(peer);
-                taken_at >= time && links.has_sent_since(peer, taken_at)
+                taken_at >= time && sender.has_sent_since(peer, taken_at)
             })
         {
             acks.add_ack(now, peer, ack);
@@ -282,15 +282,20 @@ impl ShardHost {
         for peer in self.flow.iter_recipients() {
             acks.take_acks(now, peer)
                 .into_iter()
-                .for_each(|it| links.send(peer, PeerMessage::Lane(it)));
+                .for_each(|it| sender.send(peer, PeerMessage::Lane(it)));
         }
-        self.flow.send_messages(links);
+        self.flow.send_messages(sender);
         while let Some(next) = self.responses.front()
             && next.index <= last_index
         {
-            links.send_to_client(next.connection, encode_value(&next.response));
+            sender.send_to_client(next.connection, encode_value(&next.response));
             self.responses.pop_front();
         }
+    }
+
+    /// Returns a peer that has sent a malformed section, and whose link must close.
+    pub fn poll_rejected_peer(&mut self) -> Option<NodeId> {
+        self.flow.poll_rejected_peer()
     }
 
     /// Whether a commit that is under way will acknowledge a section.
@@ -309,18 +314,18 @@ impl ShardHost {
     }
 
     /// Tells waiting clients to look for the new primary. What did not commit left no trace.
-    pub fn stop(self, links: &mut Links) {
+    pub fn stop(self, sender: &mut Sender) {
         for QueuedResponse { connection, response, .. } in self.responses {
             let redirect = match response {
                 Response::Read { request_id, .. } => Response::NotPrimary { request_id },
                 Response::SessionHeld { attempt, .. } => Response::SessionMoved { attempt },
                 _ => continue,
             };
-            links.send_to_client(connection, encode_value(&redirect));
+            sender.send_to_client(connection, encode_value(&redirect));
         }
         for session in self.sessions.into_values() {
             let response = Response::SessionMoved { attempt: session.attempt };
-            links.send_to_client(session.connection, encode_value(&response));
+            sender.send_to_client(session.connection, encode_value(&response));
         }
     }
 
