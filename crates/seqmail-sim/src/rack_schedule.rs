@@ -99,9 +99,16 @@ fn draw_domain(world: &World, rng: &mut Rng) -> Vec<usize> {
     machines.dedup();
     let config = world.get_config();
     if config.racks.is_empty() {
+        // Destroyed machines keep their names, and so are part of a fifth, until they exceed one.
+        let machine_count = config.node_counts.len();
+        if machine_count - machines.len() <= machine_count.div_ceil(5) {
+            machines = (0..machine_count).collect();
+        }
         let size = machines.len().div_ceil(5);
         let windows: Vec<_> = machines.windows(size).filter(|it| it.contains(&target)).collect();
-        return windows[rng.usize(..windows.len())].to_vec();
+        let mut window = windows[rng.usize(..windows.len())].to_vec();
+        window.retain(|machine| nodes.iter().any(|node| world.get_machine(*node) == *machine));
+        return window;
     }
     machines.retain(|machine| config.get_rack(*machine) == config.get_rack(target));
     machines
