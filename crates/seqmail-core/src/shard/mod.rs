@@ -125,6 +125,8 @@ pub(crate) struct ShardHost {
     unparked_clients: BTreeSet<Slot>,
     flow: FlowControl,
     vote_parking_at: Option<Instant>,
+    /// When a lane's sender last had to stop.
+    sender_blocked_at: Option<Instant>,
     room_waiters: RoomWaiters,
     reclamation: Reclamation,
     application: Arc<Application>,
@@ -205,6 +207,7 @@ impl ShardHost {
             unparked_clients: BTreeSet::new(),
             flow: FlowControl::default(),
             vote_parking_at: None,
+            sender_blocked_at: None,
             room_waiters: RoomWaiters::default(),
             reclamation: Reclamation::new(now, table_version),
             application,

@@ -13,6 +13,7 @@ use super::inbox::Origin;
 use super::mailbox::Envelope;
 use super::scheduler::TurnState;
 use crate::id::Slot;
+use crate::image::ShardLog;
 use crate::time::Instant;
 
 impl ShardHost {
@@ -28,6 +29,24 @@ impl ShardHost {
         let unparked = sections.filter(|section| matches!(section.origin, Origin::Lane(lane) if self.inbox.is_awaiting_ack(lane)));
         let max_age = unparked.map(|section| now - section.received_at).max();
         (max_age.unwrap_or_default() / 2).clamp(short, max_delay)
+    }
+
+    /// Whether the actor's votes wait only for steps that keep running, and hold up no sender. With a
+    /// vote delay they are always several steps old, so parking them by age would never end.
+    pub(super) fn is_awaiting_delayed_steps(
+        &self,
+        now: Instant,
+        slot: Slot,
+        park_delay: Duration,
+        log: &ShardLog,
+    ) -> bool {
+        let runtime = &self.runtimes[slot];
+        runtime.step.as_deref().is_some_and(|step| {
+            let message_count = runtime.inputs.get_counts().message_count;
+            step.has_only_delayed_votes(message_count, log.image.get_actor(slot))
+                && self.get_wait_time(now, step) < park_delay
+                && self.sender_blocked_at.is_none_or(|blocked_at| now - blocked_at >= park_delay)
+        })
     }
 
     /// Moves the unparked messages of each pair that has one of `min_age` before the other unparked

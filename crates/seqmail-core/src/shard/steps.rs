@@ -107,8 +107,7 @@ impl StepState {
                 true => actor.inbound.get_pending_count(pair_index as usize),
                 false => 0,
             };
-            let max_plane_count = PLANES_PER_DELAY * usize::from(self.max_vote_delay);
-            inputs.open_planes(actor.inbound.get_length(), max_plane_count, count_votes);
+            inputs.open_planes(actor.inbound.get_length(), self.get_max_plane_count(), count_votes);
         }
     }
 
@@ -116,6 +115,17 @@ impl StepState {
     /// the delay, so that a cycle of actors with a declared delay never waits for a probe.
     pub fn get_pair_allowance(&self) -> u32 {
         PAIR_ALLOWANCE + u32::from(self.max_vote_delay) - 1
+    }
+
+    /// Whether the declared vote delay explains why the actor has `message_count` messages.
+    pub fn has_only_delayed_votes(&self, message_count: usize, actor: &ActorImage) -> bool {
+        self.max_vote_delay > 1
+            && self.ordinary_count == 0
+            && message_count <= self.get_max_plane_count() * actor.voters.len()
+    }
+
+    fn get_max_plane_count(&self) -> usize {
+        PLANES_PER_DELAY * usize::from(self.max_vote_delay)
     }
 
     pub fn get_ordinary_count(&self) -> usize {

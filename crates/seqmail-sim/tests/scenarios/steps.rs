@@ -5,6 +5,7 @@ use std::time::Duration;
 use seqmail_core::format::message::DELIVERY_OVERHEAD_BYTES;
 use seqmail_core::format::peer::LaneMessage;
 use seqmail_core::id::ActorId;
+use seqmail_core::metrics::Work;
 use seqmail_core::placement::RunLimits;
 use seqmail_core::status::ShardStatus;
 use seqmail_sim::{Fault, Reaction, StepGraph, Vertex, World, assert_scenario};
@@ -105,6 +106,33 @@ fn early_votes_of_one_voter_do_not_get_the_others_parked() {
             assert!(get_status(world, actor).parked_bytes <= parked_bytes);
         }
         world.restart_machine(world.get_primary(actor))?;
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn delayed_votes_wait_in_their_planes_and_are_parked_only_when_the_steps_stop() {
+    let build_config = |seed| {
+        let mut config = build_five_machines(seed);
+        // Each vote waits for twice `park_delay`.
+        let graph = build_graph(&[&[1, 2], &[0, 2], &[0, 1]], 60);
+        config.workload.step_graph =
+            StepGraph { vote_delay: Some(8), step_period: millis(500), ..graph };
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let [actor, voter] = [0, 1].map(|index| get_vertex(world, index));
+        world.start_steps();
+        for _ in 0..40 {
+            world.run_for(millis(250))?;
+            assert_eq!(get_status(world, actor).parked_bytes, 0);
+        }
+        let plane_step_count = world.get_totals().work_counts[Work::PlaneStep];
+        assert!(plane_step_count >= 3 * 17, "{plane_step_count} steps");
+        world.inject(Fault::FailingActor(voter))?;
+        world
+            .run_until("the votes are parked", |world| get_status(world, actor).parked_bytes > 0)?;
         world.check_convergence()
     });
 }

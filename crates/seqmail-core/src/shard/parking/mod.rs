@@ -63,6 +63,7 @@ impl ShardHost {
             self.park_overdue_mailboxes(now, delay, config, log);
         }
         if self.vote_parking_at.is_none() && self.inbox.take_blocked_flag() {
+            self.sender_blocked_at = Some(now);
             let is_useful = delay < SHORT_PARK_DELAY && self.cohorts.has_members();
             self.vote_parking_at = is_useful.then_some(now + delay);
         }
@@ -94,7 +95,9 @@ impl ShardHost {
         for (slot, runtime) in Slot::enumerate(&self.runtimes) {
             // An actor that only waits for its turn is part of an ordinary backlog.
             let parked_count = runtime.inputs.get_counts().parked_count;
-            if !runtime.is_slow() && parked_count == 0 {
+            if (!runtime.is_slow() && parked_count == 0)
+                || self.is_awaiting_delayed_steps(now, slot, long_delay, log)
+            {
                 continue;
             }
             let Some(first_unparked) =
