@@ -22,6 +22,11 @@ impl<'a> FrameBytes<'a> {
         Self { bytes: subset, ..self }
     }
 
+    /// Whether `to_bytes` copies nothing.
+    pub fn has_own_buffer(self) -> bool {
+        self.owner.is_some()
+    }
+
     /// Returns bytes that outlast the call. They are a copy unless the frame has its own buffer.
     pub fn to_bytes(self) -> Bytes {
         match self.owner {

@@ -15,7 +15,7 @@ use crate::frame::FrameBytes;
 use crate::id::{Epoch, NodeId, ShardId};
 use crate::placement::get_generation;
 use crate::replication::Transmit;
-use crate::shard::SectionOrigin;
+use crate::shard::{DataBody, SectionOrigin};
 
 impl Node {
     pub(super) fn handle_peer_frame(
@@ -267,19 +267,18 @@ impl Node {
     ) -> Result<(), DecodeError> {
         let now = self.now;
         self.schedule.handle_data(now, peer);
-        let (origin, mut retained) =
-            (SectionOrigin { peer, table_version, received_at: now }, None);
+        let origin = SectionOrigin { peer, table_version, received_at: now };
+        let mut body = DataBody::new(data);
         visit_sections(&data, |section| {
             let SectionHeader { shard, delivery_count, .. } = section.header;
             self.received_count += u64::from(delivery_count);
-            let mut retain = || retained.get_or_insert_with(|| data.to_bytes()).clone();
             if self.shards.is_lent(shard) {
-                let body = retain();
+                let bytes = body.retain();
                 self.shards.update_host(shard, move |host, log| {
-                    host.receive_section(origin, section, &body, || body.clone(), log)
+                    host.receive_section(origin, section, &mut DataBody::new((&bytes).into()), log)
                 });
             } else if let Some((host, log)) = self.shards.get_host(shard) {
-                host.receive_section(origin, section, &data, retain, log);
+                host.receive_section(origin, section, &mut body, log);
             }
         })
     }

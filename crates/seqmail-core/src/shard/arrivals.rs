@@ -9,7 +9,7 @@ use super::delivery::MAX_PASS_COST;
 use super::inbox::{LaneSection, Origin, Section};
 use super::mailbox::SectionKey;
 use super::routes::{DeliverySink, SectionError};
-use super::staging::Delivery;
+use super::staging::{DataBody, Delivery};
 use crate::format::DecodeError;
 use crate::format::codec::Reader;
 use crate::format::data::DataSection;
@@ -89,13 +89,12 @@ impl DeliverySink for SectionSink<'_> {
 }
 
 impl ShardHost {
-    /// Takes a section, unless its lane has closed. `retain` returns `body`.
+    /// Takes a section, unless its lane has closed.
     pub fn receive_section(
         &mut self,
         SectionOrigin { peer, table_version, received_at }: SectionOrigin,
         data: DataSection,
-        body: &[u8],
-        retain: impl FnOnce() -> Bytes,
+        body: &mut DataBody<'_>,
         log: &mut ShardLog,
     ) {
         let Some(lane) = self.inbox.extend_lane(peer, &data) else { return };
@@ -103,10 +102,12 @@ impl ShardHost {
         let section = Section { bytes, reference_count: 1, origin, received_at };
         let key = self.inbox.sections.insert(section) as SectionKey;
         let section = ArrivedSection { key, lane, table_version, data };
-        if self.arrivals.sections.is_empty() && !self.has_new_recipient(&section.data, body) {
-            self.stage_section(&section, body, retain, log);
+        if self.arrivals.sections.is_empty()
+            && !self.has_new_recipient(&section.data, body.as_slice())
+        {
+            self.stage_section(&section, body, log);
         } else {
-            self.arrivals.sections.push((section, retain()));
+            self.arrivals.sections.push((section, body.retain()));
         }
     }
 
@@ -153,7 +154,7 @@ impl ShardHost {
             && staging_cost < MAX_PASS_COST
         {
             let actor_count = self.runtimes.len();
-            self.stage_section(section, body, || body.clone(), log);
+            self.stage_section(section, &mut DataBody::new(body.into()), log);
             staging_cost += section.data.header.delivery_count as usize
                 + NEW_ACTOR_COST * (self.runtimes.len() - actor_count);
             index += 1;
@@ -176,17 +177,16 @@ impl ShardHost {
     fn stage_section(
         &mut self,
         section: &ArrivedSection,
-        body: &[u8],
-        retain: impl FnOnce() -> Bytes,
+        body: &mut DataBody<'_>,
         log: &mut ShardLog,
     ) {
         let lane = section.lane;
         let mut deliveries = mem::take(&mut self.arrivals.deliveries);
-        let decoded = self.decode_section(section, body, &mut deliveries, log);
+        let decoded = self.decode_section(section, body.as_slice(), &mut deliveries, log);
         if decoded.is_err() {
             deliveries.clear();
         }
-        let scattered = self.scatter_messages(section.key, lane, &deliveries, body, retain);
+        let scattered = self.scatter_messages(section.key, lane, &deliveries, body);
         deliveries.clear();
         self.arrivals.deliveries = deliveries;
         match decoded.and(scattered.map_err(SectionError::Malformed)) {

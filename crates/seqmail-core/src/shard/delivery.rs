@@ -24,11 +24,14 @@ const MAX_LOADED_COUNT: usize = 512;
 /// With fewer, only the counters of the deliveries' pairs are loaded, and not all of a recipient's.
 const MIN_DELIVERIES_PER_RECIPIENT: usize = 6;
 
+/// A step actor has got something else than an expected vote.
+const UNEXPECTED_FLAG: u32 = 1 << 31;
+
 /// The recipients of the deliveries that are being accepted. It is empty between passes.
 #[derive(Default)]
 pub(super) struct Recipients {
     slots: Vec<Slot>,
-    /// By slot.
+    /// By slot, with `UNEXPECTED_FLAG`.
     delivery_counts: Vec<u32>,
 }
 
@@ -112,11 +115,7 @@ impl ShardHost {
             }
             match runtime.step.as_deref() {
                 None => runtime.inputs.prefetch_tail(count),
-                Some(step) => {
-                    runtime.inputs.prefetch_planes();
-                    prefetch(step);
-                    prefetch(actor);
-                }
+                Some(_) => runtime.inputs.prefetch_planes(),
             }
         }
         if !has_many_deliveries {
@@ -126,19 +125,34 @@ impl ShardHost {
         }
         for (runtime, actor, count) in actors.filter(|(runtime, ..)| runtime.step.is_some()) {
             runtime.inputs.prefetch_tail(count);
-            actor.prefetch_voters();
+            if !runtime.inputs.has_open_planes() {
+                runtime.step.as_deref().into_iter().for_each(prefetch);
+                prefetch(actor);
+            }
         }
         delivery_count
     }
 
     fn wake_recipients(&mut self, log: &ShardLog) {
         let mut slots = mem::take(&mut self.recipients.slots);
-        for slot in slots.drain(..) {
-            self.recipients.delivery_counts[slot] = 0;
-            if self.runtimes[slot].schedule.id.group != CLIENT_GROUP {
-                self.wake_runnable_actor(slot, log);
+        slots.retain(|&slot| {
+            let runtime = &self.runtimes[slot];
+            let is_expected =
+                mem::take(&mut self.recipients.delivery_counts[slot]) & UNEXPECTED_FLAG == 0;
+            if runtime.schedule.id.group == CLIENT_GROUP
+                || (is_expected && runtime.inputs.is_front_plane_incomplete())
+            {
+                return false;
+            } else if let Some(step) = runtime.step.as_deref() {
+                prefetch(step);
+                prefetch(log.image.get_actor(slot));
             }
+            true
+        });
+        for slot in slots.iter().filter(|slot| self.runtimes[**slot].step.is_some()) {
+            log.image.get_actor(*slot).prefetch_voters();
         }
+        slots.drain(..).for_each(|slot| self.wake_runnable_actor(slot, log));
         self.recipients.slots = slots;
     }
 
@@ -185,15 +199,29 @@ impl ShardHost {
         pending_count: u32,
         log: &ShardLog,
     ) {
-        let &StagedDelivery { slot, sender_tag: tag, vote_step, .. } = delivery;
-        let runtime = &mut self.runtimes[slot];
-        let Some(step) = &mut runtime.step else {
+        let runtime = &mut self.runtimes[delivery.slot];
+        if runtime.step.is_none() {
+            runtime.inputs.push_message(envelope);
             if runtime.schedule.id.group == CLIENT_GROUP {
-                self.unparked_clients.insert(slot);
+                self.unparked_clients.insert(delivery.slot);
             }
-            return runtime.inputs.push_message(envelope);
-        };
-        let sender = delivery.get_sender();
+        } else if !runtime.inputs.try_push_expected_vote(delivery, envelope, pending_count) {
+            self.push_step_input(delivery, envelope, pending_count, log);
+        }
+    }
+
+    #[inline(never)]
+    fn push_step_input(
+        &mut self,
+        delivery: &StagedDelivery,
+        envelope: Envelope,
+        pending_count: u32,
+        log: &ShardLog,
+    ) {
+        let &StagedDelivery { slot, sender_tag: tag, vote_step, .. } = delivery;
+        self.recipients.delivery_counts[slot] |= UNEXPECTED_FLAG;
+        let (runtime, sender) = (&mut self.runtimes[slot], delivery.get_sender());
+        let step = runtime.step.as_deref_mut().expect("the recipient is a step actor");
         if !step.is_voter_group(sender.group) {
             step.ordinary_count += 1;
             return runtime.inputs.push_message(envelope);

@@ -83,6 +83,11 @@ impl Location {
 
 impl Cursor {
     #[inline(always)]
+    fn is_step_actor(self) -> bool {
+        self.0 & STEP_ACTOR_FLAG != 0
+    }
+
+    #[inline(always)]
     fn get_line(self) -> u32 {
         self.0 & LINE_MASK
     }
@@ -103,6 +108,11 @@ impl InputTable {
     /// Adds the actor of the next slot, without a row.
     pub fn add_actor(&mut self, is_step_actor: bool) {
         self.cursors.push(Cursor(if is_step_actor { STEP_ACTOR_FLAG } else { 0 }));
+    }
+
+    #[inline(always)]
+    pub fn is_step_actor(&self, slot: Slot) -> bool {
+        self.cursors[slot].is_step_actor()
     }
 
     #[inline]
@@ -161,7 +171,7 @@ impl InputTable {
 impl RowWriter<'_> {
     #[inline(always)]
     pub fn is_step_actor(&self, slot: Slot) -> bool {
-        self.cursors[slot].0 & STEP_ACTOR_FLAG != 0
+        self.cursors[slot].is_step_actor()
     }
 
     /// Appends the message that is the first `length` bytes of `source`. Returns `None` if the

@@ -6,7 +6,8 @@
 
 use super::inbox::Inbox;
 use super::mailbox::{Envelope, Mailbox};
-use super::steps::VotePlanes;
+use super::staging::StagedDelivery;
+use super::steps::{ExpectedVotes, VotePlanes};
 use crate::prefetch::prefetch;
 use crate::time::Instant;
 
@@ -67,6 +68,32 @@ impl ActorInputs {
     #[inline(always)]
     pub fn push_message(&mut self, envelope: Envelope) {
         self.mailbox.push_envelope(envelope);
+    }
+
+    /// Adds the last of a pair's `pending_count` messages, if it is an expected vote with a position.
+    #[inline(always)]
+    pub fn try_push_expected_vote(
+        &mut self,
+        delivery: &StagedDelivery,
+        vote: Envelope,
+        pending_count: u32,
+    ) -> bool {
+        self.planes.as_deref_mut().is_some_and(|planes| {
+            planes.is_expected(delivery.get_sender().group, delivery.vote_step, pending_count)
+                && planes.try_insert(vote, pending_count)
+        })
+    }
+
+    #[inline(always)]
+    pub fn is_front_plane_incomplete(&self) -> bool {
+        self.planes.as_deref().is_some_and(VotePlanes::is_front_incomplete)
+    }
+
+    #[inline]
+    pub fn set_expected_votes(&mut self, get_expected: impl FnOnce() -> Option<ExpectedVotes>) {
+        if let Some(planes) = &mut self.planes {
+            planes.set_expected_votes(get_expected());
+        }
     }
 
     /// Adds the last of a pair's `pending_count` votes.

@@ -56,6 +56,7 @@ pub(crate) use self::pacing::SendCredit;
 #[cfg(feature = "fuzzing")]
 pub(crate) use self::routes::{DeliverySink, InstalledRoutes};
 pub(crate) use self::source_pacing::PacingProperties;
+pub(crate) use self::staging::DataBody;
 pub(crate) use self::window::WindowBudget;
 use crate::replication::CommitIndex;
 

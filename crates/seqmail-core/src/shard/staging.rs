@@ -1,7 +1,7 @@
 //! The first pass over received deliveries, while their frame is in the cache.
 //!
-//! It copies each message to its recipient's row, and keeps what `delivery.rs` needs to check the
-//! pair without reading the message again. It loads no actor: a frame has few messages for each.
+//! It copies each message of a borrowed frame to its recipient's row, and keeps what `delivery.rs` needs to
+//! check the pair without reading the message again. It loads no actor: a frame has few messages for each.
 
 use bytes::Bytes;
 
@@ -13,14 +13,24 @@ use crate::format::DecodeError;
 use crate::format::codec::Reader;
 use crate::format::message::Message;
 use crate::format::tag::{DeliveryKind, DeliveryTag};
+use crate::frame::FrameBytes;
 use crate::id::{ActorId, SequenceNumber, Slot};
 use crate::metrics::Work;
-use crate::turn::{Vote, VoteStep};
+use crate::prefetch::{prefetch_line, prefetch_range};
+use crate::turn::{MAX_VOTE_DELAY, Vote, VoteStep};
 
 /// A message for this many of the shard's actors is stored once, and not in each one's row.
 const MIN_SHARING_COUNT: usize = 4;
+/// How many deliveries ahead their entries and their messages' headers are loaded.
+const PREFETCH_DISTANCE: usize = 12;
 /// Buffers for more deliveries than this are freed after a pass.
 const MAX_IDLE_CAPACITY: usize = 1 << 16;
+
+/// The body of a received data message.
+pub(crate) struct DataBody<'a> {
+    bytes: FrameBytes<'a>,
+    retained: Option<Bytes>,
+}
 
 /// One delivery of a received section.
 #[derive(Clone, Copy)]
@@ -63,11 +73,44 @@ pub(super) struct StagedSection {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct PackedVoteStep(u64);
 
+impl<'a> DataBody<'a> {
+    pub fn new(bytes: FrameBytes<'a>) -> Self {
+        Self { bytes, retained: bytes.has_own_buffer().then(|| bytes.to_bytes()) }
+    }
+
+    pub fn as_slice(&self) -> &'a [u8] {
+        self.bytes.as_slice()
+    }
+
+    /// Returns bytes that outlast the frame. All sections share one copy.
+    pub fn retain(&mut self) -> Bytes {
+        self.retained.get_or_insert_with(|| self.bytes.to_bytes()).clone()
+    }
+}
+
 impl Delivery {
     /// The encoded message is at `offset` of the body.
     #[inline(always)]
     pub fn new(slot: Slot, offset: u32, sequence: SequenceNumber, kind: DeliveryKind) -> Self {
         Self { slot, offset, fields: sequence.0 << 2 | kind as u64 }
+    }
+
+    #[inline(always)]
+    fn to_staged(
+        self,
+        message: Message<'_>,
+        location: Location,
+        is_for_step_actor: bool,
+    ) -> StagedDelivery {
+        let (sequence, kind) =
+            (SequenceNumber(self.fields >> 2), DeliveryKind::from_bits(self.fields));
+        let vote_step = if is_for_step_actor {
+            PackedVoteStep::read(message.payload)
+        } else {
+            PackedVoteStep::NONE
+        };
+        let sender_tag = DeliveryTag::new(message.actor, sequence, kind);
+        StagedDelivery { slot: self.slot, location, sender_tag, vote_step }
     }
 }
 
@@ -82,17 +125,30 @@ impl PackedVoteStep {
     const NONE: Self = Self(0);
     const COUNTED: Self = Self(1 << 11);
 
+    /// Beyond it a step is not packed, which leaves room for `add_steps`.
+    const MAX_STEP: u64 = 1 << 52;
+
     #[inline(always)]
-    fn new(payload: &[u8]) -> Self {
-        match Vote::decode(payload).map(|vote| vote.step) {
-            Ok(VoteStep::Exact(step @ ..0x20_0000_0000_0000)) => Self(step << 11 | 1),
-            Ok(VoteStep::Delayed {
-                step: step @ ..0x20_0000_0000_0000,
-                delay: delay @ 2..2048,
-            }) => Self(step << 11 | u64::from(delay)),
-            Ok(VoteStep::Counted) => Self::COUNTED,
-            _ => Self::NONE,
+    pub fn new(step: VoteStep) -> Option<Self> {
+        match step {
+            VoteStep::Exact(step @ ..=Self::MAX_STEP) => Some(Self(step << 11 | 1)),
+            VoteStep::Delayed { step: step @ ..=Self::MAX_STEP, delay } => (2..=MAX_VOTE_DELAY)
+                .contains(&delay.into())
+                .then(|| Self(step << 11 | u64::from(delay))),
+            VoteStep::Counted => Some(Self::COUNTED),
+            _ => None,
         }
+    }
+
+    #[inline(always)]
+    fn read(payload: &[u8]) -> Self {
+        Vote::decode(payload).ok().and_then(|vote| Self::new(vote.step)).unwrap_or(Self::NONE)
+    }
+
+    /// `self` must have a step number.
+    #[inline(always)]
+    pub fn add_steps(self, count: u32) -> Self {
+        Self(self.0 + (u64::from(count) << 11))
     }
 
     /// Returns `None` if the message must be read.
@@ -156,76 +212,98 @@ impl ShardHost {
     }
 
     /// Stages a section's `deliveries` up to the first malformed one, and takes over the caller's
-    /// reference to section `key`. `retain` returns all of `body`, if copies would cost more.
+    /// reference to section `key`.
     pub(super) fn scatter_messages(
         &mut self,
         key: SectionKey,
         lane: LaneSection,
         deliveries: &[Delivery],
-        body: &[u8],
-        retain: impl FnOnce() -> Bytes,
+        body: &mut DataBody<'_>,
     ) -> Result<(), DecodeError> {
         let first_index = self.staging.deliveries.len();
-        let result = self.fill_rows(deliveries, body);
+        self.staging.deliveries.reserve(deliveries.len());
+        let length = deliveries.len().min(PREFETCH_DISTANCE) * size_of::<StagedDelivery>();
+        prefetch_range(self.staging.deliveries.as_ptr_range().end.cast(), length);
+        // Rows replace the copy that keeps a body. Once that is paid, a second one gains nothing.
+        let (bytes, is_retained) = (body.as_slice(), body.retained.is_some());
+        let result = match is_retained {
+            true => self.stage_in_place(deliveries, bytes),
+            false => self.fill_rows(deliveries, bytes),
+        };
         let staging = &mut self.staging;
         let delivery_count = (staging.deliveries.len() - first_index) as u32;
         staging.sections.push(StagedSection { key, delivery_count, lane });
         let section = &mut self.inbox.sections[key as usize];
         section.reference_count += delivery_count;
-        if !staging.unstored.is_empty() {
+        if is_retained {
+            section.bytes = body.retain();
+        } else if !staging.unstored.is_empty() {
             let lengths = staging.unstored.iter().map(|(_, length)| *length as usize);
             let byte_count: usize = lengths.clone().sum();
             // Other shards may have recipients of a long message too.
             let is_long = |length| length > MAX_ROW_MESSAGE_BYTES;
-            section.bytes = match 2 * byte_count > body.len() || { lengths }.any(is_long) {
-                true => retain(),
-                false => staging.copy_unstored_messages(byte_count, body),
+            section.bytes = match 2 * byte_count > bytes.len() || { lengths }.any(is_long) {
+                true => body.retain(),
+                false => staging.copy_unstored_messages(byte_count, bytes),
             };
             staging.unstored.clear();
         }
         result
     }
 
+    fn stage_in_place(&mut self, deliveries: &[Delivery], body: &[u8]) -> Result<(), DecodeError> {
+        let Staging { deliveries: staged, has_ordinary_message, .. } = &mut self.staging;
+        for (index, delivery) in deliveries.iter().enumerate() {
+            prefetch_ahead(deliveries, index, body, staged);
+            let message = Message::read(&mut Reader::with_offset(body, delivery.offset as usize))?;
+            let is_for_step_actor = self.input_table.is_step_actor(delivery.slot);
+            *has_ordinary_message |= !is_for_step_actor;
+            staged.push(delivery.to_staged(
+                message,
+                Location::from_offset(delivery.offset),
+                is_for_step_actor,
+            ));
+        }
+        Ok(())
+    }
+
     fn fill_rows(&mut self, deliveries: &[Delivery], body: &[u8]) -> Result<(), DecodeError> {
         let Staging { deliveries: staged, unstored, has_ordinary_message, .. } = &mut self.staging;
         let mut rows = self.input_table.start_writing(deliveries.len());
-        staged.reserve(deliveries.len());
-        for run in deliveries.chunk_by(|left, right| left.offset == right.offset) {
-            let offset = run[0].offset;
+        let (mut row_count, mut unstored_offset) = (0, None);
+        for (index, delivery @ &Delivery { slot, offset, .. }) in deliveries.iter().enumerate() {
+            prefetch_ahead(deliveries, index, body, staged);
             let mut reader = Reader::with_offset(body, offset as usize);
             let message = Message::read(&mut reader)?;
-            let (source, length) =
-                (&body[offset as usize..], reader.get_offset() - offset as usize);
-            let section_location = Location::from_offset(offset);
-            for &Delivery { slot, fields, .. } in run {
-                let row_location = match run.len() {
-                    ..MIN_SHARING_COUNT => rows.append_message(slot, source, length),
-                    _ => None,
-                };
-                if row_location.is_some() {
-                    self.work_counts[Work::RowDelivery] += 1;
-                } else if unstored.is_empty()
-                    || staged.last().is_some_and(|last| last.location != section_location)
-                {
-                    unstored.push((staged.len() as u32, length as u32));
+            let length = reader.get_offset() - offset as usize;
+            let mut row_location = None;
+            if unstored_offset != Some(offset) {
+                let last_sharer = deliveries.get(index + MIN_SHARING_COUNT - 1);
+                if last_sharer.is_none_or(|other| other.offset != offset) {
+                    row_location = rows.append_message(slot, &body[offset as usize..], length);
                 }
-                let vote_step = if rows.is_step_actor(slot) {
-                    PackedVoteStep::new(message.payload)
-                } else {
-                    *has_ordinary_message = true;
-                    PackedVoteStep::NONE
-                };
-                let (sequence, kind) =
-                    (SequenceNumber(fields >> 2), DeliveryKind::from_bits(fields));
-                staged.push(StagedDelivery {
-                    slot,
-                    location: row_location.unwrap_or(section_location),
-                    sender_tag: DeliveryTag::new(message.actor, sequence, kind),
-                    vote_step,
-                });
+                unstored_offset = row_location.is_none().then_some(offset);
+                match row_location {
+                    Some(_) => row_count += 1,
+                    None => unstored.push((staged.len() as u32, length as u32)),
+                }
             }
+            let is_for_step_actor = rows.is_step_actor(slot);
+            *has_ordinary_message |= !is_for_step_actor;
+            let location = row_location.unwrap_or(Location::from_offset(offset));
+            staged.push(delivery.to_staged(message, location, is_for_step_actor));
         }
+        self.work_counts[Work::RowDelivery] += row_count;
         Ok(())
+    }
+}
+
+/// A large frame is not in the cache, and nor is the end of `staged`.
+#[inline(always)]
+fn prefetch_ahead(deliveries: &[Delivery], index: usize, body: &[u8], staged: &[StagedDelivery]) {
+    if let Some(delivery) = deliveries.get(index + PREFETCH_DISTANCE) {
+        prefetch_line(body.as_ptr().wrapping_add(delivery.offset as usize));
+        prefetch_line(staged.as_ptr_range().end.wrapping_add(PREFETCH_DISTANCE).cast());
     }
 }
 
@@ -239,9 +317,9 @@ mod tests {
         let pack_and_unpack = |step| {
             let mut payload = Vec::new();
             Vote { step, value: None }.write_header(&mut payload);
-            PackedVoteStep::new(&payload).unpack()
+            PackedVoteStep::read(&payload).unpack()
         };
-        let largest = (1 << 53) - 1;
+        let largest = PackedVoteStep::MAX_STEP;
         for step in [(0, 1), (1, 1), (largest, 1), (0, 2), (largest, 1024)] {
             let step = VoteStep::new(step.0, step.1);
             assert_eq!(pack_and_unpack(step), Some(step));

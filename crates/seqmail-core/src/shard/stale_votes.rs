@@ -192,9 +192,7 @@ impl ShardHost {
         let is_due =
             is_rewired || (is_step && (state.scan.has_irregular_vote || has_other_votes()));
         state.scan.is_due |= is_due;
-        if is_step && !state.scan.is_due {
-            state.open_planes(&mut runtime.inputs, actor);
-        }
+        state.update_planes(is_step, &mut runtime.inputs, actor);
         match actor.get_step_period() {
             period @ 1.. if is_step => self.defer_next_step(slot, period),
             period if period != old_period => state.deferred_until = None,

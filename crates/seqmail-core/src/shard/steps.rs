@@ -10,10 +10,11 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-pub(super) use self::planes::VotePlanes;
+pub(super) use self::planes::{ExpectedVotes, VotePlanes};
 use self::vote_search::VoteSearch;
 use super::inputs::ActorInputs;
 use super::mailbox::Mailbox;
+use super::staging::PackedVoteStep;
 use super::stale_votes::VoteScan;
 use super::step_lag::{BacklogTrend, RateLag};
 use crate::config::PAIR_ALLOWANCE;
@@ -99,16 +100,27 @@ impl StepState {
         self.max_vote_delay = self.max_vote_delay.max(vote.get_delay());
     }
 
-    /// Call after a step is recorded, unless a scan is due.
+    /// Call after each recorded turn.
     #[inline]
-    pub fn open_planes(&self, inputs: &mut ActorInputs, actor: &ActorImage) {
-        if actor.voters.len() >= MIN_PLANE_VOTER_COUNT {
+    pub fn update_planes(&self, is_step: bool, inputs: &mut ActorInputs, actor: &ActorImage) {
+        if is_step && !self.scan.is_due && actor.voters.len() >= MIN_PLANE_VOTER_COUNT {
             let count_votes = |pair_index| match self.is_vote(pair_index, actor) {
                 true => actor.inbound.get_pending_count(pair_index as usize),
                 false => 0,
             };
             inputs.open_planes(actor.inbound.get_length(), self.get_max_plane_count(), count_votes);
         }
+        inputs.set_expected_votes(|| {
+            let step = VoteStep::new(actor.get_next_step()?.0, self.max_vote_delay.into());
+            let middle_voter = *actor.voters.get(actor.voters.len() / 2)?;
+            let voter_group = Some(actor.inbound.get_peer(middle_voter as usize).group)
+                .filter(|group| self.is_voter_group(*group))?;
+            Some(ExpectedVotes {
+                step: PackedVoteStep::new(step)?,
+                voter_group,
+                voter_count: actor.voters.len() as u32,
+            })
+        });
     }
 
     /// Returns the votes that each voter may have pending without being paused or held. It exceeds

@@ -5,6 +5,8 @@
 
 use bytemuck::{Pod, Zeroable};
 
+use crate::prefetch::prefetch;
+
 pub(super) const LINE_BYTES: usize = 64;
 pub(super) const SEGMENT_LINES: usize = 512;
 
@@ -41,6 +43,7 @@ impl Arena {
 
     #[inline]
     pub fn start_writing(&mut self) -> ArenaWriter<'_> {
+        prefetch(&self.segments[..]);
         ArenaWriter(self)
     }
 }

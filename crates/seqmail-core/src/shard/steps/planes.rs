@@ -5,9 +5,11 @@
 
 use smallvec::SmallVec;
 
+use crate::id::GroupId;
 use crate::prefetch::prefetch;
 use crate::shard::input_table::Location;
 use crate::shard::mailbox::{Envelope, Mailbox, SectionKey};
+use crate::shard::staging::PackedVoteStep;
 
 /// Bounds the planes after the first two, of which a voter that is far ahead fills only one position.
 const MAX_POSITION_COUNT: usize = 4096;
@@ -27,6 +29,16 @@ pub(in crate::shard) struct VotePlanes {
     is_open: bool,
     /// The mailbox has one vote of each voter, which precedes those in the planes.
     is_step_running: bool,
+    expected: Option<ExpectedVotes>,
+}
+
+/// What the votes of an actor's next step look like. One that matches needs no other check, so its
+/// arrival does not load the rest of the actor.
+#[derive(Clone, Copy)]
+pub(in crate::shard) struct ExpectedVotes {
+    pub step: PackedVoteStep,
+    pub voter_group: GroupId,
+    pub voter_count: u32,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -88,6 +100,27 @@ impl VotePlanes {
             *count += 1;
             count_votes(envelope.pair_index) == 0 || !self.try_insert(*envelope, *count)
         });
+    }
+
+    /// Call whenever the actor's next step or voters have changed.
+    #[inline]
+    pub fn set_expected_votes(&mut self, expected: Option<ExpectedVotes>) {
+        self.expected = expected;
+    }
+
+    /// Whether the last of a pair's `pending_count` messages is the vote that its rank implies.
+    #[inline(always)]
+    pub fn is_expected(&self, group: GroupId, step: PackedVoteStep, pending_count: u32) -> bool {
+        self.expected.is_some_and(|it| {
+            it.voter_group == group && it.step.add_steps(pending_count - 1) == step
+        })
+    }
+
+    /// Whether the next step certainly lacks a vote.
+    #[inline(always)]
+    pub fn is_front_incomplete(&self) -> bool {
+        let get_front_count = || self.headers[self.front_index as usize].vote_count;
+        self.is_open && self.expected.is_some_and(|it| get_front_count() < it.voter_count)
     }
 
     /// `vote` is the last of its pair's `pending_count`. Returns false if it has no position.
