@@ -63,6 +63,7 @@ describe today's system.
 | [cost-per-vote](design/cost-per-vote.md) | Four rounds of CPU optimization, with each change's gain | partly superseded by [compiled-routes](design/compiled-routes.md) and [direct-journal-writes](design/direct-journal-writes.md) |
 | [compiled-routes](design/compiled-routes.md) | Routes that are compiled once for a repeated list of recipients | current |
 | [wake-ups](design/wake-ups.md) | Fewer wake-ups, frames and journal writes in a tick | partly superseded by [direct-journal-writes](design/direct-journal-writes.md) and [memory-reserve](design/memory-reserve.md) |
+| [input-table](design/input-table.md) | Received messages in their recipients' rows, and votes in planes | current |
 | [commit-schedule](design/commit-schedule.md) | One commit schedule for timers and cohorts of step actors | current |
 | [flow-control](design/flow-control.md) | Parking, pauses and holds for slow actors | current |
 | [backlog-cost](design/backlog-cost.md) | Why a backlog multiplied journal writes, and the timer throttle | current |
