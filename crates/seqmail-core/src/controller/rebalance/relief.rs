@@ -140,9 +140,13 @@ impl Reliefs {
         period: Duration,
     ) -> Option<Candidate> {
         let (current, history) = (table.members[&node_id].relief, self.histories.get(&node_id));
-        // A single stall stays in a node's measurements for about this long.
-        let slowness = slowness.filter(|it| history.is_some() || it.duration >= period / 5 * 2);
-        let measured = slowness.map(|slowness| Relief {
+        // A first verdict counts once it has cost a fifth of a period, which a single stall does not.
+        let is_confirmed = |slowness: &Slowness| {
+            let lost_time =
+                slowness.duration.saturating_mul(predict_slowdown_percent(*slowness) - 100);
+            history.is_some() || lost_time / 100 >= period / 5
+        };
+        let measured = slowness.filter(is_confirmed).map(|slowness| Relief {
             resource: slowness.resource,
             slowdown_percent: predict_slowdown_percent(slowness),
             primary_limit: 0,
