@@ -47,7 +47,7 @@ const REPORT_INTERVAL_PER_NODE: Duration = Duration::from_millis(1);
 /// The least time between two plans, for each member. A plan reads the whole table, and every node
 /// acts on its result, so a large cluster gets fewer and larger changes.
 const PLAN_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(25);
-/// The same interval is this much longer while many nodes report and none suspects another.
+/// The same interval is this much longer while many nodes report, none suspects another and no move has paused a shard.
 const BULK_PLAN_INTERVAL_FACTOR: u32 = 10;
 /// The least time from a change to the next plan, so that the reports that it causes share one.
 const CHANGE_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(200);
@@ -402,7 +402,8 @@ impl Controller {
         let reports: Vec<_> = self.reports.values().map(|(report, _)| report).collect();
         (self.settled_moves, self.deferred_until) = (None, None);
         let is_bulk = reports.len() > MAX_DIRECT_RECIPIENTS
-            && reports.iter().all(|report| report.suspects.is_empty());
+            && reports.iter().all(|report| report.suspects.is_empty())
+            && !self.rebalancer.has_paused_shard(now, table);
         let factor = if is_bulk { BULK_PLAN_INTERVAL_FACTOR } else { 1 };
         self.next_plan_at = now + PLAN_INTERVAL_PER_MEMBER * table.members.len() as u32 * factor;
         // A node that reports through one member needs this long to find that it is absent.

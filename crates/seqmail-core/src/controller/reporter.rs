@@ -27,6 +27,8 @@ pub(crate) struct Reporter {
     seed_interval: Duration,
     /// The most nodes that can have a report under the current table, times their share.
     paced_interval: Duration,
+    /// So many shards are recovering that even the reports of their takeovers are paced.
+    is_bulk_recovery: bool,
     last_check_at: Instant,
     was_evicted: bool,
     /// What this node knows of beyond the table's forks.
@@ -56,6 +58,8 @@ impl Reporter {
             self.seed_interval = Duration::ZERO;
         }
         self.paced_interval = REPORT_INTERVAL_PER_NODE * reporter_count as u32;
+        let inactive_count = table.assignments.iter().filter(|entry| !entry.is_active()).count();
+        self.is_bulk_recovery = inactive_count > table.assignments.len() / 2;
     }
 
     pub fn set_lost_records(&mut self, lost_records: Vec<LostRecords>) {
@@ -158,7 +162,13 @@ impl Reporter {
             let phase = config.incarnation.0 >> 32;
             let get_period =
                 |time: Instant| (time.0 + phase) / self.paced_interval.as_micros() as u64;
-            (is_changed || !report.is_empty()) && get_period(now) != get_period(last_check_at)
+            let is_new_takeover = |entry: &(_, _, ShardReport)| {
+                matches!(entry.2, ShardReport::Complete { .. })
+                    && self.last_report.as_ref().is_none_or(|last| !last.shards.contains(entry))
+            };
+            (!self.is_bulk_recovery && report.shards.iter().any(is_new_takeover))
+                || (is_changed || !report.is_empty())
+                    && get_period(now) != get_period(last_check_at)
         } else {
             is_changed || (!report.is_empty() && now >= self.next_report_at)
         };

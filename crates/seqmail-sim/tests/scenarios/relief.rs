@@ -152,3 +152,25 @@ fn rolling_restart_keeps_the_primaries_balanced() {
         Ok(())
     });
 }
+
+/// Above 100 unfinished shards, other reports are paced.
+#[test]
+fn many_machines_of_a_large_cluster_move_with_a_short_pause() {
+    let mut config = WorldConfig::new(1, 120);
+    config.limits.journal_target_bytes = 64 << 20;
+    let report = run_scenario(config, |world| {
+        world.create_cluster()?;
+        world.wait_until_redundant()?;
+        let is_controller = |node| world.get_table().controllers.contains(&world.get_node_id(node));
+        let nodes: Vec<_> = (1..120).step_by(15).filter(|node| !is_controller(*node)).collect();
+        world.inject_all(nodes.iter().copied().map(Fault::Drain))?;
+        let is_drained = |world: &World| {
+            let mut pairs = world.get_table().assignments.iter().flat_map(|entry| entry.complete);
+            pairs.all(|node_id| nodes.iter().all(|node| world.get_node_id(*node) != node_id))
+        };
+        let pause = measure_longest_pause(world, is_drained)?;
+        assert!(pause <= millis(50), "{pause:?}");
+        Ok(())
+    });
+    assert!(report.result.is_ok(), "{report}");
+}

@@ -26,10 +26,14 @@ impl Batch {
         Self { shards, started_at: now, ..Self::default() }
     }
 
-    /// Whether the next moves wait for this batch.
-    pub fn is_running(&self, now: Instant, table: &Table) -> bool {
-        now - self.started_at < FILL_WAIT
-            && self.iter_health(table).any(|health| health != ShardHealth::Redundant)
+    /// Whether the batch has a shard that matches, unless nothing waits for it any longer.
+    pub fn has_health(
+        &self,
+        now: Instant,
+        table: &Table,
+        is_match: fn(ShardHealth) -> bool,
+    ) -> bool {
+        now - self.started_at < FILL_WAIT && self.iter_health(table).any(is_match)
     }
 
     /// Returns until when `delta`, which turns `table` into `next`, waits for more reports. Only

@@ -82,13 +82,17 @@ impl Rebalancer {
         };
         let is_quiet = now - self.last_change_at >= MOVE_INTERVAL_PER_MEMBER * member_count as u32;
         let max_delayed_count = (member_count / BUDGET_DIVISOR).max(1);
+        let is_batch_running = self.batch.has_health(now, table, |it| it != ShardHealth::Redundant);
         MoveDecision {
-            may_move: !relief_changes.is_empty()
-                || (is_quiet && !self.batch.is_running(now, table)),
+            may_move: !relief_changes.is_empty() || (is_quiet && !is_batch_running),
             relief_changes,
             is_membership_stable: !self.arrivals.is_membership_changing(now, delay),
             delayed_nodes: self.arrivals.list_delayed_nodes(now, delay, max_delayed_count),
         }
+    }
+
+    pub fn has_paused_shard(&self, now: Instant, table: &Table) -> bool {
+        self.batch.has_health(now, table, |health| health == ShardHealth::Recovering)
     }
 
     /// Returns until when to wait for more reports. With `None`, the caller must propose `delta`,

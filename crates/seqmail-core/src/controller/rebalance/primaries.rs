@@ -10,6 +10,10 @@ use crate::placement::{Assignment, SHARDS_PER_NODE};
 
 /// How many of a displaced shard's preferred nodes are compared.
 const CANDIDATE_COUNT: usize = 12;
+/// Each move is a pause, so the busiest nodes give up shards only if this fraction of the displaced
+/// ones, or one node's share, is enough.
+const MOVE_DIVISOR: usize = 8;
+const MIN_MOVE_LIMIT: usize = SHARDS_PER_NODE;
 /// Just after a failure, whose node may soon return, a node keeps this many shards beyond its share.
 const UNSTABLE_TOLERANCE: usize = SHARDS_PER_NODE / 4;
 
@@ -42,12 +46,18 @@ pub(super) fn choose_primaries(
     let may_receive = |id: &NodeId| ring.is_preferred(*id) && !decision.is_delayed(*id);
     let recipient_count = ring.get_homes().iter().filter(|id| may_receive(id)).count();
     let fair_count = displaced_indexes.len().div_ceil(recipient_count.max(1));
+    let max_move_count = MIN_MOVE_LIMIT.max(displaced_indexes.len() / MOVE_DIVISOR);
+    let count_excess =
+        |limit| displaced_counts.values().map(|it| it.saturating_sub(limit)).sum::<usize>();
     let tolerance = if decision.is_membership_stable { 0 } else { UNSTABLE_TOLERANCE };
+    let max_count = (fair_count + tolerance..)
+        .find(|limit| count_excess(*limit) <= max_move_count)
+        .expect("the highest count has no excess");
     for index in displaced_indexes {
         let (shard, entry) = (ShardId(index as u16), &assignments[index]);
         let get_count = |node_id: &NodeId| displaced_counts.get(node_id).copied().unwrap_or(0);
         let current_count = primaries[index].as_ref().map_or(usize::MAX, get_count);
-        if current_count <= fair_count + tolerance {
+        if current_count <= max_count {
             continue;
         }
         let replicas = [entry.backup, entry.standby].into_iter().flatten();

@@ -18,11 +18,7 @@ pub(super) fn choose_step(
     // With one eligible machine left, a draining node keeps the second copy.
     let planned_pair = [planned[0]?, planned[1]?];
     let pair = choose_pair(current, planned_pair, ring)?;
-    // A standby that is about to join the pair keeps its copy.
-    let mut incoming = planned_pair.into_iter().filter(|node_id| !pair.contains(node_id));
-    let standby = (incoming.clone().find(|node_id| current.standby == Some(*node_id)))
-        .or_else(|| incoming.next())
-        .or(planned[2]);
+    let standby = planned_pair.into_iter().find(|node_id| !pair.contains(node_id)).or(planned[2]);
     let [primary, backup] = pair.map(Some);
     let is_standby_ready = current.is_standby_ready && standby == current.standby;
     let mut next = Assignment { primary, backup, standby, is_standby_ready, ..current.clone() };
@@ -38,10 +34,11 @@ fn choose_pair(current: &Assignment, planned: [NodeId; 2], ring: &Ring) -> Optio
     let get_separation = |left, right| ring.get_domains().get_separation(left, [right]);
     let is_leaving = |node_id| !ring.is_preferred(node_id) && !planned.contains(&node_id);
     if let Some(standby) = current.standby.filter(|_| current.is_standby_ready) {
+        // The primary stays if it can, so that a backup does not carry its load meanwhile.
         let get_rank = |node_id: &NodeId| {
             let separation = get_separation(standby, *node_id);
             let is_possible = separation > Separation::SameMachine;
-            (is_possible, planned.contains(node_id), separation, ring.is_preferred(*node_id))
+            (is_possible, *node_id == planned[0], separation, ring.is_preferred(*node_id))
         };
         let [dropped, kept] = match get_rank(&backup) > get_rank(&primary) {
             true => [primary, backup],
@@ -51,7 +48,7 @@ fn choose_pair(current: &Assignment, planned: [NodeId; 2], ring: &Ring) -> Optio
         let is_shortcut = is_leaving(dropped)
             && ring.is_preferred(standby)
             && get_separation(standby, kept) >= get_separation(primary, backup);
-        if is_shortcut || planned.contains(&standby) {
+        if is_shortcut || standby == planned[0] || [kept, standby] == planned {
             return Some([kept, standby]);
         }
     }
