@@ -54,6 +54,9 @@ The receiver still kept every frame.
 Wrong guess: that the allocations were much of a peer's cost. The allocator's samples fell by half, but that is 1% of the profile. The rest is cache misses, spread over every
 function that a wake-up runs. Borrowing gains only once the receiver scatters from the buffer, and until then costs a copy within the cache.
 
+With the count of missing frames, the new schedule and the input rows, a node made 33 flushes a tick for 84 received frames. Under `strace`, which slows it, one node
+made about 105 `send`, 96 `recv` and 76 `epoll_wait` calls a tick for 96 frames. The pacer's change was not measured: it needs 200 nodes in lock-step.
+
 ## Retransmission timeout
 
 A link's burst often loses its last packet, which waited for Linux's minimum timeout of 200 ms. With 5% loss at one of 8 machines, 1,500-byte packets and CUBIC, the p99 of all
