@@ -137,6 +137,7 @@ describe today's system.
 |-|-|-|
 | [monitoring](design/monitoring.md) | The definitions and costs of the metrics, and the dashboard's access control | current |
 | [health](design/health.md) | The health verdict and the event history | current |
+| [slow-machines](design/slow-machines.md) | How a node finds that its machine is slow, the timeline of a step, and the benchmark's slow machines | current |
 
 ## Benchmarks, tests and reviews
 

@@ -48,6 +48,24 @@ other seven could be false. A refused connection is evidence, and gives `stalled
 `behind` and `degraded` have exit statuses of their own. Status 0 would have kept every script working, but a script that
 checks it would still not have noticed votes that are 21 s late.
 
+## Actors that are ahead
+
+An actor that is ahead of its recipients waits for room or for input, and that is not late. Its node cannot see those recipients.
+
+| Option | Result |
+|-|-|
+| The node's own actors of a type stand for the recipients | Removed. A remote readout gave a false stall, and an unconnected local one hid a real one. |
+| A node with such an actor asks all nodes for their types' rates and clocks | Removed. Each such node sent every node a query a second, and a type says nothing about who takes whose votes. |
+| The node exports the delay with a condition, and a summary of its groups; the reader decides | Chosen. No message between nodes, and the summary has the voters' keys as ranges, so the test is by actor. |
+
+The rule rests on one observation: a stall that matters reaches the last layer, which has no excuse. So a waiter whose votes a later layer
+takes is never late by itself, and counts only as the origin of that layer's stall. That also ended the step tutorial's false `behind`. A step
+that had waited `timeouts.stall` for room had always counted, for the sake of a recipient that never starts, but a paused sender resumes only when
+half of its backlog is gone, which takes longer than that before slow steps.
+
+The cost is in the history, which each node records alone: it now has only the unconditional delays. This supersedes the fixes in
+`../bugs/monitoring/remote-source-reported-late.md` and `unrelated-readout-hides-stall.md`, and closes `early-layer-reported-stalled.md`.
+
 ## Where the history lives
 
 | Option | Result |

@@ -61,6 +61,35 @@ class Readout:
         self.step_count += 1
 
 
+@app.actor(4, voter_groups=[5])
+class SlowReader:
+    def __init__(self, key: int) -> None:
+        self.step_count = 0
+
+    def handle(self, context: Context, sender: Address, message: None) -> None:
+        context.set_voters({Generator: [0]})
+
+    def handle_step(self, context: Context, votes: Batch) -> None:
+        time.sleep(0.4)
+        self.step_count += 1
+
+
+@app.actor(5)
+class Generator:
+    """Takes its own votes, and runs ahead of its reader until it has no room."""
+
+    def __init__(self, key: int) -> None:
+        pass
+
+    def handle(self, context: Context, sender: Address, message: None) -> None:
+        context.set_voters({Generator: [0]})
+        self.handle_step(context, None)
+
+    def handle_step(self, context: Context, votes: Batch | None) -> None:
+        context.send_vote(Generator, [0], 0)
+        context.send_vote(SlowReader, [0], bytes(1000))
+
+
 def read_report(cluster: LocalCluster, command: str) -> Any:
     return json.loads(
         cluster.wait_until(
@@ -128,7 +157,6 @@ def test_unconnected_readout_does_not_hide_a_stall() -> None:
         cluster.wait_until(send_frame_and_check_stall, allow_failures=True)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="only local recipients are known")
 def test_layer_that_is_ahead_of_a_remote_recipient_is_not_stalled() -> None:
     with LocalCluster(app) as cluster:
         start_model(client := cluster.connect(), 0.2, 60)
@@ -157,8 +185,26 @@ def test_stopped_time_is_not_lost_against_the_step_rate(tmp_path: Path) -> None:
         )
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="only local recipients are known")
 def test_layer_that_is_ahead_of_a_remote_recipient_is_never_behind() -> None:
     with LocalCluster(app) as cluster:
         start_model(client := cluster.connect(), 0.2, 60)
         assert_false_until_step(cluster, client, 6, lambda: "Sensor" in format_verdict(cluster))
+
+
+def test_layer_that_waits_for_room_at_slow_steps_is_not_behind() -> None:
+    with LocalCluster(app) as cluster:
+        client = cluster.connect()
+        client.send(Address(SlowReader, 0), None)
+        client.send(Address(Generator, 0), None)
+
+        def count_reader_steps() -> int:
+            assert "no room" not in format_verdict(cluster)
+            reader = client.read(Address(SlowReader, 0))
+            return 0 if reader is None else int(reader.step_count)
+
+        cluster.wait_until(
+            lambda: "waiting for room" in cluster.run_command("inspect", "Generator/0").stdout
+        )
+        # The generator waits for half of its 130 queued votes, and 10 s are a stall.
+        step_count = count_reader_steps() + 40
+        cluster.wait_until(lambda: count_reader_steps() >= step_count)

@@ -78,9 +78,7 @@ fn poll_of_distant_nodes_succeeds_beside_a_dead_node() {
     check_poll(&cluster, 0);
 }
 
-/// Expected failure: no round trip is known until the handshake has ended.
 #[test]
-#[should_panic(expected = "the distant node is silent")]
 fn first_status_waits_for_a_distant_node() {
     let cluster = TestCluster::start(App::new("distant-client", 1));
     let directory = tempfile::tempdir().unwrap();

@@ -12,3 +12,5 @@ A fix needs the dependencies between actors, not types. The bug is open.
 
 **Test.** The expected failures `test_layer_that_is_ahead_of_a_remote_recipient_is_not_stalled` and
 `test_layer_that_is_ahead_of_a_remote_recipient_is_never_behind`.
+
+**Fixed** later, with the voters' keys in each node's status: see "Actors that are ahead" in `../../design/health.md`. The tests now pass.

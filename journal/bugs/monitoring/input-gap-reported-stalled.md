@@ -10,3 +10,5 @@
 of a remote recipient](early-layer-reported-stalled.md).
 
 **Test.** The expected failure `test_layer_that_is_ahead_of_a_remote_recipient_is_not_stalled`.
+
+**Fixed** later, with the voters' keys in each node's status: see "Actors that are ahead" in `../../design/health.md`. The tests now pass.

@@ -1,12 +1,18 @@
-//! Compares the cells of a `lock-step` run with the same computation in a single thread.
+//! Compares the cells of a `lock-step` run with the same computation in one process, without messages.
 
 use std::collections::VecDeque;
 
+use rayon::prelude::*;
 use seqmail::REDUCTION_BLOCK_LENGTH;
 
 use super::{Totals, Violation, Violations};
 use crate::mesh::lock_step::{Cell, Computation, StepSettings, compute_voters};
 use crate::mesh::workload::Workload;
+
+/// A cell's fold is one chain of dependent operations, so a core advances this many cells together.
+const INTERLEAVED_CELL_COUNT: usize = 8;
+/// Fewer cells are not worth the wake-up of another thread.
+const MIN_CELLS_PER_TASK: usize = 512;
 
 pub struct ReferenceRun {
     workload: Workload,
@@ -35,17 +41,25 @@ impl ReferenceRun {
         }
     }
 
-    /// Does nothing if the reference has run that many steps.
+    /// Does nothing if the reference has run that many steps. The cells of a step run on all cores.
     pub fn advance_to(&mut self, step_count: u32) {
         while self.step_count < step_count {
             let votes = self.votes.pop_front().expect("vote_delay is at least 1");
-            let get_vote = |voter: &u32| votes[(voter - self.workload.first_key) as usize];
-            let sum = self.sums.pop_front();
-            for (computation, voters) in self.computations.iter_mut().zip(&self.voters) {
-                sum.into_iter().for_each(|sum| computation.output.fold_vote(sum));
-                computation.run_step(voters.iter().map(get_vote));
-            }
-            let votes = list_votes(&self.computations);
+            let (first_key, sum) = (self.workload.first_key, self.sums.pop_front());
+            let get_vote = |voter: u32| votes[(voter - first_key) as usize];
+            let mut next_votes = vec![None; votes.len()];
+            (self.computations.par_chunks_mut(INTERLEAVED_CELL_COUNT))
+                .zip(self.voters.par_chunks(INTERLEAVED_CELL_COUNT))
+                .zip(next_votes.par_chunks_mut(INTERLEAVED_CELL_COUNT))
+                .with_min_len(MIN_CELLS_PER_TASK / INTERLEAVED_CELL_COUNT)
+                .for_each(|((cells, voters), next_votes)| {
+                    run_steps(cells, voters, sum, get_vote);
+                    next_votes
+                        .iter_mut()
+                        .zip(cells)
+                        .for_each(|(vote, it)| *vote = it.output.get_vote());
+                });
+            let votes = next_votes;
             let blocks = votes.chunks(REDUCTION_BLOCK_LENGTH as usize);
             let block_sums = blocks.map(|block| sum_values(block.iter().copied()));
             self.sums.extend(sum.map(|_| sum_values(block_sums)));
@@ -78,6 +92,27 @@ impl ReferenceRun {
     }
 }
 
+/// Runs one step of each of `cells`. Each folds `sum`, if the model has a reduction, and then its votes in order.
+fn run_steps(
+    cells: &mut [Computation],
+    voters: &[Vec<u32>],
+    sum: Option<Option<f64>>,
+    get_vote: impl Fn(u32) -> Option<f64>,
+) {
+    if let Some(sum) = sum {
+        cells.iter_mut().for_each(|cell| cell.output.fold_vote(sum));
+    }
+    let shared_count = voters.iter().map(Vec::len).min().unwrap_or(0);
+    for index in 0..shared_count {
+        for (cell, voters) in cells.iter_mut().zip(voters) {
+            cell.output.fold_vote(get_vote(voters[index]));
+        }
+    }
+    for (cell, voters) in cells.iter_mut().zip(voters) {
+        cell.run_step(voters[shared_count..].iter().copied().map(&get_vote));
+    }
+}
+
 fn sum_values(values: impl Iterator<Item = Option<f64>>) -> Option<f64> {
     values.flatten().reduce(|sum, value| sum + value)
 }
@@ -89,6 +124,27 @@ fn list_votes(computations: &[Computation]) -> Vec<Option<f64>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn parallel_steps_equal_those_of_one_cell_after_another() {
+        let actor_count = 4 * MIN_CELLS_PER_TASK as u32 + 3;
+        let workload = Workload { actor_count, fan_out: 25, state_bytes: 64, ..Default::default() };
+        let mut reference = ReferenceRun::new(workload, StepSettings::default());
+        let mut expected = reference.computations.clone();
+        for _ in 0..5 {
+            let votes = list_votes(&expected);
+            for (cell, voters) in expected.iter_mut().zip(&reference.voters) {
+                cell.run_step(voters.iter().map(|voter| votes[*voter as usize]));
+            }
+        }
+        reference.advance_to(5);
+        assert!(
+            expected
+                .iter()
+                .zip(&reference.computations)
+                .all(|(it, other)| it.is_bit_identical(other))
+        );
+    }
 
     #[test]
     fn one_swap_drop_or_lost_model_change_is_caught() {

@@ -29,6 +29,8 @@ fn impossible_arguments_are_rejected() {
         ("--fault crash@1", "the kind \"crash\""),
         ("--fault kill@-1", "not a number of seconds"),
         ("--fault kill@1:first", "the machine \"first\""),
+        ("--fault kill@1+2", "kill takes no +DURATION"),
+        ("--fault slow-disk@0.5", "must leave 1s before it"),
         ("--fault restart-all@1:0", "takes no machine"),
         ("--fault kill@20", "--fault kill@20 is not before the end of --duration 20"),
         ("--fault kill@1:8", "the machines are 0..=7"),

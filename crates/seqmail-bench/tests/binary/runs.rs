@@ -1,5 +1,7 @@
 //! Each profile and each fault on a small local cluster.
 
+use std::process::Command;
+
 use serde_json::Value;
 
 use crate::harness::Launcher;
@@ -207,4 +209,19 @@ fn extend_until_measured(
 fn run_bench(arguments: &str) -> Value {
     let launcher = Launcher::start(&format!("bench --json --nodes 3 --actors 100 {arguments}"));
     launcher.finish().parse_verified_report()
+}
+
+/// How fast a run recovers depends on the host, so this checks only that each fault works.
+#[test]
+fn each_slowdown_is_verified_and_reported() {
+    let needs_root = |kind: &&str| ["slow-link", "packet-loss"].contains(kind);
+    let has_namespaces =
+        Command::new("unshare").args(["--net", "true"]).status().is_ok_and(|it| it.success());
+    let kinds = ["slow-cpu", "periodic-stops", "slow-disk", "slow-link", "packet-loss"];
+    for kind in kinds.into_iter().filter(|kind| has_namespaces || !needs_root(kind)) {
+        let report = run_bench(&format!("--profile lock-step --duration 3 --fault {kind}@1+1.5:2"));
+        assert_eq!(report["faults"][0]["kind"], kind);
+        assert_eq!(report["slowdowns"][0]["machine"], 2, "{report}");
+        assert!(report["slowdowns"][0]["rate_before"].is_number(), "{report}");
+    }
 }

@@ -4,11 +4,11 @@
 use prometheus::TextEncoder;
 use prometheus::proto::{self, Bucket, LabelPair, Metric, MetricFamily, MetricType};
 use seqmail::NodeReport;
-use seqmail::metrics::{Counters, DelayCause, Histogram, RefusalCause};
+use seqmail::metrics::{Counters, DelayCause, Histogram, Phase, RefusalCause};
 
 use super::snapshot::Snapshot;
 use crate::format::format_variant;
-use crate::status::{Health, NodeLoad, NodeRow, ShardState};
+use crate::status::{Health, NodeLoad, NodeRow, ShardState, SpeedRow};
 
 /// A name, a help text and how to read the value. A name that ends in `_total` is a counter.
 type Definition<T> = (&'static str, &'static str, fn(&T) -> Option<f64>);
@@ -34,6 +34,13 @@ const LOAD_METRICS: [Definition<NodeLoad>; 9] = [
     ("journal_bytes", "Journal bytes that a recovery would read.", |load| Some(load.journal_bytes as f64)),
     ("disk_free_bytes", "Free space of the data directory's file system.", |load| Some(load.disk_free_bytes? as f64)),
     ("disk_size_bytes", "Size of the data directory's file system.", |load| Some(load.disk_total_bytes? as f64)),
+];
+
+#[rustfmt::skip]
+const SPEED_METRICS: [Definition<SpeedRow>; 3] = [
+    ("cpu_wait_ratio", "The share of the last 2 s in which the node could not have run.", |speed| Some(speed.cpu_wait_share)),
+    ("write_latency_seconds", "The recent time of a journal write, apart from its transfer.", |speed| Some(speed.write_latency_seconds)),
+    ("round_trip_seconds", "The recent round trip to the node's partners.", |speed| Some(speed.round_trip_seconds)),
 ];
 
 #[rustfmt::skip]
@@ -64,12 +71,34 @@ pub(super) fn format_metrics(snapshot: &Snapshot) -> String {
     families.extend(build_node_families(&COUNTER_METRICS, counters.iter().copied()));
     families.push(build_family("refusals_total", "Refused sends, by cause.", refusals));
     families.extend(build_node_families(&LOAD_METRICS, loads));
+    families.extend(build_speed_families(snapshot));
     let processes = nodes.iter().map(|node| (&*node.address, node));
     families.extend(build_node_families(&PROCESS_METRICS, processes));
     let identities = rows.iter().map(|row| (build_identity_labels(row), 1.0));
     families.push(build_family("node_info", "The node's machine and state.", identities));
     families.retain(|family| !family.get_metric().is_empty());
     TextEncoder::new().encode_to_string(&families).expect("each family has a name and a series")
+}
+
+fn build_speed_families(Snapshot { cluster, report, .. }: &Snapshot) -> Vec<MetricFamily> {
+    let factors = report.slow_machines.iter().map(|entry| {
+        let labels = [("machine", &*entry.machine), ("cause", entry.cause.get_name())];
+        (build_labels(&labels), entry.factor)
+    });
+    let statuses = cluster.nodes.iter().filter_map(|node| Some((node, node.status.as_ref()?)));
+    let phases = statuses.flat_map(|(node, status)| {
+        Phase::ALL.map(|phase| {
+            let labels = build_labels(&[("node", &node.address), ("phase", phase.get_name())]);
+            (labels, status.metrics.phase_totals.durations[phase as usize].as_secs_f64())
+        })
+    });
+    let speeds = report.nodes.iter().filter_map(|row| Some((&*row.address, row.speed.as_ref()?)));
+    let mut families = vec![
+        build_family("slow_machine_factor", "How many times slower than the median.", factors),
+        build_family("phase_seconds_total", "The node's time, by phase of a step.", phases),
+    ];
+    families.extend(build_node_families(&SPEED_METRICS, speeds));
+    families
 }
 
 /// These are known even if no node answers.

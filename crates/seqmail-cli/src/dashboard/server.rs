@@ -23,7 +23,7 @@ use super::token::Token;
 use crate::format::format_seconds;
 
 /// By path, with the content type. The page refers to them relatively, so it works behind a prefix.
-const ASSETS: [(&str, &str, &str); 7] = [
+const ASSETS: [(&str, &str, &str); 8] = [
     ("/", "text/html; charset=utf-8", include_str!("assets/index.html")),
     ("/style.css", "text/css; charset=utf-8", include_str!("assets/style.css")),
     ("/main.js", JAVASCRIPT, include_str!("assets/main.js")),
@@ -31,6 +31,7 @@ const ASSETS: [(&str, &str, &str); 7] = [
     ("/nodes.js", JAVASCRIPT, include_str!("assets/nodes.js")),
     ("/verdict.js", JAVASCRIPT, include_str!("assets/verdict.js")),
     ("/view.js", JAVASCRIPT, include_str!("assets/view.js")),
+    ("/waits.js", JAVASCRIPT, include_str!("assets/waits.js")),
 ];
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 

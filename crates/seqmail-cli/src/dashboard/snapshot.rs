@@ -11,7 +11,8 @@ use serde::Serialize;
 
 use crate::format::Timestamp;
 use crate::status::{
-    BlockingVoter, Monitor, NodeRow, Poll, Rates, Report, ShardCounts, SlowActor, Totals, Verdict,
+    BlockingVoter, Monitor, NodeRow, Poll, Rates, Report, ShardCounts, SlowActor, SlowMachine,
+    StepTimeline, Totals, Verdict,
 };
 
 const MAX_POINT_COUNT: usize = 300;
@@ -55,6 +56,8 @@ struct PageData<'a> {
     totals: Option<&'a Totals>,
     slow_actors: &'a [SlowActor],
     blocking_voters: &'a [BlockingVoter],
+    slow_machines: &'a [SlowMachine],
+    step_timeline: Option<&'a StepTimeline>,
     nodes: &'a [NodeRow],
     interval_seconds: f64,
     /// Oldest first. The last point is the present.
@@ -114,6 +117,8 @@ impl Recorder {
             totals: report.totals.as_ref(),
             slow_actors: &report.slow_actors,
             blocking_voters: &report.blocking_voters,
+            slow_machines: &report.slow_machines,
+            step_timeline: report.step_timeline.as_ref(),
             nodes: &report.nodes,
             interval_seconds: self.interval.as_secs_f64(),
             points: &self.points,

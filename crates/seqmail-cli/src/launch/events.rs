@@ -16,7 +16,7 @@ use seqmail::{Client, ClusterFile, summarize_error};
 
 use super::history::find_latest_launch;
 use super::lease::Terms;
-use super::outcome::format_outcome;
+use super::outcome::{format_outcome, summarize_outcome};
 use super::records::{LaunchDirectory, Outcome, Plan, Record, Status};
 use crate::format::{Timestamp, escape_controls};
 use crate::status::{EventRow, Health};
@@ -141,7 +141,7 @@ impl RunRecord {
 
 impl LaunchState {
     pub fn describe_outcome(&self) -> Option<String> {
-        let text = format_outcome(&self.directory, self.outcome.as_ref()?);
+        let text = format_outcome(&self.directory, &summarize_outcome(self.outcome.as_ref()?));
         Some(text.trim_start_matches("error: ").to_owned())
     }
 }
@@ -206,7 +206,8 @@ fn list_launch_rows(directory: &LaunchDirectory) -> Result<Vec<EventRow>> {
             add_row(&next.host_path, Health::Degraded, Some(&term.host), text)?;
         }
     }
-    if let Some(Outcome { status, message, .. }) = directory.read()? {
+    if let Some(Outcome { status, message, .. }) = directory.read()?.as_ref().map(summarize_outcome)
+    {
         let verb = match status {
             Status::Finished => "finished",
             Status::Interrupted => "was interrupted",

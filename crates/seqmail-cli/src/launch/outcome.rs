@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use seqmail::summarize_error;
 
 use super::history::find_latest_launch;
 use super::records::{LaunchDirectory, Outcome, Status};
@@ -38,6 +39,13 @@ impl OutcomeArguments {
 
 pub const DATA_ON_DISKS: &str =
     "The run's data is on the hosts' disks. The same command on the same hosts continues it.\n";
+/// The starts of the lines that the launcher appends to a failure's cause.
+const ADVICE_STARTS: [&str; 4] = [
+    "\nThe same command resumes",
+    "\nNo checkpoint was written",
+    "\nThe run cannot continue",
+    "\nRestore that directory",
+];
 const NO_OUTCOME_STATUS: u8 = 3;
 
 /// Returns the exit status.
@@ -59,4 +67,37 @@ pub fn format_outcome(launch: &LaunchDirectory, outcome: &Outcome) -> String {
         text += DATA_ON_DISKS;
     }
     text
+}
+
+/// Keeps the first and the last line of a failure's cause, as one line, and the advice after it. The
+/// last line of a traceback has the exception, and the lines before it can quote a message.
+pub fn summarize_outcome(outcome: &Outcome) -> Outcome {
+    let message = &outcome.message;
+    let advice_start = ADVICE_STARTS.iter().filter_map(|start| message.rfind(start)).max();
+    let (cause, advice) = message.split_at(advice_start.unwrap_or(message.len()));
+    let message = match cause.trim().split_once('\n').filter(|_| outcome.status == Status::Failed) {
+        Some((first, rest)) => {
+            let last = summarize_error(rest.lines().last().unwrap_or_default());
+            format!("{first} ... {last}{advice}\n`outcome` prints the whole error.")
+        }
+        None => message.clone(),
+    };
+    Outcome { message, ..outcome.clone() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failures_summary_has_its_exception_and_no_message() {
+        let message = "actor A/0 is suspended: A/0 failed in handle\nInput: [1,\n 'secret']\n\
+                       Traceback:\n  raise\nValueError: boom\nThe same command resumes the run.";
+        let (status, checkpoint) = (Status::Failed, None);
+        let outcome =
+            Outcome { status, message: message.into(), is_cluster_needed: false, checkpoint };
+        let expected = "actor A/0 is suspended: A/0 failed in handle ... ValueError: boom\n\
+                        The same command resumes the run.\n`outcome` prints the whole error.";
+        assert_eq!(summarize_outcome(&outcome).message, expected);
+    }
 }

@@ -1,10 +1,15 @@
 //! The cluster's worst delay of each cause.
 
+use std::time::Duration;
+
 use seqmail::metrics::{Delay, DelayCause, Severity, WorstDelays};
 use seqmail::{App, ClusterStatus};
 use serde::Serialize;
 
 use crate::format::format_seconds;
+
+/// The resolution of a printed time.
+const MIN_BLAMED_STEP_DURATION: Duration = Duration::from_micros(100);
 
 #[derive(Debug, Serialize)]
 pub(crate) struct DelayRow {
@@ -78,6 +83,10 @@ pub(super) fn describe_delay(delay: &Delay, machine: Option<&str>, app: &App) ->
         }
         DelayCause::Mailbox { actor } => {
             format!("a message in the mailbox of {} for {time}", locate(actor))
+        }
+        // An earlier release has recorded the duration of any step.
+        DelayCause::Rate { turn_duration, .. } if turn_duration < MIN_BLAMED_STEP_DURATION => {
+            format!("{time} lost against the step rate, with no single step as its cause")
         }
         DelayCause::Rate { actor, turn_duration } => {
             let (actor, turn_time) = (locate(actor), format_seconds(turn_duration.as_secs_f64()));

@@ -8,12 +8,15 @@ use seqmail::{ClusterStatus, MAX_FORK_COUNT, NodeFailure, summarize_error};
 use super::report::{
     NodeRow, NodeState, Replica, Report, ShardState, SuspendedActor, describe_unknown_step,
 };
-use super::verdict::{Finding, Health, MAX_DETAIL_COUNT, Verdict, format_names};
+use super::verdict::{Finding, Health, Verdict, format_names};
 use crate::format::format_variant;
 use crate::launch::LaunchState;
 
+/// A machine that is slow for less time is only a note, since a busy host has such moments.
+const MIN_SLOW_SECONDS: f64 = 2.0;
+
 /// A cause precedes its effects.
-const CHECKS: [fn(&Report, &ClusterStatus) -> Vec<Finding>; 14] = [
+const CHECKS: [fn(&Report, &ClusterStatus) -> Vec<Finding>; 15] = [
     check_run_phase,
     check_conflicts,
     check_diverged_nodes,
@@ -23,6 +26,7 @@ const CHECKS: [fn(&Report, &ClusterStatus) -> Vec<Finding>; 14] = [
     check_unavailable_shards,
     check_suspended_actors,
     check_unknown_steps,
+    check_slow_machines,
     check_delays,
     check_nodes,
     check_controller,
@@ -66,8 +70,6 @@ fn check_outcome(launch: &LaunchState) -> Option<Finding> {
     let text = launch.describe_outcome()?;
     let lines: Vec<_> = text.lines().map(str::to_owned).collect();
     let (first_line, details) = lines.split_first()?;
-    // A traceback has its cause at the end.
-    let details = &details[details.len().saturating_sub(MAX_DETAIL_COUNT)..];
     Some(Finding::new(state, first_line).with_details(details.iter().cloned()))
 }
 
@@ -326,6 +328,22 @@ fn check_unknown_steps(report: &Report, _: &ClusterStatus) -> Vec<Finding> {
     let finding = Finding::new(Health::Stalled, describe_unknown_step(first));
     let details = others.iter().map(|actor| format!("actor {actor} has an unknown step"));
     vec![finding.with_location(Some(first.clone()), None).with_details(details)]
+}
+
+/// While shards wait for a slow machine, it explains every delay that is no stall.
+fn check_slow_machines(report: &Report, _: &ClusterStatus) -> Vec<Finding> {
+    let Some((first, others)) = report.slow_machines.split_first() else { return Vec::new() };
+    let delay = report.delays.iter().find(|delay| delay.severity == Severity::Behind);
+    let finding = match delay {
+        _ if first.shard_count == 0 || first.seconds < MIN_SLOW_SECONDS => {
+            Finding::new(Health::Healthy, &first.text)
+        }
+        Some(delay) => Finding::new(Health::Behind, &first.text).with_seconds(delay.seconds),
+        None => Finding::new(Health::Degraded, &first.text),
+    };
+    let machines = report.slow_machines.iter().map(|entry| entry.machine.clone());
+    let details = others.iter().map(|entry| entry.text.clone());
+    vec![finding.with_location(None, machines).with_details(details)]
 }
 
 fn check_delays(report: &Report, _: &ClusterStatus) -> Vec<Finding> {

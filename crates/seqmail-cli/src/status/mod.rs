@@ -8,6 +8,7 @@ mod findings;
 mod monitor;
 mod poller;
 mod report;
+mod slow_machines;
 #[cfg(test)]
 mod tests;
 mod text;
@@ -31,6 +32,7 @@ pub(crate) use self::report::{
     NodeLoad, NodeRow, Report, SequenceGap, ShardCounts, ShardState, describe_unknown_step,
     list_shard_states,
 };
+pub(crate) use self::slow_machines::{SlowMachine, SpeedRow, StepTimeline};
 pub(crate) use self::timeline::{EventRow, Timeline};
 pub(crate) use self::verdict::{Health, Verdict};
 use crate::arguments::{ClusterPath, parse_timeout};

@@ -5,7 +5,7 @@ use std::fmt::{self, Display, Formatter};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use seqmail::metrics::{DelayCause, Severity};
+use seqmail::metrics::{DelayCause, Severity, SlowResource, Slowness};
 use seqmail::{
     ActorFault, App, Assignment, ClusterStatus, DiskSpace, FailureTolerance, NodeId, NodeReport,
     NodeStatus, RunPhase, ShardHealth, ShardId, ShardStatus, Table,
@@ -15,6 +15,7 @@ use serde::Serialize;
 use super::actors::{BlockingVoter, SlowActor, list_blocking_voters, list_slow_actors};
 use super::delays::{DelayRow, find_longest_delay, list_delays};
 use super::monitor::{Rates, Totals};
+use super::slow_machines::{SlowMachine, SpeedRow, StepTimeline, list_slow_machines};
 use super::timeline::Timeline;
 use super::verdict::{Health, Verdict};
 use crate::format::Timestamp;
@@ -53,6 +54,9 @@ pub(crate) struct Report {
     pub slow_actors: Vec<SlowActor>,
     /// The likeliest origin of a stall is first.
     pub blocking_voters: Vec<BlockingVoter>,
+    /// The one that delays the most shards is first.
+    pub slow_machines: Vec<SlowMachine>,
+    pub step_timeline: Option<StepTimeline>,
     /// The worst of each cause.
     pub delays: Vec<DelayRow>,
     /// `None` until a node has answered.
@@ -72,6 +76,9 @@ pub(crate) struct NodeRow {
     pub state: NodeState,
     /// Why the node did not answer.
     pub failure: Option<String>,
+    /// The resource in which the node is slower than the others.
+    pub slow_cause: Option<SlowResource>,
+    pub speed: Option<SpeedRow>,
     /// The totals of the shards of which the node is the primary. `None` if it is unreachable.
     pub load: Option<NodeLoad>,
     pub rates: Option<Rates>,
@@ -165,6 +172,7 @@ impl Report {
         let leader = (nodes.iter().filter_map(|node| Some((&node.address, node.status.as_ref()?))))
             .filter(|(_, status)| status.is_controller_leader)
             .max_by_key(|(_, status)| status.table_version);
+        let slow_nodes = cluster.list_slow_nodes();
         let mut report = Self {
             time: None,
             verdict: Verdict::default(),
@@ -180,7 +188,7 @@ impl Report {
             controller_leader: leader.map(|(address, _)| address.to_string()),
             is_controller_settled: cluster.is_controller_settled(),
             survives: table.map(Table::compute_failure_tolerance),
-            nodes: nodes.iter().map(|node| build_row(cluster, node)).collect(),
+            nodes: nodes.iter().map(|node| build_row(cluster, node, &slow_nodes)).collect(),
             shard_counts: BTreeMap::new(),
             unavailable_shards: Vec::new(),
             suspended_actors: Vec::new(),
@@ -188,6 +196,8 @@ impl Report {
             sequence_gaps: Vec::new(),
             slow_actors: list_slow_actors(cluster, app),
             blocking_voters: list_blocking_voters(cluster, app),
+            slow_machines: list_slow_machines(cluster),
+            step_timeline: StepTimeline::build(cluster),
             delays: list_delays(cluster, app),
             totals: None,
             rates: None,
@@ -328,7 +338,11 @@ fn get_shard_state(
     }
 }
 
-fn build_row(cluster: &ClusterStatus, node: &NodeReport) -> NodeRow {
+fn build_row(
+    cluster: &ClusterStatus,
+    node: &NodeReport,
+    slow_nodes: &BTreeMap<NodeId, Slowness>,
+) -> NodeRow {
     let table = cluster.table.as_ref();
     let (address, status) = (node.address.as_str(), node.status.as_ref());
     // After a disk was replaced, the table can list two nodes at one address.
@@ -358,6 +372,8 @@ fn build_row(cluster: &ClusterStatus, node: &NodeReport) -> NodeRow {
         machine: member.map(|member| member.machine.clone()),
         state,
         failure: node.failure.as_ref().map(ToString::to_string),
+        slow_cause: node_id.and_then(|id| slow_nodes.get(&id)).map(|slowness| slowness.resource),
+        speed: status.map(|status| status.metrics.speed.into()),
         load: status
             .map(|status| sum_load(status, table, node.usage.and_then(|usage| usage.disk_space))),
         rates: None,

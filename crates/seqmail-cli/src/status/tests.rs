@@ -1,9 +1,10 @@
 use std::time::Duration;
 
 use seqmail::events::{Event, EventKind, Location, MemberChange, MemberEvent};
-use seqmail::metrics::MissingVote;
+use seqmail::metrics::{Delay, DelayCause, MissingVote, Severity, SlowResource};
 use seqmail::{ActorFault, ActorId, App, NodeFailure, NodeId};
 use seqmail_core::id::Incarnation;
+use seqmail_core::placement::Relief;
 
 use super::report::{NodeState, Report, ShardState};
 use super::{Health, Monitor};
@@ -69,6 +70,53 @@ fn a_process_of_another_history_is_never_healthy() {
             assert!(report.to_string().contains("at other:1"), "{report}");
         }
     }
+}
+
+#[test]
+fn a_slow_machine_is_named_before_the_delays_that_it_causes() {
+    let mut fixture = Fixture::new(3);
+    fixture.slow_down_disk(2);
+    let report = fixture.build_report();
+    assert_eq!(report.verdict.state, Health::Degraded);
+    let expected = "\
+slow machines:      host3 (disk)
+
+machine host3 has a slow disk: a write takes 79.0 ms longer than the median of 1.0 ms; 16 shards wait for it
+
+A STEP ON      TIMELINE                    TURNS     DISK  BACKUP  WITNESS  SENDING  WAITING  NO CPU
+the mean node  TTDDDDDDDBS.............  10.0 ms  27.3 ms  2.7 ms   2.0 ms   3.0 ms  55.0 ms      0%
+host3          TTDDDDDDDDDDDDDDDDDDDDS.  10.0 ms  80.0 ms  0.0 ms   2.0 ms   3.0 ms   5.0 ms      0%
+";
+    assert_contains(&report.to_string(), &[expected]);
+
+    let cause =
+        DelayCause::Rate { actor: ActorId { group: 1, key: 5 }, turn_duration: Duration::ZERO };
+    let (duration, severity) = (Duration::from_secs(3), Severity::Behind);
+    fixture.get_node(0).metrics.delays = vec![Delay { cause, duration, severity, node_id: None }];
+    let verdict = fixture.build_report().verdict;
+    assert_contains(&verdict.to_string(), &["behind by 3.0 s: machine host3 has a slow disk"]);
+    assert_contains(&verdict.findings[1].text, &["step rate, with no single step as its cause"]);
+}
+
+#[test]
+fn the_controllers_report_names_a_slow_machine_until_it_answers_itself() {
+    let mut fixture = Fixture::new(3);
+    fixture.slow_down_disk(2);
+    let slowness = fixture.get_node(2).metrics.speed.slowness.take().unwrap();
+    fixture.get_node(0).metrics.slow_nodes = vec![(NodeId(3), slowness)];
+    assert!(fixture.build_report().slow_machines.is_empty());
+    fixture.statuses[2] = None;
+    assert_eq!(fixture.build_report().slow_machines[0].machine, "host3");
+}
+
+#[test]
+fn a_machine_on_probation_is_only_a_note() {
+    let mut fixture = Fixture::new(3);
+    let relief =
+        Relief { resource: SlowResource::Network, slowdown_percent: 300, primary_limit: 2 };
+    fixture.table.members.get_mut(&NodeId(3)).unwrap().relief = Some(relief);
+    let verdict = fixture.build_report().verdict.to_string();
+    assert_eq!(verdict, "healthy: machine host3 is on probation after a slow network");
 }
 
 #[test]

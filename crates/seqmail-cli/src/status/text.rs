@@ -24,6 +24,8 @@ const IDENTITY_COLUMNS: Range<usize> = 1..3;
 const FIRST_NUMERIC_COLUMN: usize = 4;
 /// The most details of one finding on a screen.
 const MAX_SCREEN_DETAIL_COUNT: usize = 2;
+/// The mean node, and the one that holds the others up.
+const SCREEN_TIMELINE_ROW_COUNT: usize = 2;
 const LISTED_ACTOR_COUNT: usize = 3;
 
 impl Display for Report {
@@ -31,6 +33,7 @@ impl Display for Report {
         let sections = [
             self.format_summary(),
             self.verdict.format_findings(usize::MAX),
+            self.format_step_timeline(usize::MAX),
             format_table(&self.list_rows(self.nodes.iter()), FIRST_NUMERIC_COLUMN),
             self.format_first_traceback(),
             self.history.format_lines(format_names),
@@ -45,8 +48,11 @@ impl Report {
         let summary = self.format_summary();
         let problems = self.verdict.format_findings(MAX_SCREEN_DETAIL_COUNT);
         let history = self.history.take_last(1).format_lines(format_names);
+        let timeline = self.format_step_timeline(SCREEN_TIMELINE_ROW_COUNT);
+        let timeline_height = timeline.len() + usize::from(!timeline.is_empty());
         // Three empty lines, the header, the count of omitted nodes and the cursor.
-        let row_count = height.saturating_sub(summary.len() + problems.len() + history.len() + 6);
+        let row_count = height
+            .saturating_sub(summary.len() + problems.len() + timeline_height + history.len() + 6);
         let mut nodes: Vec<_> = self.nodes.iter().collect();
         if nodes.len() > row_count {
             nodes.sort_by_key(|node| {
@@ -54,16 +60,20 @@ impl Report {
                 let backlog = load.map(|load| {
                     (load.is_late, load.standby_lag_seconds as u64, load.mailbox_count)
                 });
-                (node.state == NodeState::Up, Reverse(backlog))
+                (node.state == NodeState::Up, node.slow_cause.is_none(), Reverse(backlog))
             });
         }
         let mut rows = self.list_rows(nodes.into_iter());
         rows.iter_mut().for_each(|row| drop(row.drain(IDENTITY_COLUMNS)));
         let table = format_table(&rows, FIRST_NUMERIC_COLUMN - IDENTITY_COLUMNS.len()).into_iter();
         let table = limit_entries(table, row_count + 1, "nodes");
-        let mut lines = join_sections([summary, problems, history, table]);
+        let mut lines = join_sections([summary, problems, timeline, history, table]);
         lines.truncate(height.saturating_sub(1));
         lines
+    }
+
+    fn format_step_timeline(&self, max_row_count: usize) -> Vec<String> {
+        self.step_timeline.as_ref().map_or_else(Vec::new, |it| it.format_lines(max_row_count))
     }
 
     /// Returns the first error that its summary cuts to one line. `inspect` shows the others.
@@ -96,6 +106,9 @@ impl Report {
             entries.push(("rates cover", format!("{node_count} of {expected_count} nodes")));
         }
         entries.extend(self.totals.iter().flat_map(describe_totals));
+        let slow_machines = self.slow_machines.iter();
+        let names = slow_machines.map(|it| format!("{} ({})", it.machine, it.cause.get_name()));
+        entries.push(("slow machines", format_names(&names.collect::<Vec<_>>())));
         let slow_actors = self.slow_actors.iter().take(LISTED_ACTOR_COUNT);
         entries.push(("slowest actors", join_list(slow_actors.map(describe_slow_actor))));
         entries.extend(

@@ -7,7 +7,7 @@ use serde::Serialize;
 use crate::format::{escape_controls, format_seconds, format_variant};
 
 /// The most details that a finding keeps. The report's own lists have all.
-pub(super) const MAX_DETAIL_COUNT: usize = 20;
+const MAX_DETAIL_COUNT: usize = 20;
 
 /// A later state overrides an earlier one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -15,7 +15,7 @@ pub(super) const MAX_DETAIL_COUNT: usize = 20;
 pub(crate) enum Health {
     #[default]
     Healthy,
-    /// All work proceeds, with a node, a replica or the controller missing.
+    /// All work proceeds, with a node, a replica or the controller missing, or a slow machine.
     Degraded,
     Behind,
     /// Nodes that may be running do not answer.

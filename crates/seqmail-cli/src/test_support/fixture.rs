@@ -2,6 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
+use seqmail::metrics::{PhaseTimes, SlowResource, Slowness};
 use seqmail::{
     ClusterStatus, DiskSpace, NodeFailure, NodeId, NodeReport, NodeStatus, ShardStatus, Table,
     Usage,
@@ -42,6 +43,24 @@ impl Fixture {
             counters.handled_count += seconds * 1000 * status.node_id.0;
             counters.step_count += seconds * 8000;
             counters.mailbox_latency.record(Duration::from_millis(12), seconds);
+        }
+    }
+
+    /// A step takes 100 ms, of which the node at `index` waits 80 ms for its disk, and the others for it.
+    pub fn slow_down_disk(&mut self, index: usize) {
+        for (node_index, status) in self.statuses.iter_mut().enumerate() {
+            let Some(status) = status else { continue };
+            let is_slow = node_index == index;
+            let millis = if is_slow { [10, 80, 0, 2, 3, 5] } else { [10, 1, 4, 2, 3, 80] };
+            let durations = millis.map(|millis| Duration::from_millis(millis * 10));
+            status.metrics.recent_phases = PhaseTimes { durations, step_count: 8000 };
+            status.metrics.speed.write_latency = Duration::from_millis(millis[1]);
+            status.metrics.speed.slowness = is_slow.then_some(Slowness {
+                resource: SlowResource::Disk,
+                factor_percent: 8000,
+                added_delay: Duration::from_millis(79),
+                duration: Duration::from_secs(30),
+            });
         }
     }
 

@@ -25,6 +25,7 @@ fn main() -> ExitCode {
         verdicts::stall_names_its_actor_and_machine,
         verdicts::history_outlasts_restarts_without_a_monitor,
         verdicts::drained_node_may_stop_and_a_failed_one_degrades,
+        verdicts::machine_that_keeps_stopping_is_slow,
         verdicts::partition_is_degraded_or_unknown,
         verdicts::launches_are_stopped_failed_and_finished_with_their_history,
         recovery::awaited_machine_is_named_and_can_be_declared_lost,

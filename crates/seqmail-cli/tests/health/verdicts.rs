@@ -1,6 +1,10 @@
 //! `status`, its exit status, the page and the metrics agree on each verdict, and the history has
 //! what happened while nobody watched.
 
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+use std::time::Duration;
+
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use seqmail::Address;
@@ -110,6 +114,31 @@ pub fn drained_node_may_stop_and_a_failed_one_degrades() {
     dashboard.wait_for_element("#findings", &["1 of 3 nodes is missing: host3"]);
     workspace.nodes[2] = None;
     workspace.wait_for_verdict(&dashboard, "stalled on host2", 1);
+}
+
+pub fn machine_that_keeps_stopping_is_slow() {
+    let mut workspace = Workspace::new(3);
+    let (client, dashboard) = (workspace.create_cluster(), workspace.start_dashboard());
+    start_ring(&client);
+    let process_id = Pid::from_raw(workspace.nodes[1].as_ref().unwrap().get_id() as i32);
+    thread::scope(|scope| {
+        let (_stop_guard, stopped) = mpsc::channel::<()>();
+        scope.spawn(move || {
+            while stopped.recv_timeout(Duration::from_millis(20)) == Err(RecvTimeoutError::Timeout)
+            {
+                kill(process_id, Signal::SIGSTOP).unwrap();
+                thread::sleep(Duration::from_millis(180));
+                kill(process_id, Signal::SIGCONT).unwrap();
+            }
+        });
+        wait_until("status names the machine", || {
+            let output = workspace.run_command("status").stdout;
+            String::from_utf8_lossy(&output).contains("machine host1 has a slow CPU").then_some(())
+        });
+        dashboard.wait_for_element("#slow-machines", &["host1", "CPU"]);
+    });
+    dashboard.wait_for_element("#timeline", &["Mean", "host"]);
+    workspace.wait_for_verdict(&dashboard, "healthy", 0);
 }
 
 pub fn partition_is_degraded_or_unknown() {

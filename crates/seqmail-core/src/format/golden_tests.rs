@@ -188,7 +188,6 @@ impl Listing {
                 }],
                 cleared: vec![],
             }),
-            PeerMessage::Pacing(PacingMessage::Query),
             PeerMessage::Speed(SpeedMessage::Report(None)),
         ]);
         let [added_delay, duration, wake_delay, write_latency, round_trip] =
@@ -203,15 +202,6 @@ impl Listing {
             SpeedMessage::Report(slowness),
         ]);
         self.add_enum(&SlowResource::ALL);
-        self.add_enum(&[
-            PacingMessage::Query,
-            PacingMessage::Reply(vec![(3, PacingProperty::VoteTimer)]),
-        ]);
-        self.add_enum(&[
-            PacingProperty::StepRate,
-            PacingProperty::VoteTimer,
-            PacingProperty::BlockedVoteTimer,
-        ]);
         self.add_enum(&[
             ClockMessage::Request { sent_at: 1 },
             ClockMessage::Reply { sent_at: 1, wall_time: 2 },
@@ -657,6 +647,8 @@ fn build_status() -> NodeStatus {
         recent_phases: Default::default(),
         speed: NodeSpeed::default(),
         slow_nodes: Vec::new(),
+        conditional_delays: Vec::new(),
+        groups: Default::default(),
         slow_turns: vec![SlowTurn { actor: ACTOR, duration: DURATION, is_running: true }],
         missing_votes: vec![missing_vote],
         delays: vec![Delay {

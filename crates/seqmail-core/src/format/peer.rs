@@ -13,7 +13,7 @@ use super::handshake::NodeHello;
 use super::speed::SpeedMessage;
 use super::{DecodeError, append_value};
 use crate::frame::{Frame, FrameBytes, FrameWriter, Placeholder};
-use crate::id::{ActorId, Epoch, GroupId, Incarnation, Lsn, NodeId, Position, ShardId};
+use crate::id::{ActorId, Epoch, Incarnation, Lsn, NodeId, Position, ShardId};
 use crate::placement::{LostRecords, Table, TableDelta};
 use crate::time::WallTime;
 
@@ -60,26 +60,7 @@ pub enum PeerMessage {
     Evidence(EvidenceMessage),
     Clock(ClockMessage),
     Crashes(CrashMessage),
-    Pacing(PacingMessage),
     Speed(SpeedMessage),
-}
-
-/// For monitoring. Losing one is harmless, since queries are repeated.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum PacingMessage {
-    Query,
-    /// Each property that at least one of the sender's actors of a group has.
-    Reply(Vec<(GroupId, PacingProperty)>),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum PacingProperty {
-    /// The actor has voters and a step rate.
-    StepRate,
-    /// The actor has no voters, has last voted in a timer's turn, and has a timer.
-    VoteTimer,
-    /// An actor with `VoteTimer` waits for room, so its recipients set its pace.
-    BlockedVoteTimer,
 }
 
 /// Measures a peer's wall clock. `sent_at` is the requester's monotonic time, in microseconds.

@@ -37,7 +37,8 @@ pub enum DelayCause {
     Timer { actor: ActorId },
     /// A client acknowledges nothing, while its backlog restricts its senders.
     Client { client: ActorId },
-    /// Periods of a declared step rate have had no step. The latest step took `turn_duration`.
+    /// Periods of a declared step rate have had no step. `turn_duration` is that of the latest step,
+    /// or zero if that was too short to be the cause.
     Rate { actor: ActorId, turn_duration: Duration },
     /// A step actor without voters restricts its senders, and its queues cannot grow any further.
     Voterless { actor: ActorId },
@@ -109,10 +110,15 @@ impl DelayCause {
         }
     }
 
+    /// Returns the actor whose own work waits, which for a missing vote is not the one to inspect.
+    pub(crate) fn get_delayed_actor(self) -> Option<ActorId> {
+        if let Self::Vote { waiter, .. } = self { Some(waiter) } else { self.get_actor() }
+    }
+
     /// Returns the actor to inspect.
     pub fn get_actor(self) -> Option<ActorId> {
         match self {
-            Self::Commit { .. } => None,
+            Self::Commit { .. } | Self::Rate { turn_duration: Duration::ZERO, .. } => None,
             Self::Turn { actor }
             | Self::Client { client: actor }
             | Self::Voterless { actor }

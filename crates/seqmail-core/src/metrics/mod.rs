@@ -6,8 +6,10 @@ mod delay;
 mod histogram;
 mod phases;
 mod speed;
+mod step_graph;
 mod work;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -17,8 +19,10 @@ pub use self::histogram::Histogram;
 pub(crate) use self::phases::{Activity, PhaseClock};
 pub use self::phases::{Phase, PhaseTimes};
 pub use self::speed::{NodeSpeed, SlowResource, Slowness, compute_median_speed};
+pub(crate) use self::step_graph::build_key_ranges;
+pub use self::step_graph::{DelayCondition, GroupSummary, resolve_conditional_delays};
 pub use self::work::{Work, WorkCounts};
-use crate::id::{ActorId, NodeId};
+use crate::id::{ActorId, GroupId, NodeId};
 use crate::types::SendError;
 
 /// The length of each list of actors in [`NodeMetrics`].
@@ -42,6 +46,9 @@ pub struct NodeMetrics {
     pub missing_votes: Vec<MissingVote>,
     /// At most one for each cause, in the order of [`Delay::get_rank`], highest first.
     pub delays: Vec<Delay>,
+    /// The delays that the node cannot judge alone. See [`resolve_conditional_delays`].
+    pub conditional_delays: Vec<(DelayCondition, Delay)>,
+    pub groups: BTreeMap<GroupId, GroupSummary>,
 }
 
 /// Totals since a node started. A turn that a rollback or a failover repeats is counted again.

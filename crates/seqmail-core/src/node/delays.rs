@@ -1,12 +1,13 @@
 //! Finds the node's late work on request. Nothing is maintained for it on the message path.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Node;
 use crate::config::Timeouts;
 use crate::id::{ActorId, Incarnation, NodeId, ShardId};
-use crate::metrics::{Delay, DelayCause, Severity, WorstDelays};
-use crate::shard::{DelayContext, DownstreamProgress, SendCredit};
+use crate::metrics::{Delay, DelayCause, DelayCondition, Severity, WorstDelays};
+use crate::shard::{DelayContext, SendCredit, may_have_consumer};
 
 /// A node is normally evicted well within this multiple of `Timeouts::failure`.
 const UNREACHABLE_FACTOR: u32 = 4;
@@ -40,60 +41,65 @@ impl Node {
             .filter(|silence| max_silence.saturating_sub(*silence) <= tolerance)
     }
 
-    /// Returns the worst delay of each cause, highest rank first. Visits every actor.
-    pub fn list_delays(&self) -> Vec<Delay> {
-        let Some(table) = self.tables.table.as_ref().filter(|_| self.is_run_unlimited()) else {
-            return Vec::new();
+    /// Returns the worst delay of each cause, highest rank first, and then the worst of each condition
+    /// and group that is late if the condition holds. Visits every actor.
+    pub(super) fn list_delays(&self) -> (Vec<Delay>, Vec<(DelayCondition, Delay)>) {
+        let table = self.tables.table.as_ref().filter(|_| self.is_run_unlimited());
+        let Some((table, admission)) = table.zip(self.admission.as_ref()) else {
+            return Default::default();
         };
-        let Some(admission) = &self.admission else { return Vec::new() };
         let (now, timeouts) = (self.get_now(), &self.config.timeouts);
         // The time for which the run was stopped is no delay, except for a timer's schedule.
         let running_time = now.monotonic - self.run_changed_at;
-        let mut worst = WorstDelays::default();
-        let mut add_delay = |cause, duration: Duration, idle_time: Duration| {
-            let is_timer = matches!(cause, DelayCause::Timer { .. });
-            let duration = if is_timer { duration } else { duration.min(running_time) };
-            let severity = assess_delay(cause, duration, idle_time.min(running_time), timeouts);
-            worst.insert(Delay { cause, duration, severity, node_id: None });
-        };
-        let application = &*self.application;
-        let shards = (self.shards.iter())
-            .filter_map(|local| Some((local.host.as_deref()?, &local.replica.copy.log)));
-        let properties = self.collect_pacing_properties();
-        let downstream =
-            &DownstreamProgress::build(now.monotonic, shards, &properties, application);
+        let (mut worst, mut conditional) =
+            (WorstDelays::default(), BTreeMap::<_, WorstDelays>::new());
+        let mut add_delay =
+            |cause: DelayCause, duration: Duration, idle_time: Duration, condition| {
+                let is_timer = matches!(cause, DelayCause::Timer { .. });
+                let duration = if is_timer { duration } else { duration.min(running_time) };
+                let severity = assess_delay(cause, duration, idle_time.min(running_time), timeouts);
+                let delay = Delay { cause, duration, severity, node_id: None };
+                match condition {
+                    None => worst.insert(delay),
+                    Some(_) if severity == Severity::Normal => {}
+                    Some(condition) => {
+                        let group = cause.get_delayed_actor().map(|actor| actor.group);
+                        conditional.entry((group, condition)).or_default().insert(delay)
+                    }
+                }
+            };
+        let (application, stall_timeout) = (&*self.application, timeouts.stall);
+        let groups = application.groups.keys().copied();
+        let consumed_groups = &groups.filter(|it| may_have_consumer(*it, application)).collect();
         for local in self.shards.iter() {
             let Some(host) = &local.host else { continue };
             let log = &local.replica.copy.log;
             let credit = SendCredit::new(admission, &self.config.limits, local.id, log);
-            host.visit_delays(
-                DelayContext {
-                    stall_timeout: self.config.timeouts.stall,
-                    now,
-                    credit,
-                    application,
-                    downstream,
-                    has_vote_backlog: &self.source_pacing.has_vote_backlog,
-                },
-                log,
-                &mut add_delay,
-            );
+            let context = DelayContext { now, credit, application, consumed_groups, stall_timeout };
+            host.visit_delays(context, log, &mut add_delay);
             if let Some(since) = local.replica.get_uncommitted_since() {
                 let duration = now.monotonic - since;
-                add_delay(DelayCause::Commit { shard: local.id }, duration, duration);
+                add_delay(DelayCause::Commit { shard: local.id }, duration, duration, None);
             }
         }
-        self.outbox.visit_delays(now.monotonic, timeouts.park_delay, application, &mut add_delay);
-        let mut delays = worst.into_sorted();
-        for delay in &mut delays {
+        let add_outbox_delay = &mut |cause, age, idle_time| add_delay(cause, age, idle_time, None);
+        self.outbox.visit_delays(now.monotonic, timeouts.park_delay, application, add_outbox_delay);
+        let locate = |delay: Delay| {
             let find_primary =
                 |actor| table.get_assignment(table.shard_map.get_shard(actor))?.primary;
-            delay.node_id = match delay.cause {
+            let node_id = match delay.cause {
                 DelayCause::Commit { shard } => self.find_commit_blocker(shard),
                 cause => cause.get_actor().and_then(find_primary),
             };
-        }
-        delays
+            Delay { node_id, ..delay }
+        };
+        let conditional = conditional.into_iter().flat_map(|((_, condition), worst)| {
+            worst
+                .into_sorted()
+                .into_iter()
+                .map(move |delay| (DelayCondition::clone(&condition), locate(delay)))
+        });
+        (worst.into_sorted().into_iter().map(locate).collect(), conditional.collect())
     }
 
     /// Iterates over the recipients whose messages this node's outboxes hold, with repetitions.

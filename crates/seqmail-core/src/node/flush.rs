@@ -131,7 +131,6 @@ impl Node {
         self.continue_snapshots();
         self.reset_copied_bytes();
         self.expire_pause();
-        self.send_pacing_queries();
         self.process_crashes();
     }
 

@@ -12,6 +12,7 @@ use crate::id::{ActorId, NodeId, ShardId};
 use crate::metrics::{Activity, PhaseClock, RefusalCounts, Work, WorkCounts};
 use crate::metrics::{Counters, MAX_LISTED_ACTORS, MissingVote, NodeMetrics, SlowTurn};
 use crate::replication::CommitTimes;
+use crate::shard::summarize_groups;
 use crate::time::Instant;
 use crate::turn::TurnContext;
 
@@ -118,7 +119,8 @@ impl Node {
             hosts().flat_map(|(host, local)| host.iter_missing_votes(now, &local.replica.copy.log))
         });
         let counters = meter.counters.clone();
-        let (uptime, delays) = (now - meter.started_at, self.list_delays());
+        let (uptime, (delays, conditional_delays)) = (now - meter.started_at, self.list_delays());
+        let shards = hosts().map(|(host, local)| (&**host, &local.replica.copy.log));
         let work_counts = self.get_work_counts();
         NodeMetrics {
             uptime,
@@ -131,6 +133,8 @@ impl Node {
             slow_turns,
             missing_votes,
             delays,
+            conditional_delays,
+            groups: summarize_groups(shards, &self.application),
         }
     }
 }

@@ -26,7 +26,6 @@ mod schedule;
 mod shard_activity;
 mod shards;
 mod snapshots;
-mod source_pacing;
 mod speed;
 mod table;
 mod turn_summary;
@@ -156,7 +155,6 @@ pub struct Node {
     /// Of the table's run limits.
     limits_version: u64,
     run_changed_at: Instant,
-    source_pacing: source_pacing::SourcePacing,
     description: RunDescription,
     client_queues: client_pacing::ClientQueues,
     snapshots: BTreeMap<ConnectionId, ClientSnapshots>,
@@ -243,7 +241,6 @@ impl Node {
             run: RunState::default(),
             limits_version: 0,
             run_changed_at: now.monotonic,
-            source_pacing: Default::default(),
             description: RunDescription::default(),
             client_queues: BTreeMap::new(),
             snapshots: BTreeMap::new(),

@@ -143,7 +143,6 @@ impl Node {
             PeerMessage::Replication { shard, epoch, message } => {
                 self.handle_replication_message(peer, shard, epoch, message, body.to_bytes())?
             }
-            PeerMessage::Pacing(message) => self.handle_pacing_message(peer, message),
             PeerMessage::Table(message) => {
                 let Self { config, evidence, shards, tables, links, storage, .. } = self;
                 let read_positions = || read_disk_positions(config, evidence, shards);

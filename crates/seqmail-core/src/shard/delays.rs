@@ -1,15 +1,16 @@
 //! How late each actor's timers, messages and steps are, for monitoring.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::inputs::InputArrival;
 use super::inspection::iter_missing_pairs;
 use super::scheduler::TurnState;
 use super::steps::StepState;
-use super::{ActorRuntime, DownstreamProgress, SendCredit, ShardHost};
-use crate::id::CLIENT_GROUP;
+use super::{ActorRuntime, SendCredit, ShardHost};
+use crate::id::{CLIENT_GROUP, GroupId};
 use crate::image::{ActorImage, ShardLog};
-use crate::metrics::DelayCause;
+use crate::metrics::{DelayCause, DelayCondition};
 use crate::time::{Instant, Now};
 use crate::turn::Application;
 
@@ -22,19 +23,18 @@ pub(crate) struct DelayContext<'a> {
     pub now: Now,
     pub credit: SendCredit<'a>,
     pub application: &'a Application,
-    pub downstream: &'a DownstreamProgress,
+    /// The groups for which `may_have_consumer` holds.
+    pub consumed_groups: &'a BTreeSet<GroupId>,
     pub stall_timeout: Duration,
-    /// Set for a backlog of votes that is late if a clock has sent them.
-    pub has_vote_backlog: &'a std::cell::Cell<bool>,
 }
 
 impl ShardHost {
-    /// Calls `visit` with the cause, the duration and the time without progress of each delay.
+    /// Calls `visit` with the cause, the duration, the time without progress and the condition of each delay.
     pub fn visit_delays(
         &self,
         context: DelayContext<'_>,
         log: &ShardLog,
-        visit: &mut impl FnMut(DelayCause, Duration, Duration),
+        visit: &mut impl FnMut(DelayCause, Duration, Duration, Option<DelayCondition>),
     ) {
         for (runtime, actor) in self.runtimes.iter().zip(log.image.iter_actors()) {
             // A suspension is a fault, and a client reads when it chooses to.
@@ -45,11 +45,11 @@ impl ShardHost {
         for (slot, since) in &self.flow.idle_clients {
             let (client, idle_time) =
                 (self.runtimes[*slot].schedule.id, context.now.monotonic - *since);
-            visit(DelayCause::Client { client }, idle_time, idle_time);
+            visit(DelayCause::Client { client }, idle_time, idle_time, None);
         }
         if let Some((actor, since)) = self.find_full_voterless_actor() {
             let idle_time = context.now.monotonic - since;
-            visit(DelayCause::Voterless { actor }, idle_time, idle_time);
+            visit(DelayCause::Voterless { actor }, idle_time, idle_time, None);
         }
     }
 
@@ -58,41 +58,41 @@ impl ShardHost {
         context: DelayContext<'_>,
         runtime: &ActorRuntime,
         actor: &ActorImage,
-        visit: &mut impl FnMut(DelayCause, Duration, Duration),
+        visit: &mut impl FnMut(DelayCause, Duration, Duration, Option<DelayCondition>),
     ) {
-        let DelayContext { now, application, downstream, .. } = context;
+        let DelayContext { now, application, consumed_groups, .. } = context;
         let turn_age = Duration::from_micros(now.wall.saturating_sub(runtime.schedule.started_at))
             .min(now.monotonic - self.started_at);
         let is_running = runtime.schedule.state == TurnState::Running;
         // A running turn's timer and messages are as late as they were at its start.
         let running_time = if is_running { turn_age } else { Duration::ZERO };
-        // A source that outruns a step rate is meant to wait, and its timer is no schedule.
-        let is_rate_limited =
-            runtime.schedule.is_waiting_for_room && downstream.is_rate_limited(actor.id.group);
+        let group = actor.id.group;
+        let is_blocked_source = runtime.schedule.is_waiting_for_room
+            && (application.groups.iter())
+                .any(|(id, it)| *id != group && it.voter_groups.contains(&group));
+        let if_unpaced = || is_blocked_source.then_some(DelayCondition::NoStepRate);
+        let if_unconsumed =
+            || consumed_groups.contains(&group).then_some(DelayCondition::NoConsumer);
         if let Some(due) = actor.timers.find_next_due(0)
             && due < now.wall
-            && !is_rate_limited
         {
             let lateness = Duration::from_micros(now.wall - due).saturating_sub(running_time);
-            visit(DelayCause::Timer { actor: actor.id }, lateness, Duration::ZERO);
+            visit(DelayCause::Timer { actor: actor.id }, lateness, Duration::ZERO, if_unpaced());
         }
         let step = runtime.step.as_deref();
         let overdue_time = step.map_or(Duration::ZERO, |step| get_overdue_time(step, actor));
-        let is_ahead = is_rate_limited || is_ahead_of_steps(context, runtime, actor);
+        let is_ahead = is_ahead_of_steps(context, runtime, actor);
+        let mailbox = DelayCause::Mailbox { actor: actor.id };
         if (step.is_some() || !is_ahead)
             && let Some(arrival_time) = self.find_oldest_arrival(now.monotonic, runtime, actor)
             && let age = (now.monotonic - arrival_time).saturating_sub(running_time)
             && age > overdue_time
         {
-            visit(DelayCause::Mailbox { actor: actor.id }, age, Duration::ZERO);
+            visit(mailbox, age, Duration::ZERO, if_unpaced().filter(|_| step.is_none()));
         }
-        if let Some(age) = self.find_clock_vote_age(context, runtime, actor) {
-            visit(
-                DelayCause::Mailbox { actor: actor.id },
-                age.saturating_sub(running_time),
-                Duration::ZERO,
-            );
-        }
+        self.visit_vote_backlogs(now.monotonic, runtime, actor, |age, condition| {
+            visit(mailbox, age.saturating_sub(running_time), Duration::ZERO, Some(condition));
+        });
         if let Some(step) = step.filter(|_| !actor.voters.is_empty())
             && let period @ 1.. = actor.get_step_period()
         {
@@ -102,70 +102,80 @@ impl ShardHost {
             let overrun = running_time.saturating_sub(Duration::from_micros(period) * 2);
             let lost_time = step.rate_lag.get_lost_time(next_start, period, wait_time) + overrun;
             let turn_duration = step.rate_lag.turn_duration.max(running_time);
-            visit(DelayCause::Rate { actor: actor.id, turn_duration }, lost_time, Duration::ZERO);
+            let is_cause = turn_duration >= Duration::from_micros(period) / 2;
+            let cause = DelayCause::Rate {
+                actor: actor.id,
+                turn_duration: turn_duration * is_cause.into(),
+            };
+            visit(cause, lost_time, Duration::ZERO, None);
         }
         if is_running {
             let idle_time = if turn_age > overdue_time { turn_age } else { Duration::ZERO };
-            visit(DelayCause::Turn { actor: actor.id }, turn_age, idle_time);
+            visit(DelayCause::Turn { actor: actor.id }, turn_age, idle_time, None);
         } else if runtime.schedule.is_waiting_for_room {
-            // A recipient that has no voters takes no vote, and reports no delay of its own.
-            let is_stopped =
-                step.is_some() && !is_rate_limited && turn_age >= context.stall_timeout;
-            if !is_ahead || is_stopped {
-                visit(DelayCause::Room { actor: actor.id }, turn_age, Duration::ZERO);
+            let room = DelayCause::Room { actor: actor.id };
+            if !is_ahead {
+                visit(room, turn_age, Duration::ZERO, if_unpaced());
+            } else if step.is_some() && turn_age >= context.stall_timeout {
+                // A recipient that has no voters takes no vote, and reports no delay of its own.
+                visit(room, turn_age, Duration::ZERO, if_unconsumed().or_else(if_unpaced));
             }
         } else if let Some(step) = step
             && let wait_time = self.get_wait_time(now.monotonic, step)
-            && let wait_time = downstream.limit_wait_time(actor, wait_time, application)
             && wait_time > overdue_time
             && let Some(index) = iter_missing_pairs(actor)
                 .min_by_key(|index| actor.inbound.get_last_recorded(*index))
         {
             let (voter, sequence) = (actor.inbound.get_peer(index), actor.get_awaited_vote(index));
             let cause = DelayCause::Vote { voter, sequence, waiter: actor.id };
-            visit(cause, wait_time, wait_time);
+            visit(cause, wait_time, wait_time, if_unconsumed());
         }
     }
 
-    /// Returns the age of the oldest vote of a clock that is several steps ahead of the actor.
-    fn find_clock_vote_age(
+    /// Calls `visit` with the age of the oldest vote of each group that is several steps ahead of the actor.
+    fn visit_vote_backlogs(
         &self,
-        context: DelayContext<'_>,
+        now: Instant,
         runtime: &ActorRuntime,
         actor: &ActorImage,
-    ) -> Option<Duration> {
-        let step = runtime.step.as_deref().filter(|step| is_paced_by_votes(step, actor))?;
-        let (inputs, overdue_time) = (&runtime.inputs, get_overdue_time(step, actor));
-        let get_age = |arrival: InputArrival| context.now.monotonic - arrival.received_at;
-        let oldest = inputs.find_oldest_arrival(inputs.get_counts().handled_count, &self.inbox);
-        oldest.filter(|arrival| get_age(*arrival) > overdue_time)?;
-        let mut backlog = (inputs.iter_arrivals(inputs.get_counts().handled_count, &self.inbox))
-            .take_while(|arrival| get_age(*arrival) > overdue_time)
-            .filter(|arrival| {
-                actor.inbound.get_pending_count(arrival.pair_index as usize)
-                    > step.get_pair_allowance()
-            })
-            .peekable();
-        backlog.peek()?;
-        context.has_vote_backlog.set(true);
-        // A step that keeps up with one clock cannot take the early votes of another.
-        let is_current_clock = |index: &u32| {
-            let group = actor.inbound.get_peer(*index as usize).group;
-            group != actor.id.group
-                && context.downstream.is_clock(group)
-                && actor.inbound.get_pending_count(*index as usize) <= step.get_pair_allowance()
+        mut visit: impl FnMut(Duration, DelayCondition),
+    ) {
+        let Some(step) = runtime.step.as_deref().filter(|step| is_paced_by_votes(step, actor))
+        else {
+            return;
         };
-        if actor.voters.iter().any(is_current_clock) {
-            return None;
+        let (inputs, overdue_time) = (&runtime.inputs, get_overdue_time(step, actor));
+        let get_age = |arrival: InputArrival| now - arrival.received_at;
+        let is_overdue = |arrival: &InputArrival| get_age(*arrival) > overdue_time;
+        let first_index = inputs.get_counts().handled_count;
+        if inputs.find_oldest_arrival(first_index, &self.inbox).filter(is_overdue).is_none() {
+            return;
         }
-        let oldest = backlog.find(|arrival| {
-            context.downstream.is_clock(actor.inbound.get_peer(arrival.pair_index as usize).group)
-        })?;
-        let newest = inputs
-            .iter_arrivals(0, &self.inbox)
-            .rfind(|arrival| arrival.pair_index == oldest.pair_index)?;
-        // The votes of a single turn were sent ahead.
-        Some(get_age(oldest)).filter(|age| *age > get_age(newest) + overdue_time)
+        let get_voter = |index: u32| actor.inbound.get_peer(index as usize);
+        let is_current = |index: u32| {
+            actor.inbound.get_pending_count(index as usize) <= step.get_pair_allowance()
+        };
+        let mut voter_groups = BTreeSet::new();
+        for oldest in inputs.iter_arrivals(first_index, &self.inbox).take_while(is_overdue) {
+            let voter_group = get_voter(oldest.pair_index).group;
+            if is_current(oldest.pair_index) || !voter_groups.insert(voter_group) {
+                continue;
+            }
+            let mut arrivals = inputs.iter_arrivals(0, &self.inbox);
+            let newest = arrivals.rfind(|it| it.pair_index == oldest.pair_index).unwrap_or(oldest);
+            // The votes of a single turn were sent ahead.
+            if get_age(oldest) > get_age(newest) + overdue_time {
+                // The actor's own group keeps its pace, so it is no clock beside another group.
+                let current = actor.voters.iter().filter(|index| is_current(**index));
+                let current_groups = (current.map(|index| get_voter(*index)))
+                    .filter(|it| {
+                        *it != actor.id && (it.group != actor.id.group || it.group == voter_group)
+                    })
+                    .map(|voter| voter.group)
+                    .collect();
+                visit(get_age(oldest), DelayCondition::BehindClock { voter_group, current_groups });
+            }
+        }
     }
 
     /// Any voter's vote is late if the steps have no declared rate, and fall ever further behind it.
@@ -192,7 +202,7 @@ fn is_paced_by_votes(step: &StepState, actor: &ActorImage) -> bool {
     !actor.voters.is_empty() && actor.get_step_period() == 0 && !step.is_waiting_for_room
 }
 
-pub(super) fn get_overdue_time(step: &StepState, actor: &ActorImage) -> Duration {
+fn get_overdue_time(step: &StepState, actor: &ActorImage) -> Duration {
     match actor.get_step_period() {
         0 => step.interval * OVERDUE_STEP_FACTOR,
         period => Duration::from_micros(period) * OVERDUE_STEP_FACTOR,

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::window::compute_trimmed_mean;
 use super::{PERIOD_COUNT, SPEED_PERIOD};
 
 const WINDOW_DURATION: Duration = SPEED_PERIOD.saturating_mul(PERIOD_COUNT as u32);
@@ -19,24 +20,27 @@ pub struct CpuSample {
 
 #[derive(Default)]
 pub(super) struct CpuWindow {
-    /// Newest first. All but the last fit in `WINDOW_DURATION`.
+    /// Newest first.
     samples: VecDeque<CpuSample>,
 }
 
 impl CpuWindow {
     pub fn add_sample(&mut self, sample: CpuSample) {
         self.samples.push_front(sample);
-        self.samples.truncate(self.iter_weighted_samples().count().min(2 * PERIOD_COUNT));
+        self.samples.truncate(2 * PERIOD_COUNT);
     }
 
-    /// Returns the percentage of waiting time and the mean wake delay. Time without samples has neither.
-    pub fn compute_means(&self) -> (u8, Duration) {
-        let (mut wait_share, mut wake_delay) = (0.0, Duration::ZERO);
-        for (sample, weight) in self.iter_weighted_samples() {
-            wait_share += weight * sample.wait_time.div_duration_f64(sample.duration).min(1.0);
-            wake_delay += sample.wake_delay.mul_f64(weight);
-        }
-        ((100.0 * wait_share).round() as u8, wake_delay)
+    /// Time without samples has no waits.
+    pub fn compute_wait_percent(&self) -> u8 {
+        let get_share = |(sample, weight): (&CpuSample, f64)| {
+            weight * sample.wait_time.div_duration_f64(sample.duration).min(1.0)
+        };
+        (100.0 * self.iter_weighted_samples().map(get_share).sum::<f64>()).round() as u8
+    }
+
+    pub fn compute_wake_delay(&self) -> Duration {
+        let get_delay = |index| self.samples.get(index).map_or(Duration::ZERO, |it| it.wake_delay);
+        compute_trimmed_mean(std::array::from_fn(get_delay))
     }
 
     /// Iterates over the samples in the window, each with its share of the window.

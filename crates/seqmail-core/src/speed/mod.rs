@@ -39,6 +39,8 @@ const CONFIRMATION_TIME: Duration = SPEED_PERIOD.saturating_mul(2);
 const ACTIVE_DURATION: Duration = Duration::from_secs(3);
 /// An active node probes in each tick. An idle one only needs to learn that work has begun.
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// One probe a period often misses the packet loss on a link, so a suspect node sends this many in a tick.
+const SUSPECT_PROBE_COUNT: usize = 3;
 /// A node behind a congested link must keep the figures that it last heard.
 const PEER_SPEED_LIFETIME: Duration = Duration::from_secs(30);
 /// A write's latency excludes its transfer at this rate, so that larger writes do not look slower.
@@ -57,6 +59,8 @@ pub(crate) struct SpeedMonitor {
     turn_count: u64,
     active_until: Instant,
     last_probe_at: Instant,
+    /// Several recent round trips were far above the median.
+    is_network_suspect: bool,
     next_report_at: Instant,
     slow_nodes: SlowNodes,
     messages: VecDeque<(NodeId, SpeedMessage)>,
@@ -130,11 +134,16 @@ impl SpeedMonitor {
         is_connected: impl Fn(NodeId) -> bool,
     ) {
         self.round_trips.update_targets(node_id, table, is_partner);
-        if (self.is_cluster_active(now) || now - self.last_probe_at >= IDLE_PROBE_INTERVAL)
-            && let Some((peer, id)) = self.round_trips.start_probe(now, is_connected)
-        {
-            self.last_probe_at = now;
-            self.messages.push_back((peer, SpeedMessage::Probe { id, speed: self.own_speed }));
+        let probe_count = match self.is_cluster_active(now) {
+            true if self.is_network_suspect => SUSPECT_PROBE_COUNT,
+            true => 1,
+            false => usize::from(now - self.last_probe_at >= IDLE_PROBE_INTERVAL),
+        };
+        for _ in 0..probe_count {
+            if let Some((peer, id)) = self.round_trips.start_probe(now, &is_connected) {
+                self.last_probe_at = now;
+                self.messages.push_back((peer, SpeedMessage::Probe { id, speed: self.own_speed }));
+            }
         }
     }
 
@@ -156,7 +165,8 @@ impl SpeedMonitor {
         self.slow_nodes.remove_expired_reports(now, table.members.len());
 
         let previous = self.own_speed.slowness;
-        let (cpu_wait_percent, wake_delay) = self.cpu.compute_means();
+        let (cpu_wait_percent, wake_delay) =
+            (self.cpu.compute_wait_percent(), self.cpu.compute_wake_delay());
         let pending_latency = input.pending_write.map(|write| compute_write_latency(now, write));
         let has_written = self.writes.finish_period(pending_latency);
         let write_latency = compute_trimmed_mean(self.writes.get_periods());
@@ -182,6 +192,8 @@ impl SpeedMonitor {
     fn update_verdict(&mut self, now: Instant) {
         let peers = self.peer_speeds.values().map(|(speed, _)| *speed);
         let median = compute_median_speed(peers.chain([self.own_speed]));
+        let max_round_trip = (median.round_trip * 3).max(median.round_trip + MIN_ADDED_DELAY);
+        self.is_network_suspect = self.round_trips.has_several_above(max_round_trip);
         let (previous, since) = self.outlier.map_or((None, now), |(it, since)| (Some(it), since));
         let slowness = find_slowness(&self.own_speed, &median, previous)
             .filter(|_| self.is_cluster_active(now))

@@ -4,7 +4,6 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 use std::{array, mem};
 
-use super::PERIOD_COUNT;
 use super::window::{LatencyWindow, compute_trimmed_mean};
 use crate::id::NodeId;
 use crate::placement::Table;
@@ -12,6 +11,8 @@ use crate::time::Instant;
 
 /// With one probe in each tick, each target gets one in each period.
 const TARGET_COUNT: usize = 5;
+/// At least a window's probes to one of five targets.
+const MAX_PENDING_COUNT: usize = 32;
 
 #[derive(Default)]
 pub(super) struct RoundTrips {
@@ -23,7 +24,7 @@ pub(super) struct RoundTrips {
 
 struct Target {
     peer: NodeId,
-    /// The ids and send times of the last `PERIOD_COUNT` unanswered probes, oldest first.
+    /// The ids and send times of the last `MAX_PENDING_COUNT` unanswered probes, oldest first.
     pending: VecDeque<(u8, Instant)>,
     latencies: LatencyWindow,
 }
@@ -63,7 +64,7 @@ impl RoundTrips {
     ) -> Option<(NodeId, u8)> {
         self.targets.rotate_left(self.targets.len().min(1));
         let target = self.targets.back_mut().filter(|target| is_connected(target.peer))?;
-        if target.pending.len() == PERIOD_COUNT {
+        if target.pending.len() == MAX_PENDING_COUNT {
             target.pending.pop_front();
         }
         self.last_id = self.last_id.wrapping_add(1);
@@ -98,6 +99,13 @@ impl RoundTrips {
         compute_trimmed_mean(array::from_fn(|index| {
             rows.iter().map(|periods| periods[index]).sum::<Duration>() / rows.len().max(1) as u32
         }))
+    }
+
+    /// Whether more than one target has had a period with a longer round trip than `limit`.
+    pub fn has_several_above(&self, limit: Duration) -> bool {
+        let is_above =
+            |target: &&Target| target.latencies.get_periods().iter().any(|it| *it > limit);
+        self.targets.iter().filter(is_above).count() > 1
     }
 
     fn find_target(&mut self, peer: NodeId) -> Option<&mut Target> {

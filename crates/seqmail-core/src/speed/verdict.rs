@@ -9,6 +9,9 @@ pub(super) const MIN_ADDED_DELAY: Duration = Duration::from_millis(10);
 /// The factors from which a node is slow.
 const MIN_CPU_FACTOR_PERCENT: u32 = 150;
 const MIN_LATENCY_FACTOR_PERCENT: u32 = 300;
+/// Among machines that all wait for most of the time, the ratio of what remains is noise. There a
+/// node is slow only by its wake delay.
+const MIN_ADDED_WAIT_PERCENT: u32 = 25;
 /// A stop also delays the write or the probe that it interrupts. With stops for half of the time,
 /// their length is this multiple of the mean wake delay.
 const WAKE_DELAYS_PER_STOP: u32 = 4;
@@ -22,32 +25,38 @@ pub(super) fn find_slowness(
     previous: Option<SlowResource>,
 ) -> Option<Slowness> {
     let added_wake_delay = own.wake_delay.saturating_sub(median.wake_delay);
-    let compare_latency = |own: Duration, median: Duration| {
-        let added_delay = own.saturating_sub(median);
-        let factor = own.div_duration_f64(median.max(MIN_MEDIAN_LATENCY));
-        ((100.0 * factor) as u32, added_delay)
-    };
     // The CPU comes first, since its waits are part of the other two figures.
     SlowResource::ALL.into_iter().find_map(|resource| {
+        let divisor = if previous == Some(resource) { 2 } else { 1 };
+        let scale_factor = |percent: u32| 100 + (percent - 100) / divisor;
+        let compare_latency = |own: Duration, median: Duration, explained: Duration| {
+            let factor_percent =
+                (100.0 * own.div_duration_f64(median.max(MIN_MEDIAN_LATENCY))) as u32;
+            let is_slow = factor_percent >= scale_factor(MIN_LATENCY_FACTOR_PERCENT)
+                && own >= median + explained + MIN_ADDED_DELAY / divisor;
+            is_slow.then(|| (factor_percent, own - median))
+        };
+        let stop_length = added_wake_delay * WAKE_DELAYS_PER_STOP;
         let (factor_percent, added_delay) = match resource {
             SlowResource::Cpu => {
-                (100 * get_cpu_percent(median) / get_cpu_percent(own), added_wake_delay)
+                let factor_percent = 100 * get_cpu_percent(median) / get_cpu_percent(own);
+                let min_factor_percent = scale_factor(MIN_CPU_FACTOR_PERCENT);
+                let added_percent = own.cpu_wait_percent.saturating_sub(median.cpu_wait_percent);
+                let has_less_time = factor_percent >= min_factor_percent
+                    && u32::from(added_percent) >= MIN_ADDED_WAIT_PERCENT / divisor;
+                let has_long_stops =
+                    compare_latency(own.wake_delay, median.wake_delay, Duration::ZERO).is_some();
+                (has_less_time || has_long_stops)
+                    .then_some((factor_percent.max(min_factor_percent), added_wake_delay))
             }
-            SlowResource::Disk => compare_latency(own.write_latency, median.write_latency),
-            SlowResource::Network => compare_latency(own.round_trip, median.round_trip),
-        };
-        let divisor = if previous == Some(resource) { 2 } else { 1 };
-        let exceeds = |min_percent: u32| factor_percent >= 100 + (min_percent - 100) / divisor;
-        let is_slow = match resource {
-            SlowResource::Cpu => exceeds(MIN_CPU_FACTOR_PERCENT),
-            SlowResource::Disk | SlowResource::Network => {
-                exceeds(MIN_LATENCY_FACTOR_PERCENT)
-                    && added_delay.saturating_sub(added_wake_delay * WAKE_DELAYS_PER_STOP)
-                        >= MIN_ADDED_DELAY / divisor
+            SlowResource::Disk => {
+                compare_latency(own.write_latency, median.write_latency, stop_length)
             }
-        };
-        let duration = Duration::ZERO;
-        is_slow.then_some(Slowness { resource, factor_percent, added_delay, duration })
+            SlowResource::Network => {
+                compare_latency(own.round_trip, median.round_trip, stop_length)
+            }
+        }?;
+        Some(Slowness { resource, factor_percent, added_delay, duration: Duration::ZERO })
     })
 }
 
@@ -85,16 +94,19 @@ mod tests {
             (build_speed(10, [0, 2, 40]), Some((Network, 4000))),
             // Too small a delay, and one that the node's stops explain.
             (build_speed(10, [0, 11, 9]), None),
-            (build_speed(30, [10, 40, 40]), None),
+            (build_speed(30, [8, 40, 40]), None),
         ] {
             assert_eq!(find_factor(own, median, None), expected, "{own:?}");
         }
     }
 
     #[test]
-    fn a_node_is_not_slow_among_equally_slow_ones() {
+    fn among_slow_nodes_only_one_with_long_stops_is_slower() {
         let speed = build_speed(80, [30, 200, 200]);
         assert_eq!(find_factor(build_speed(84, [40, 400, 400]), speed, None), None);
+        assert_eq!(find_factor(build_speed(90, [33, 200, 200]), speed, None), None);
+        let stopped = build_speed(80, [90, 200, 200]);
+        assert_eq!(find_factor(stopped, speed, None), Some((SlowResource::Cpu, 150)));
     }
 
     #[test]

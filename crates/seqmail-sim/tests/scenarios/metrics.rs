@@ -1,8 +1,10 @@
 //! The nodes' measurements, compared with what the simulator made happen.
 
 use seqmail_core::id::ShardId;
-use seqmail_core::metrics::{Counters, Delay, DelayCause, MissingVote, NodeMetrics, Severity};
-use seqmail_sim::{Fault, Reaction, Violation, World, WorldConfig, assert_scenario};
+use seqmail_core::metrics::{
+    Counters, Delay, DelayCause, MissingVote, NodeMetrics, Severity, resolve_conditional_delays,
+};
+use seqmail_sim::{Fault, Reaction, Slowdown, Violation, World, WorldConfig, assert_scenario};
 
 use super::steps::{build_graph, get_vertex};
 use super::support::*;
@@ -113,7 +115,9 @@ fn the_lag_of_a_standby_that_never_catches_up_does_not_restart_with_each_delta()
 }
 
 fn list_late_delays(world: &World) -> Vec<Delay> {
-    let delays = iter_metrics(world).flat_map(|node| node.delays);
+    let mut nodes: Vec<_> = iter_metrics(world).collect();
+    resolve_conditional_delays(&mut Vec::from_iter(&mut nodes));
+    let delays = nodes.into_iter().flat_map(|node| node.delays);
     delays.filter(|delay| delay.severity > Severity::Normal).collect()
 }
 
@@ -271,9 +275,7 @@ fn model_far_behind_its_clock_is_behind_at_any_trend_of_its_backlog() {
     check_backlog_is_late_at_any_trend(&[&[1], &[]]);
 }
 
-/// A known issue: a step actor's votes count as sent ahead unless their backlog grows.
 #[test]
-#[should_panic(expected = "expected one late delay")]
 fn second_layer_far_behind_its_clock_is_behind_at_any_trend_of_its_backlog() {
     check_backlog_is_late_at_any_trend(&[&[2], &[], &[1]]);
 }
@@ -342,6 +344,21 @@ fn model_below_its_step_rate_stays_behind_and_names_its_slowest_actor() {
                 "{worst:?}"
             );
         }
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn step_rate_that_a_slow_disk_costs_is_blamed_on_no_step() {
+    assert_scenario(build_rated_ring, |world| {
+        world.create_cluster()?;
+        world.start_steps();
+        let slowdown = Slowdown::Disk(millis(400));
+        world.inject_all((0..5).map(|machine| Fault::SlowMachine(machine, slowdown)))?;
+        world.run_for(seconds(15))?;
+        let worst = list_late_delays(world).into_iter().max_by_key(Delay::get_rank).unwrap();
+        assert!(matches!(worst.cause, DelayCause::Rate { .. }), "{worst:?}");
+        assert_eq!((worst.cause.get_actor(), worst.node_id), (None, None));
         world.check_convergence()
     });
 }

@@ -17,7 +17,8 @@ const SLOWDOWNS: [(Slowdown, SlowResource); 5] = [
     (Slowdown::Cpu(3), SlowResource::Cpu),
     (Slowdown::Stops { stopped: millis(100), period: millis(200) }, SlowResource::Cpu),
     (Slowdown::Disk(millis(100)), SlowResource::Disk),
-    (Slowdown::Link(10_000), SlowResource::Network),
+    // `fit_to_traffic` sets the rate.
+    (Slowdown::Link(0), SlowResource::Network),
     (Slowdown::Loss(20), SlowResource::Network),
 ];
 
@@ -39,6 +40,14 @@ fn start_ticks(world: &mut World) -> Outcome<Vec<ActorId>> {
     Ok(actors)
 }
 
+/// Gives a slow link a third of the machine's traffic in each direction.
+fn fit_to_traffic(world: &mut World, slowdown: Slowdown) -> Outcome<Slowdown> {
+    let Slowdown::Link(_) = slowdown else { return Ok(slowdown) };
+    world.take_traffic();
+    world.run_for(seconds(1))?;
+    Ok(Slowdown::Link(world.take_traffic().0[SLOW_MACHINE].byte_count as usize / 2 / 3))
+}
+
 /// Returns the reports that the first member of the controller holds, by node index.
 fn list_slow_nodes(world: &World) -> Vec<(usize, SlowResource)> {
     let members = world.get_table().controllers.iter().filter_map(|id| world.find_node(*id));
@@ -58,6 +67,7 @@ fn the_controller_learns_of_a_slow_machine_and_of_its_recovery() {
     for (slowdown, resource) in SLOWDOWNS {
         assert_scenario(build_config, |world| {
             start_ticks(world)?;
+            let slowdown = fit_to_traffic(world, slowdown)?;
             let fault = Fault::SlowMachine(SLOW_MACHINE, slowdown);
             world.inject(fault.clone())?;
             world.run_for_at_most(MAX_REACTION_TIME, |world| !list_slow_nodes(world).is_empty())?;

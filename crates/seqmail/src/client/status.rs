@@ -9,7 +9,7 @@ use bytes::Bytes;
 use seqmail_core::client::{NodeFailure, Reply};
 use seqmail_core::format::client::ReadKind;
 use seqmail_core::format::{decode_value, encode_value};
-use seqmail_core::metrics::Slowness;
+use seqmail_core::metrics::{Slowness, resolve_conditional_delays};
 use seqmail_core::placement::get_generation;
 use seqmail_core::status::ShardStatus;
 
@@ -21,7 +21,8 @@ use super::{Client, ClientError};
 use crate::events::EventHistory;
 use crate::query::Query;
 use crate::{
-    ActorFault, ActorId, ActorInspection, CodecError, NodeId, NodeStatus, ShardHealth, Table, Usage,
+    ActorFault, ActorId, ActorInspection, CodecError, Member, NodeId, NodeStatus, ShardHealth,
+    Table, Usage,
 };
 
 /// How long `get_status` waits for a silent node.
@@ -66,7 +67,8 @@ impl ClusterStatus {
     }
 
     /// Returns the members that are up and slower than the others. For a node that has not answered,
-    /// perhaps because of its slow link, the controller's last report counts.
+    /// perhaps because of its slow link, the controller's last report counts. A relieved member that
+    /// no longer seems slow is listed without a delay or a duration.
     pub fn list_slow_nodes(&self) -> BTreeMap<NodeId, Slowness> {
         let statuses = self.nodes.iter().filter_map(|node| node.status.as_ref());
         let reports = statuses.clone().flat_map(|status| &status.metrics.slow_nodes);
@@ -74,8 +76,17 @@ impl ClusterStatus {
         let answers = statuses.map(|status| (status.node_id, status.metrics.speed.slowness));
         let mut latest = BTreeMap::new();
         latest.extend(reports.chain(answers));
-        latest.retain(|node_id, _| self.table.as_ref().is_some_and(|table| table.is_up(*node_id)));
-        latest.into_iter().filter_map(|(node_id, slowness)| Some((node_id, slowness?))).collect()
+        let members = self.table.iter().flat_map(|table| &table.members);
+        let find_slowness = |(node_id, member): (&NodeId, &Member)| {
+            let earlier = member.relief.map(|relief| Slowness {
+                resource: relief.resource,
+                factor_percent: relief.slowdown_percent,
+                added_delay: Duration::ZERO,
+                duration: Duration::ZERO,
+            });
+            Some((*node_id, latest.get(node_id).copied().flatten().or(earlier)?))
+        };
+        members.filter(|(_, member)| member.is_up).filter_map(find_slowness).collect()
     }
 
     /// Whether the controller's Raft group has caught up with the table's members. Until it has, the
@@ -289,8 +300,14 @@ impl Client {
         mut decode_body: impl FnMut(&str, &Bytes) -> Option<(Usage, Option<String>)>,
     ) -> Result<ClusterStatus, ClientError> {
         let timeout = self.scale_by_nodes(NODE_TIMEOUT).min(self.shared.lock().timeout);
-        let (table, [answers, duplicates]) =
-            self.ask_processes(|address| Some(build_query(address)), timeout)?;
+        let ask_processes = |timeout| self.ask_processes(|it| Some(build_query(it)), timeout);
+        let (mut table, [mut answers, mut duplicates]) = ask_processes(timeout)?;
+        // No round trip is known before the first handshake ends, so a distant cluster seems silent.
+        let is_silent = |answer: &Answer| matches!(answer.status, Err(NodeFailure::Silent));
+        if table.is_none() && answers.iter().all(is_silent) {
+            let timeout = QUERIED_NODE_TIMEOUT.min(self.shared.lock().timeout);
+            (table, [answers, duplicates]) = ask_processes(timeout)?;
+        }
         let listed_addresses: BTreeSet<_> = self.shared.seed_addresses.iter().collect();
         let mut build_report = |answer: Answer| {
             let body = answer.body.and_then(|body| decode_body(&answer.address, &body));
@@ -304,9 +321,15 @@ impl Client {
                 status: answer.status.ok(),
             }
         };
+        let mut nodes: Vec<_> = answers.into_iter().map(&mut build_report).collect();
+        let statuses = nodes.iter_mut().filter_map(|node| node.status.as_mut());
+        // An evicted node still reports the actors that others have taken over.
+        let members =
+            statuses.filter(|it| table.as_ref().is_some_and(|table| table.is_up(it.node_id)));
+        resolve_conditional_delays(&mut Vec::from_iter(members.map(|status| &mut *status.metrics)));
         Ok(ClusterStatus {
             table: table.as_deref().cloned(),
-            nodes: answers.into_iter().map(&mut build_report).collect(),
+            nodes,
             duplicate_nodes: duplicates.into_iter().map(build_report).collect(),
         })
     }

@@ -3,6 +3,7 @@
 import { createCharts } from "./charts.js";
 import { renderNodes } from "./nodes.js";
 import { renderEvents, renderVerdict } from "./verdict.js";
+import { renderWaits } from "./waits.js";
 import { formatAge, formatCount, formatSeconds, formatTime, getElement, renderTable, setText } from "./view.js";
 
 const REQUEST_TIMEOUT_MS = 10_000;
@@ -77,6 +78,7 @@ function renderPage(data) {
   setText(getElement("summary"), data.has_ended ? "" : summarizeCluster(data));
   renderCharts(data.points);
   const hasAnswers = data.nodes.some((node) => node.load);
+  renderWaits(data, hasAnswers);
   const renderList = (id, columns, records, emptyText) =>
     renderTable(getElement(id), columns, records, hasAnswers ? emptyText : "Unknown: no node answers.");
   renderList("blocking-voters", VOTER_COLUMNS, data.blocking_voters, "No step is waiting.");

@@ -11,6 +11,7 @@ import {
   resizeChildren,
   setText,
 } from "./view.js";
+import { CAUSE_NAMES } from "./waits.js";
 
 const MAX_ROW_COUNT = 25;
 /** From worst to best. */
@@ -71,13 +72,14 @@ export function renderNodes(newNodes) {
 }
 
 function describeState(node) {
+  if (node.slow_cause) return `${node.state}, slow ${CAUSE_NAMES[node.slow_cause]}`;
   return node.load?.is_late ? `${node.state}, late` : node.state;
 }
 
 function getLevel(node) {
   if (["drained", "lost"].includes(node.state)) return "neutral";
   if (!node.load) return "bad";
-  return node.state === "up" && !node.load.is_late ? "good" : "warning";
+  return node.state === "up" && !node.load.is_late && !node.slow_cause ? "good" : "warning";
 }
 
 function renderRows() {

@@ -47,6 +47,8 @@ export const formatOptional = (value, format) => (value == null ? "–" : format
 
 export const formatCount = (count) => count.toLocaleString("en-US");
 
+export const formatPercent = (share) => `${Math.round(100 * share)}%`;
+
 export const formatNumber = (value) => formatScaled(value, 1000, ["", " k", " M", " G", " T"]);
 
 export const formatBytes = (count) => formatScaled(count, 1024, [" B", " KiB", " MiB", " GiB", " TiB"]);

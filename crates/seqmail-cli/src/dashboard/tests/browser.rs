@@ -79,11 +79,13 @@ impl Browser {
         );
     }
 
-    /// Returns the text of each match of `selector` that extends past its scrolling container.
+    /// Returns the text of each match of `selector` that is cut off, or extends past its container.
     pub fn list_clipped_texts(&self, selector: &str) -> Value {
         let script = "const getRight = (element) => element.getBoundingClientRect().right;
+            const isClipped = (element) => element.scrollWidth > element.clientWidth + 1
+                || getRight(element) > getRight(element.closest('.scroll, section')) + 1;
             return [...document.querySelectorAll(arguments[0])]
-                .filter((element) => getRight(element) > getRight(element.closest('.scroll')) + 1)
+                .filter(isClipped)
                 .map((element) => element.innerText)";
         self.post("/execute/sync", json!({ "script": script, "args": [selector] }))
     }

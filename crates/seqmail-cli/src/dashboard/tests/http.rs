@@ -48,6 +48,18 @@ fn metrics_are_valid_and_name_no_actor() {
 }
 
 #[test]
+fn metrics_name_a_slow_machine() {
+    let mut fixture = Fixture::new(3);
+    fixture.slow_down_disk(2);
+    let text = fetch_metrics(&TestDashboard::start(&App::new("", 1), fixture.build_cluster()));
+    let expected = [
+        "\nseqmail_slow_machine_factor{machine=\"host3\",cause=\"disk\"} 80\n",
+        "\nseqmail_write_latency_seconds{node=\"host3:1\"} 0.08\n",
+    ];
+    assert_contains(&text, &expected);
+}
+
+#[test]
 fn metrics_are_valid_without_a_cluster() {
     let cluster = ClusterStatus::default();
     let text = fetch_metrics(&TestDashboard::start(&App::new("", 1), cluster));

@@ -156,6 +156,44 @@ fn two_hundred_nodes_with_six_hours_of_failures_fit_one_page() {
 }
 
 #[test]
+fn a_slow_machine_and_six_hours_of_counts_fit_a_laptop_screen() {
+    let mut fixture = Fixture::new(200);
+    for member in fixture.table.members.values_mut() {
+        member.machine += ".compute.cluster.example.org";
+    }
+    fixture.slow_down_disk(150);
+    fixture.advance_time(6 * 3600);
+    let (voter, wait_time) = (ActorId { group: 1, key: u64::MAX }, Duration::from_millis(300));
+    for status in fixture.statuses.iter_mut().flatten() {
+        status.metrics.counters.refusal_counts = [123_456_789; _];
+        status.metrics.missing_votes = vec![MissingVote {
+            voter,
+            sequence: 216_000,
+            waiter_count: 25,
+            waiter: voter,
+            wait_time,
+        }];
+        status.shards[0].mailbox_count = 12_345_678;
+    }
+    let mut dashboard = TestDashboard::start(&App::new("fixture", 1), fixture.build_cluster());
+    fixture.advance_time(1);
+    dashboard.publish(fixture.build_cluster());
+    let browser = Browser::start();
+    browser.set_viewport_width(1280);
+    browser.open(&format!("http://{}/{TOKEN}/", dashboard.address));
+    wait_until("the verdict is shown", || {
+        (browser.get_text("#health") == "Degraded").then_some(())
+    });
+    assert_contains(&browser.get_text("#findings"), &["host151.compute", "has a slow disk"]);
+    assert_contains(&browser.get_text("#slow-machines tbody"), &["host151", "disk\t80×\t79 ms"]);
+    assert_contains(&browser.get_text("#nodes tbody tr:first-child"), &["up, slow disk"]);
+    assert_contains(&browser.list_texts("#timeline .name")[1], &["host151"]);
+    assert_eq!(browser.list_texts("#timeline .bar .disk")[1], "80 ms");
+    assert_eq!(browser.list_clipped_texts("td, .reading, .reading span"), json!([]));
+    assert_eq!(browser.take_errors(), json!([]));
+}
+
+#[test]
 fn two_thousand_nodes_can_be_sorted_and_filtered_and_their_text_stays_text() {
     let dashboard = TestDashboard::start_with_faults(2000);
     let browser = Browser::start();
