@@ -105,7 +105,8 @@ impl ActorImage {
     /// Loads what a record of the actor changes, up to the pointer to its state.
     #[inline]
     pub fn prefetch_tables(&self) {
-        self.inbound.prefetch();
+        self.inbound.prefetch_unless_repeating();
+        self.inbound.prefetch_pair(0);
         self.send_pattern.prefetch(&self.outbound);
         self.prefetch_state_header();
     }

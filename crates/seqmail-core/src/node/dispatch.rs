@@ -188,6 +188,7 @@ impl Node {
     }
 
     fn release_arrivals(&mut self, is_congested: bool) {
+        self.subtract_early_votes();
         let has_ordinary_message = self.iter_active_hosts().any(ShardHost::has_ordinary_arrival);
         let deadline =
             self.schedule.get_arrival_deadline(self.received_count, has_ordinary_message);
@@ -257,6 +258,7 @@ impl Node {
 
     fn release_cohort(&mut self, id: CohortId, is_due: bool) {
         self.shards.iter_hosts_mut().for_each(drop);
+        self.subtract_early_votes();
         let (state, mut threshold) = (self.get_cohort_state(id), self.received_count);
         let rank = state.held_rank;
         let is_late = is_due && state.has_held_actor() && !state.is_complete();
@@ -279,6 +281,14 @@ impl Node {
                 threshold,
                 self.shards.iter_active_ids(),
             );
+            let step = self.schedule.get_last_awaited_step();
+            self.shards.iter_active_hosts_mut().for_each(|(host, _)| host.set_awaited_step(step));
+        }
+    }
+
+    fn subtract_early_votes(&mut self) {
+        for (host, _) in self.shards.iter_active_hosts_mut() {
+            self.received_count -= host.take_early_count();
         }
     }
 

@@ -141,6 +141,7 @@ pub struct Node {
     schedule: Schedule,
     /// The shards whose outbox had no room at the last flush.
     full_shards: Vec<ShardId>,
+    /// All received deliveries, apart from the votes that came before their steps were awaited.
     received_count: u64,
     controller: Controller,
     reporter: Reporter,

@@ -206,7 +206,7 @@ impl Shards {
         self.iter_active_entries().filter_map(|entry| entry.local.peek())
     }
 
-    /// Skips the lent shards. The caller may only queue turns.
+    /// Skips the lent shards. The caller may change nothing that a flush acts on, but may queue turns.
     pub fn iter_active_hosts_mut(
         &mut self,
     ) -> impl Iterator<Item = (&mut ShardHost, &mut ShardLog)> {

@@ -14,7 +14,7 @@ use crate::format::codec::Reader;
 use crate::format::message::Message;
 use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::frame::FrameBytes;
-use crate::id::{ActorId, SequenceNumber, Slot};
+use crate::id::{ActorId, SequenceNumber, Slot, StepNumber};
 use crate::metrics::Work;
 use crate::prefetch::{prefetch_line, prefetch_range};
 use crate::turn::{MAX_VOTE_DELAY, Vote, VoteStep};
@@ -47,6 +47,9 @@ pub(super) struct Staging {
     deliveries: Vec<StagedDelivery>,
     sections: Vec<StagedSection>,
     has_ordinary_message: bool,
+    /// The last step that the node waits for, and the votes for later ones since `take_early_count`.
+    awaited_step: Option<StepNumber>,
+    early_count: u64,
     /// The current section's messages that are in no row, as (first index in `deliveries`, length).
     unstored: Vec<(u32, u32)>,
 }
@@ -151,6 +154,12 @@ impl PackedVoteStep {
         Self(self.0 + (u64::from(count) << 11))
     }
 
+    /// False unless the vote has a step number.
+    #[inline(always)]
+    fn is_after(self, step: StepNumber) -> bool {
+        self.0 >> 11 > step.0 && self != Self::COUNTED
+    }
+
     /// Returns `None` if the message must be read.
     #[inline(always)]
     pub fn unpack(self) -> Option<VoteStep> {
@@ -185,7 +194,8 @@ impl Staging {
         self.deliveries.drain(..delivery_count);
         self.has_ordinary_message &= !self.is_empty();
         if self.is_empty() && self.deliveries.capacity() > MAX_IDLE_CAPACITY {
-            *self = Self::default();
+            let Self { awaited_step, early_count, .. } = *self;
+            *self = Self { awaited_step, early_count, ..Self::default() };
         }
     }
 
@@ -206,6 +216,15 @@ impl Staging {
 }
 
 impl ShardHost {
+    pub fn set_awaited_step(&mut self, step: StepNumber) {
+        self.staging.awaited_step = Some(step);
+    }
+
+    /// Returns the number of votes since the last call that cannot complete an awaited step.
+    pub fn take_early_count(&mut self) -> u64 {
+        std::mem::take(&mut self.staging.early_count)
+    }
+
     #[inline]
     pub fn count_staged_deliveries(&self) -> usize {
         self.staging.deliveries.len()
@@ -233,6 +252,10 @@ impl ShardHost {
         let staging = &mut self.staging;
         let delivery_count = (staging.deliveries.len() - first_index) as u32;
         staging.sections.push(StagedSection { key, delivery_count, lane });
+        if let Some(step) = staging.awaited_step {
+            let votes = staging.deliveries[first_index..].iter().map(|it| it.vote_step);
+            staging.early_count += votes.filter(|vote| vote.is_after(step)).count() as u64;
+        }
         let section = &mut self.inbox.sections[key as usize];
         section.reference_count += delivery_count;
         if is_retained {

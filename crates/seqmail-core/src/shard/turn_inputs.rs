@@ -106,15 +106,19 @@ impl ShardHost {
         mailbox.subtract_parked_bytes(parked_costs.sum());
         let handled = mailbox.iter_envelopes(..handled_count);
         handled.clone().for_each(|it| it.release_message(&mut self.inbox, &mut self.input_table));
-        log.record_receipts(slot, handled.map(|envelope| envelope.pair_index));
+        let mut lowest_index = u32::MAX;
+        let pair_indexes = handled.map(|envelope| envelope.pair_index);
+        log.record_receipts(
+            slot,
+            pair_indexes.inspect(|index| lowest_index = lowest_index.min(*index)),
+        );
         // A receipt too many wraps the pending count. The idle pairs' sweep checks all pairs.
-        let (actor, last) = (log.image.get_actor(slot), mailbox[handled_count - 1]);
+        let actor = log.image.get_actor(slot);
         assert!(
-            actor.inbound.get_pending_count(last.pair_index as usize) as usize
+            actor.inbound.get_pending_count(lowest_index as usize) as usize
                 <= message_count - handled_count,
-            "actor {} has pending numbers without a message on pair {}",
+            "actor {} has pending numbers without a message on pair {lowest_index}",
             actor.id,
-            last.pair_index
         );
         // A client's messages are parked at once.
         if handled_count >= MIN_ROW_MESSAGE_COUNT && actor.id.group != CLIENT_GROUP {

@@ -258,7 +258,7 @@ impl ShardHost {
         }
     }
 
-    /// Loads the next actors in three stages, each following the pointers of the one before.
+    /// Loads the next actors in four stages, each following the pointers of the one before.
     #[inline]
     fn prefetch_next_actors(&self, log: &ShardLog) {
         let find_actor = |distance| {
@@ -268,8 +268,11 @@ impl ShardHost {
         let will_record = |runtime: &ActorRuntime| {
             runtime.schedule.is_timer_due || runtime.schedule.is_save_due || runtime.step.is_some()
         };
-        if let Some((runtime, actor)) = find_actor(2) {
+        if let Some((runtime, _)) = find_actor(3) {
             prefetch(runtime);
+        }
+        // A turn that is not recorded does not touch its actor's image.
+        if let Some((_, actor)) = find_actor(2).filter(|(runtime, _)| will_record(runtime)) {
             prefetch(actor);
         }
         if let Some((runtime, actor)) = find_actor(1) {

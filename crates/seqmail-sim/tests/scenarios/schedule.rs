@@ -90,6 +90,22 @@ fn step_is_one_round_on_each_node_with_a_vote_delay_or_a_step_rate() {
 }
 
 #[test]
+fn early_votes_cause_no_pass_over_the_arrivals() {
+    let build_config = |seed| {
+        let mut config = build_mesh(seed, 80);
+        config.workload.step_graph.vote_delay = Some(2);
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        world.start_steps();
+        let [pass_count, round_count] = count_work(world, [Work::ArrivalPass, Work::StepRound])?;
+        assert!(pass_count < round_count * 3 / 2, "{pass_count} passes for {round_count} rounds");
+        world.check_convergence()
+    });
+}
+
+#[test]
 fn steps_are_one_round_again_after_a_late_peer() {
     assert_scenario(
         |seed| build_mesh(seed, 80),

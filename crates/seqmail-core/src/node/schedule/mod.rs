@@ -21,7 +21,7 @@ use self::steps::StepWaits;
 use self::timer_credit::TimerCredit;
 use self::timer_slack::TimerSlack;
 use crate::config::Limits;
-use crate::id::{NodeId, ShardId};
+use crate::id::{NodeId, ShardId, StepNumber};
 use crate::metrics::{Work, WorkCounts};
 use crate::node::turn_summary::TurnSummary;
 use crate::shard::{CohortId, CohortState};
@@ -257,6 +257,10 @@ impl Schedule {
         self.is_step_round = true;
         self.step_records.start_round(now, (id.group, id.get_next().step), self.get_write_wait());
         self.start_round(now, shards);
+    }
+
+    pub fn get_last_awaited_step(&self) -> StepNumber {
+        self.steps.get_last_awaited_step()
     }
 
     /// Ends the running round once none of its shards `has_turns` of it.

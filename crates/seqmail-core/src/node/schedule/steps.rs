@@ -6,6 +6,7 @@ use std::mem;
 use std::time::Duration;
 
 use super::MAX_ROUND_INTERVAL;
+use crate::id::StepNumber;
 use crate::shard::{CohortId, CohortState, Rank};
 use crate::time::{Instant, Now};
 
@@ -84,6 +85,10 @@ impl StepWaits {
     pub fn are_votes_missing(&self, received_count: u64) -> bool {
         !self.thresholds.is_empty()
             && self.thresholds.values().all(|(threshold, _)| received_count < *threshold)
+    }
+
+    pub fn get_last_awaited_step(&self) -> StepNumber {
+        self.thresholds.keys().map(|(id, _)| id.step).max().unwrap_or(StepNumber::FIRST)
     }
 
     pub fn remove_old_thresholds(&mut self, now: Instant) {
