@@ -1,5 +1,7 @@
 //! Timers that send more than the cluster carries, and timers beside a peer that is cut off.
 
+use std::time::Duration;
+
 use seqmail_core::id::ActorId;
 use seqmail_sim::{Reaction, World, WorldConfig, assert_scenario};
 
@@ -11,6 +13,8 @@ const TICK_COUNT: u32 = 20;
 fn build_config(seed: u64) -> WorldConfig {
     let mut config = build_five_machines(seed);
     (config.limits.lane_queue_bytes, config.limits.part_bytes) = (LANE_QUEUE_BYTES, 1024);
+    // The tests measure node 0, whose shards would otherwise move away from its saturated link.
+    config.timeouts.overload = Duration::MAX;
     config
 }
 
