@@ -284,15 +284,17 @@ impl ShardHost {
     }
 
     /// Makes the held actors of cohort `id` a part of the round. Returns the least number of
-    /// deliveries that they must yet accept for the step after it.
+    /// deliveries that the awaited ones must yet accept for the step after it.
     pub fn release_cohort(&mut self, id: CohortId, rank: Rank, log: &ShardLog) -> usize {
         let mut missing_count = 0;
         let slots =
             self.cohorts.release_held(id, rank, |slot| self.runtimes[slot].schedule.is_straggler());
         for &slot in &slots {
             let runtime = &mut self.runtimes[slot];
-            missing_count += (2 * log.image.get_actor(slot).voters.len())
-                .saturating_sub(runtime.inputs.get_counts().message_count);
+            if !runtime.schedule.is_straggler() {
+                missing_count += (2 * log.image.get_actor(slot).voters.len())
+                    .saturating_sub(runtime.inputs.get_counts().message_count);
+            }
             self.scheduler.wake_actor(slot, &mut runtime.schedule);
         }
         if !slots.is_empty() {
