@@ -1,3 +1,5 @@
+> Partly superseded by [rounds](rounds.md).
+
 # One commit schedule for timers and steps
 
 ## Problem
