@@ -35,8 +35,10 @@ describe today's system.
 | [direct-journal-writes](design/direct-journal-writes.md) | Journal writes without a copy, and the backup's apply | current |
 | [fork-and-direct-writes](design/fork-and-direct-writes.md) | A fork waits for running direct writes | current |
 | [format-versions](design/format-versions.md) | Format versions, fixtures and golden bytes | current |
-| [large-state](design/large-state.md) | Tracked buffers, so that a commit records only the changed bytes | current |
-| [checkpoints](design/checkpoints.md) | The consistent cut, the stop and the restore | partly superseded by [bugs/checkpoints/restore-skips-audit](bugs/checkpoints/restore-skips-audit.md) and [bugs/checkpoints/restore-copies-shared-votes](bugs/checkpoints/restore-copies-shared-votes.md) |
+| [large-state](design/large-state.md) | Tracked buffers, so that a commit records only the changed bytes | partly superseded by [standby-catch-up](design/standby-catch-up.md) |
+| [standby-catch-up](design/standby-catch-up.md) | Standbys at any write rate, the streamed replay, and a node's memory | current |
+| [parallel-checkpoints](design/parallel-checkpoints.md) | Nodes write and restore their own extents; an export's memory | current |
+| [checkpoints](design/checkpoints.md) | The consistent cut, the stop and the restore | partly superseded by [parallel-checkpoints](design/parallel-checkpoints.md), [bugs/checkpoints/restore-skips-audit](bugs/checkpoints/restore-skips-audit.md) and [bugs/checkpoints/restore-copies-shared-votes](bugs/checkpoints/restore-copies-shared-votes.md) |
 | [export-format](design/export-format.md) | Parquet for exports, with dtypes and shapes | current |
 
 ## Network, failure detection and placement

@@ -1,4 +1,4 @@
-> Partly superseded by [bugs/checkpoints/restore-skips-audit](../bugs/checkpoints/restore-skips-audit.md) and [bugs/checkpoints/restore-copies-shared-votes](../bugs/checkpoints/restore-copies-shared-votes.md).
+> Partly superseded by [parallel-checkpoints](parallel-checkpoints.md), [bugs/checkpoints/restore-skips-audit](../bugs/checkpoints/restore-skips-audit.md) and [bugs/checkpoints/restore-copies-shared-votes](../bugs/checkpoints/restore-copies-shared-votes.md).
 
 # Checkpoints
 

@@ -1,3 +1,5 @@
+> Partly superseded by [standby-catch-up](standby-catch-up.md).
+
 # Large state
 
 All figures are from one 32-core virtual machine with one disk, shared with other jobs at a load average
