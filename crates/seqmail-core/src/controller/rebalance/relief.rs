@@ -46,6 +46,8 @@ struct Candidate {
     relief: Relief,
     /// The percentage of the median node's time that it is expected to need with all its roles.
     slowdown_percent: u64,
+    /// The budget goes to the highest.
+    priority: u64,
     is_new: bool,
 }
 
@@ -87,12 +89,7 @@ impl Reliefs {
                 self.build_candidate(now, table, id, slow_nodes.get_slowness(id), period)
             })
             .collect();
-        candidates.sort_by_key(|candidate| {
-            Reverse(
-                candidate.slowdown_percent
-                    * if candidate.is_new { 100 } else { REPLACEMENT_PERCENT },
-            )
-        });
+        candidates.sort_by_key(|candidate| Reverse(candidate.priority));
         // The time of a round, if `is_relieved` says which indexes of `candidates` have no role.
         let predict_time = |is_relieved: &dyn Fn(usize) -> bool| {
             let kept = (0..candidates.len()).filter(|index| !is_relieved(*index));
@@ -167,11 +164,19 @@ impl Reliefs {
             }
             (current, None) => current?,
         };
-        let slowdown_percent = match measured.unwrap_or(relief) {
+        let slowdown_percent: u64 = match measured.unwrap_or(relief) {
             Relief { primary_limit: 0, slowdown_percent, .. } => slowdown_percent.into(),
             _ => 100,
         };
-        Some(Candidate { node_id, relief, slowdown_percent, is_new: current.is_none() })
+        // A shard that fills any link or disk makes its next node slow too, and would never settle.
+        let is_irreplaceable =
+            measured.is_none() && relief.primary_limit == 0 && relief.resource != SlowResource::Cpu;
+        let priority = match current {
+            None => slowdown_percent * 100,
+            Some(_) if is_irreplaceable => u64::MAX,
+            Some(_) => slowdown_percent * REPLACEMENT_PERCENT,
+        };
+        Some(Candidate { node_id, relief, slowdown_percent, priority, is_new: current.is_none() })
     }
 }
 

@@ -16,7 +16,8 @@ struct Cluster {
     table: Table,
     rebalancer: Rebalancer,
     now: Instant,
-    /// The CPU factor of each slow node, by its machine number.
+    resource: SlowResource,
+    /// The factor of each slow node, by its machine number.
     factor_percents: BTreeMap<u64, u32>,
     /// The table changes that have moved a shard.
     phase_count: usize,
@@ -47,7 +48,9 @@ impl Cluster {
         let hellos: Vec<_> = (0..machine_count).map(|it| build_hello(it, rack_count)).collect();
         let table = build_genesis_table(&hellos).unwrap();
         let (rebalancer, now, factor_percents) = Default::default();
-        let mut cluster = Self { table, rebalancer, now, factor_percents, phase_count: 0 };
+        let resource = SlowResource::Cpu;
+        let mut cluster =
+            Self { table, rebalancer, now, resource, factor_percents, phase_count: 0 };
         cluster.update_table(|_| {});
         cluster
     }
@@ -68,8 +71,9 @@ impl Cluster {
         while self.now < end {
             self.now = self.now + TICK;
             let build_slowness = |(number, &factor_percent): (&u64, _)| {
-                let (added_delay, duration) = (Duration::ZERO, Duration::MAX);
-                let resource = SlowResource::Cpu;
+                let (added_delay, duration) =
+                    (Duration::from_micros(500) * (factor_percent - 100), Duration::MAX);
+                let resource = self.resource;
                 (get_node_id(*number), Slowness { resource, factor_percent, added_delay, duration })
             };
             let slow_nodes = self.factor_percents.iter().map(build_slowness).collect();
@@ -170,6 +174,22 @@ fn much_slower_machine_replaces_a_relieved_one() {
         assert_eq!(cluster.list_relieved(), [expected]);
         assert_eq!(cluster.count_roles(expected), [0; 3]);
     }
+}
+
+#[test]
+fn shard_that_fills_every_link_does_not_circle() {
+    let mut cluster = Cluster::new(6, None);
+    cluster.resource = SlowResource::Network;
+    let mut primaries = Vec::new();
+    for second in 0..9 {
+        let primary = cluster.table.assignments[7].primary.unwrap().0 - 1;
+        primaries.push(primary);
+        // Its queue keeps growing.
+        cluster.factor_percents = [(primary, 200 << second)].into();
+        cluster.run_for(1);
+    }
+    primaries.dedup();
+    assert_eq!(primaries.len(), 2, "{primaries:?}");
 }
 
 #[test]
