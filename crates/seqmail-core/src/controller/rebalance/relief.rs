@@ -20,8 +20,10 @@ const PROBATION_PRIMARY_COUNT: u8 = SHARDS_PER_NODE as u8 / 4;
 const WAIT_PERIOD_COUNTS: [u32; 3] = [2, 4, 8];
 /// A node that is slow again within this many periods of its return has relapsed.
 const RELAPSE_PERIOD_COUNT: u32 = 12;
-/// A round is assumed to take this long for each write, round trip or wake-up on its path.
-const ROUND_TIME_PER_WAIT: Duration = Duration::from_millis(50);
+/// A round is assumed to take this long, and to wait for so many writes, and round trips or wake-ups.
+const ROUND_TIME: Duration = Duration::from_millis(100);
+const ROUND_WRITE_COUNT: u32 = 2;
+const ROUND_HOP_COUNT: u32 = 5;
 /// The least predicted speedup for a change, and for one within a period of the previous change.
 const MIN_SPEEDUP_PERCENT: u64 = 110;
 const URGENT_SPEEDUP_PERCENT: u64 = 150;
@@ -182,10 +184,11 @@ impl Reliefs {
 
 /// A disk that is ten times slower matters only as far as a round waits for it.
 fn predict_slowdown_percent(slowness: Slowness) -> u32 {
-    let added_percent = 100.0 * slowness.added_delay.div_duration_f64(ROUND_TIME_PER_WAIT);
-    let factor_percent = match slowness.resource {
-        SlowResource::Cpu => slowness.factor_percent,
-        SlowResource::Disk | SlowResource::Network => 0,
+    let (wait_count, min_percent) = match slowness.resource {
+        SlowResource::Cpu => (ROUND_HOP_COUNT, slowness.factor_percent),
+        SlowResource::Disk => (ROUND_WRITE_COUNT, 0),
+        SlowResource::Network => (ROUND_HOP_COUNT, 0),
     };
-    factor_percent.max((100.0 + added_percent) as u32)
+    let added_share = slowness.added_delay.saturating_mul(wait_count).div_duration_f64(ROUND_TIME);
+    min_percent.max((100.0 + 100.0 * added_share) as u32)
 }

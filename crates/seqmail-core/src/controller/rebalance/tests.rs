@@ -72,7 +72,7 @@ impl Cluster {
             self.now = self.now + TICK;
             let build_slowness = |(number, &factor_percent): (&u64, _)| {
                 let (added_delay, duration) =
-                    (Duration::from_micros(500) * (factor_percent - 100), Duration::MAX);
+                    (Duration::from_micros(200) * (factor_percent - 100), Duration::MAX);
                 let resource = self.resource;
                 (get_node_id(*number), Slowness { resource, factor_percent, added_delay, duration })
             };
