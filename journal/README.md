@@ -51,10 +51,12 @@ describe today's system.
 | [addresses](design/addresses.md) | Slow name lookups, changed addresses and idle connections | current |
 | [failure-timeout](design/failure-timeout.md) | Why the failure timeout is 800 ms | current |
 | [slow-links](design/slow-links.md) | Signs of life, a control connection and resumable transfers | current |
-| [packet-loss](design/packet-loss.md) | Why a machine with packet loss is not evicted | current |
+| [packet-loss](design/packet-loss.md) | Why a machine with packet loss is not evicted | partly superseded by [placement-by-speed](design/placement-by-speed.md) |
 | [racks](design/racks.md) | Replica placement across failure domains | current |
 | [graph-partitioning](design/graph-partitioning.md) | Partitioning a declared graph with METIS | current |
-| [rebalancing](design/rebalancing.md) | Shard moves by measured load | current |
+| [rebalancing](design/rebalancing.md) | Shard moves by measured load | partly superseded by [placement-by-speed](design/placement-by-speed.md) |
+| [placement-by-speed](design/placement-by-speed.md) | One planner for slow, restarted and overloaded nodes | current |
+| [handover](design/handover.md) | Planned moves in batches, which wait for no slow node | current |
 | [control-plane-scaling](design/control-plane-scaling.md) | The control plane at 2,000 nodes | current |
 
 ## Data path and flow control
