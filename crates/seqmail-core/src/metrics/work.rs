@@ -38,6 +38,9 @@ define_work! {
     StepTimeout: "step_timeouts",
     Record: "records",
     JournalWrite: "journal_writes",
+    /// A journal write that a witness's answer has started.
+    WitnessWrite: "witness_writes",
+    SentWitnessRequest: "sent_witness_requests",
     SentDataFrame: "sent_data_frames",
     SentSection: "sent_sections",
     SentDelivery: "sent_deliveries",

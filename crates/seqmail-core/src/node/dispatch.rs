@@ -8,6 +8,7 @@ use crate::format::peer::{LaneMessage, PeerMessage};
 use crate::format::waits::WaitMessage;
 use crate::metrics::Work;
 use crate::shard::{CohortId, CohortState, SendCredit, ShardHost};
+use crate::storage::Priority;
 use crate::time::{Instant, Now, WallTime};
 
 impl Node {
@@ -172,6 +173,7 @@ impl Node {
         let write_at = self.schedule.get_write_deadline(now, priority, since);
         if self.is_due(write_at) {
             self.meter.work_counts[Work::JournalWrite] += 1;
+            self.meter.work_counts[Work::WitnessWrite] += u64::from(priority == Priority::Commit);
             self.schedule.handle_write_started();
             self.outputs.extend(self.storage.poll_write(now).map(Output::Write));
         }

@@ -3,6 +3,7 @@
 use super::Node;
 use crate::format::peer::{EvidenceMessage, PeerMessage};
 use crate::id::NodeId;
+use crate::metrics::Work;
 use crate::replication::FloorList;
 
 impl Node {
@@ -18,6 +19,7 @@ impl Node {
             .filter_map(|local| Some((local.id, local.replica.get_unreplicated_since()?)));
         let release_at = witness_requests.release_positions(*now, unreplicated);
         for (witness, floors) in witness_requests.poll_requests(*now, table) {
+            self.meter.work_counts[Work::SentWitnessRequest] += 1;
             links.sender.send(witness, PeerMessage::Evidence(EvidenceMessage::StoreFloors(floors)));
         }
         self.deadline = self.deadline.min(release_at).min(witness_requests.get_deadline(*now));

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use seqmail_core::metrics::Work;
 use seqmail_core::placement::ShardHealth;
-use seqmail_sim::{Fault, World, WorldConfig, assert_scenario};
+use seqmail_sim::{Fault, StepGraph, Vertex, World, WorldConfig, assert_scenario, run_scenario};
 
 use super::support::*;
 
@@ -109,4 +110,38 @@ fn witness_shows_that_every_copy_is_old() {
         assert_eq!(world.get_assignment(subject.shard).get_health(), ShardHealth::Stopped);
         Ok(())
     });
+}
+
+#[test]
+fn round_costs_one_request_and_one_write_for_each_witness_and_two_floors_for_each_shard() {
+    const VERTEX_COUNT: usize = 400;
+    let build_mesh = |seed| {
+        let mut config = WorldConfig { racks: vec![0, 1, 2, 3], ..build_config(seed) };
+        let build_vertex = |index: usize| Vertex {
+            voters: [1, 7, 23].map(|offset| (index + offset) % VERTEX_COUNT).into(),
+            step_time: Duration::ZERO,
+        };
+        let vertices = (0..VERTEX_COUNT).map(build_vertex).collect();
+        let (step_count, step_period) = (30, millis(100));
+        config.workload.step_graph =
+            StepGraph { vertices, step_count, step_period, ..StepGraph::default() };
+        config
+    };
+    for seed in 0..3 {
+        let report = run_scenario(build_mesh(seed), |world| {
+            world.create_cluster()?;
+            world.start_steps();
+            world.run_for(millis(1550))?;
+            let start = world.get_totals().work_counts;
+            world.run_for(seconds(1))?;
+            let end = world.get_totals().work_counts;
+            let count = |work| (end[work] - start[work]) as f64 / 80.0;
+            assert!((0.9..1.1).contains(&count(Work::StepRound)));
+            // A node has three witnesses, and asks the third only while another is late.
+            assert!(count(Work::SentWitnessRequest) <= 3.0 && count(Work::WitnessWrite) < 1.5);
+            assert!(count(Work::ReceivedFloorByte) <= count(Work::Record) * 2.0 * 4.0);
+            Ok(())
+        });
+        assert!(report.result.is_ok(), "{report}");
+    }
 }
