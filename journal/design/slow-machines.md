@@ -68,6 +68,10 @@ above 110 on 32 cores. Polls are 100 ms apart, and count from 2.5 s after the fa
 
 A machine stays named while it is relieved. Before relief existed, the same faults on 8 nodes were also named in every poll.
 
+The simulator's slow link first gave each connection a fair share and no common buffer. With few busy connections, the faster half of
+the probes then saw only 12 ms, and one of 16 runs named nobody in 2.5 s. It now has the buffer of a real FIFO link. The miss remains
+for links with fair queueing.
+
 ## The timeline
 
 A round has no clear start in a model with timers, a vote delay or several layers, so nothing is timed by round. After each flush the node

@@ -22,6 +22,8 @@ const PACKET_BYTES: usize = 1400;
 /// TCP's least retransmission timeout. It doubles with each loss of the same packet.
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_RETRANSMISSION_COUNT: u32 = 5;
+/// TCP fills the buffer of a saturated link, and the packets of every connection wait in it.
+const LINK_BUFFER_DELAY: Duration = Duration::from_millis(20);
 
 /// One process that has sockets: a node or a client. The id survives its restarts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -400,6 +402,11 @@ impl Network {
             delay += self.rng.draw_duration(millis(20), millis(1500));
         }
         delay += self.draw_retransmission_delay(socket);
+        let backlog_end = scheduler.get_time() + LINK_BUFFER_DELAY * 2;
+        let is_saturated = self.iter_link_users(socket).any(|(_, mut others)| {
+            others.any(|end| end.in_flight.back().is_some_and(|it| it.0 > backlog_end))
+        });
+        delay += LINK_BUFFER_DELAY * is_saturated.into();
         let bytes_per_second = self.compute_bandwidth(socket);
         let length = if let Packet::Frame(frame) = &packet { frame.len() } else { 0 };
         let end = &mut self.ends[socket.0];
@@ -428,16 +435,25 @@ impl Network {
 
     /// Returns the bytes a second that `socket` can send now.
     fn compute_bandwidth(&self, socket: Socket) -> usize {
-        let compute_share = |end: Socket| {
-            let host = &self.hosts[self.ends[end.0].host.0];
-            let bytes_per_second = host.link.bytes_per_second?;
-            let others = host.sockets.values().filter(|other| **other != end);
-            let senders = others.map(|other| if end == socket { *other } else { other.get_peer() });
-            let busy_count = senders.filter(|it| !self.ends[it.0].in_flight.is_empty()).count();
-            Some((bytes_per_second / (busy_count + 1)).max(1))
-        };
-        let shares = [socket, socket.get_peer()].into_iter().filter_map(compute_share);
+        let shares = self.iter_link_users(socket).map(|(bytes_per_second, others)| {
+            let busy_count = others.filter(|end| !end.in_flight.is_empty()).count();
+            (bytes_per_second / (busy_count + 1)).max(1)
+        });
         shares.fold(self.config.bytes_per_second.min(self.max_bytes_per_second), usize::min)
+    }
+
+    /// Iterates over the limited links on the path from `socket`: their rates, and their other senders.
+    fn iter_link_users(
+        &self,
+        socket: Socket,
+    ) -> impl Iterator<Item = (usize, impl Iterator<Item = &End>)> {
+        [socket, socket.get_peer()].into_iter().filter_map(move |end| {
+            let host = &self.hosts[self.ends[end.0].host.0];
+            let others = host.sockets.values().filter(move |other| **other != end);
+            let senders =
+                others.map(move |other| if end == socket { *other } else { other.get_peer() });
+            Some((host.link.bytes_per_second?, senders.map(|sender| &self.ends[sender.0])))
+        })
     }
 
     fn push_input(&mut self, scheduler: &mut Scheduler, socket: Socket, packet: Packet) {

@@ -40,9 +40,14 @@ fn start_ticks(world: &mut World) -> Outcome<Vec<ActorId>> {
     Ok(actors)
 }
 
-/// Gives a slow link a third of the machine's traffic in each direction.
-fn fit_to_traffic(world: &mut World, slowdown: Slowdown) -> Outcome<Slowdown> {
+/// Gives a slow link a third of the machine's traffic in each direction. That traffic first rises, since
+/// a third of the heartbeats' bandwidth would not even carry the node's report in time.
+fn fit_to_traffic(world: &mut World, slowdown: Slowdown, actors: &[ActorId]) -> Outcome<Slowdown> {
     let Slowdown::Link(_) = slowdown else { return Ok(slowdown) };
+    let sender = world.add_subject(|nodes| nodes[0] == SLOW_MACHINE).actor;
+    let ticks =
+        Reaction::Tick { recipients: actors.repeat(12), period: millis(100), tick_count: 60 };
+    world.submit_command(sender, ticks);
     world.take_traffic();
     world.run_for(seconds(1))?;
     Ok(Slowdown::Link(world.take_traffic().0[SLOW_MACHINE].byte_count as usize / 2 / 3))
@@ -66,12 +71,17 @@ fn assert_nobody_is_slow(world: &mut World, duration: Duration) -> Outcome {
 fn the_controller_learns_of_a_slow_machine_and_of_its_recovery() {
     for (slowdown, resource) in SLOWDOWNS {
         assert_scenario(build_config, |world| {
-            start_ticks(world)?;
-            let slowdown = fit_to_traffic(world, slowdown)?;
+            let actors = start_ticks(world)?;
+            let slowdown = fit_to_traffic(world, slowdown, &actors)?;
             let fault = Fault::SlowMachine(SLOW_MACHINE, slowdown);
             world.inject(fault.clone())?;
             world.run_for_at_most(MAX_REACTION_TIME, |world| !list_slow_nodes(world).is_empty())?;
-            assert_eq!(list_slow_nodes(world), [(SLOW_MACHINE, resource)], "{slowdown:?}");
+            let speed = world.get_status(SLOW_MACHINE).unwrap().metrics.speed;
+            assert_eq!(
+                list_slow_nodes(world),
+                [(SLOW_MACHINE, resource)],
+                "{slowdown:?}: {speed:?}"
+            );
             world.run_for_at_most(seconds(3), |world| list_slow_nodes(world).len() > 1)?;
             let others = list_slow_nodes(world).into_iter().filter(|it| it.0 != SLOW_MACHINE);
             assert_eq!(others.collect::<Vec<_>>(), [], "{slowdown:?}");
