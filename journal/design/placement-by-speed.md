@@ -47,12 +47,13 @@ The nodes shared their cores, so the survivors' extra eighth cost nothing. A dis
 |-|-|-|
 | A third of the needed CPU | A stall of 25 to 33 s, and up to 263,000 refusals | 3.1 s, and none |
 | A link of 20 Mbit/s | 40 s, and up to 171,000 | 1.8 s, and none |
-| Rolling restart | 32 primaries on one node | 13 |
+| Rolling restart | 32 primaries on one node | 13 and 14 |
 
 ## Noisy machines
 
-The replay of real machines' stolen time was not measured on a quiet host. At a load of 110 to 135 the host's own noise hid it: two seeds ran
-6.2 and 7.0 steps a second against the reference's 14.6 and 17.9, with almost no relief.
+The replay of real machines' stolen time on 20 local nodes shows no gain. On a quiet host, with the first version of the planner, `lock-step` ran at
+0.34 to 0.49 of the reference, against 0.36 to 0.45 before. The final version ran only at a load of 110 to 135, whose own noise hid the trace:
+0.42 and 0.39 for two seeds, with almost no relief.
 
 An offline calculation on that trace takes a step's time as the slowest remaining machine's CPU factor times its shard count, and ignores probation and pauses.
 These rules then gain 1.33 times on all 199 machines, with 30 relieved on average, and 1.02 to 1.50 on six sets of 20, with a median of 1.09.
