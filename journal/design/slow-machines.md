@@ -68,6 +68,10 @@ above 110 on 32 cores. Polls are 100 ms apart, and count from 2.5 s after the fa
 
 A machine stays named while it is relieved. Before relief existed, the same faults on 8 nodes were also named in every poll.
 
+With 20 nodes under a replay of real machines' stolen time, on that loaded host, three seeds ran at 0.39, 0.40 and 0.46 of the reference. Two of them
+moved nothing: the host's own contention puts every node near 80%, so none is an outlier. In a further run, at a load of 150, the mean node's step was 58% waiting,
+12% witness, 11% sending, 8% backup, 5% turns and 5% its own disk. Each hand-over between threads and machines then waits for a core.
+
 The simulator's slow link first gave each connection a fair share and no common buffer. With few busy connections, the faster half of
 the probes then saw only 12 ms, and one of 16 runs named nobody in 2.5 s. It now has the buffer of a real FIFO link. The miss remains
 for links with fair queueing.
@@ -91,3 +95,7 @@ proportions of its record. The reader divides the sums by the steps.
 The `lock-step` reference repeats every step of every cell, which for ten minutes of 300,000 cells is over a billion. Checking a sample of the
 cells would be weaker. The cells of one step are independent, so they now run on all cores, and each core interleaves eight, since
 one cell's fold is a chain of dependent operations. The comparison is the same, bit for bit.
+
+A step of 300,000 cells took 298 ms on one thread and 71 ms on four, with states of 256 bytes, and 249 ms on four with 16 KiB (0.49 s of CPU).
+That is once each, on a host with a load above 110, where more threads gained nothing. Ten minutes at five steps a second therefore take about 25
+CPU-minutes. The interleaving was not measured by itself. Not tried: votes of 8 bytes instead of 16, and replaying while the run is in progress.
