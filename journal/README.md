@@ -17,7 +17,8 @@ describe today's system.
 | Entry | Subject | Status |
 |-|-|-|
 | [replication-protocol](design/replication-protocol.md) | One update type for every copy, and fencing by the table | current |
-| [commit-evidence](design/commit-evidence.md) | Witnesses and floors, which show that a restarted replica is current | partly superseded by [bugs/recovery/old-disk-undoes-long-outage](bugs/recovery/old-disk-undoes-long-outage.md) and [conflicting-histories](design/conflicting-histories.md) |
+| [commit-evidence](design/commit-evidence.md) | Witnesses and floors, which show that a restarted replica is current | partly superseded by [bugs/recovery/old-disk-undoes-long-outage](bugs/recovery/old-disk-undoes-long-outage.md), [conflicting-histories](design/conflicting-histories.md) and [two-witnesses](design/two-witnesses.md) |
+| [two-witnesses](design/two-witnesses.md) | The first of two witnesses commits, and data frames carry no floors | current |
 | [stale-disks](design/stale-disks.md) | Detection of an old disk by marks and a timeout | superseded by [commit-evidence](design/commit-evidence.md) |
 | [conflicting-histories](design/conflicting-histories.md) | Two histories with commits both stop, until an operator discards one | current |
 | [indistinguishable-recoveries](design/indistinguishable-recoveries.md) | Waits and rollbacks that no rule can remove | current |
@@ -49,7 +50,8 @@ describe today's system.
 | [io-uring](design/io-uring.md) | io_uring instead of epoll and a disk thread | rejected |
 | [relays](design/relays.md) | Two-hop relays instead of direct links | rejected |
 | [addresses](design/addresses.md) | Slow name lookups, changed addresses and idle connections | current |
-| [failure-timeout](design/failure-timeout.md) | Why the failure timeout is 800 ms | current |
+| [failure-timeout](design/failure-timeout.md) | Why the failure timeout is 800 ms | partly superseded by [pings](design/pings.md) |
+| [pings](design/pings.md) | Pings tell a silent machine from a busy one | current |
 | [slow-links](design/slow-links.md) | Signs of life, a control connection and resumable transfers | current |
 | [packet-loss](design/packet-loss.md) | Why a machine with packet loss is not evicted | partly superseded by [placement-by-speed](design/placement-by-speed.md) |
 | [racks](design/racks.md) | Replica placement across failure domains | current |

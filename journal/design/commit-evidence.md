@@ -1,4 +1,4 @@
-> Partly superseded by [bugs/recovery/old-disk-undoes-long-outage](../bugs/recovery/old-disk-undoes-long-outage.md) and [conflicting-histories](conflicting-histories.md).
+> Partly superseded by [bugs/recovery/old-disk-undoes-long-outage](../bugs/recovery/old-disk-undoes-long-outage.md), [conflicting-histories](conflicting-histories.md) and [two-witnesses](two-witnesses.md).
 
 # Evidence that a restarted replica is current
 

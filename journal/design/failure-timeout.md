@@ -1,3 +1,5 @@
+> Partly superseded by [pings](pings.md).
+
 # The failure timeout
 
 A silent machine's actors must resume within 1.5 s. With a timeout of 1 s, `max_stall_ms` was 1,737 ms
