@@ -34,6 +34,10 @@ verified run of 2 to 5 s. Counts are for one node and step. *Noise* stops each n
 With the watchdog's change and a step timeout of two rounds, at a load average of 120, a step had 8.9 records and 25 frames against 30.6 and 87
 before. It ran 4.7 steps a second against 4.5, and the reference 16.1.
 
+With the whole dense path, at the same load: 5.6 steps a second and 8.0 records against the reference's 15.5, a ratio of 0.36. With `--vote-delay 2`: 6.3
+steps a second, 9.9 records and 21 frames, against 1.1, 161 and 233 before. 24 nodes of 100 actors ran at 0.37 and 0.38 of the reference, against
+0.34 and 0.37 before. No run was on a quiet host.
+
 A trace of the remaining time showed no wait for a timer. Of a step of 165 ms, the slowest node's own turns took 75, against 26 on the
 median node. So with a regular schedule, the rate follows the CPU time of a step on the slowest machine.
 
@@ -74,7 +78,9 @@ a reduction the rates were equal, 12.5 and 12.0.
 
 Their waits depended on `batching_messages_per_second`. They now follow the round's own size, so a small round waits for nothing. Letting
 them grow with the commit latency, like a step's, saved frames on a saturated host and doubled the median latency (`skewed` 125 ms against 69,
-`churn` 152 against 87), so they keep their old bounds. The throttle of timers under overload is unchanged: it is their byte credit.
+`churn` 152 against 87), so they keep their old bounds. The wait
+for a round's commits starts at the first of them: counted from the seal, it had expired before any commit on that host, and `random` sent 17.8 frames
+a tick instead of 10.6. The throttle of timers under overload is unchanged: it is their byte credit.
 
 ## The turn path
 

@@ -327,11 +327,13 @@ impl Schedule {
         has_data: bool,
         commit_starts: impl Iterator<Item = Instant> + Clone,
     ) -> Instant {
-        let timeout = self.get_timeout();
+        // A round of timers has a shorter timeout, which a usual commit can exceed.
+        let (timeout, commit_timeout) = (self.get_timeout(), self.get_peer_timeout());
         let mut commit_deadline = None;
         while let Some(&ended_at) = self.uncommitted_rounds.front() {
             let oldest_starts = commit_starts.clone().filter(|start| *start <= ended_at);
-            commit_deadline = oldest_starts.max().map(|it| it + timeout).filter(|it| *it > now);
+            commit_deadline =
+                oldest_starts.max().map(|it| it + commit_timeout).filter(|it| *it > now);
             if commit_deadline.is_some() {
                 break;
             }

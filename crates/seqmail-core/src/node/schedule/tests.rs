@@ -163,6 +163,16 @@ fn next_step_delays_neither_the_write_nor_the_frames_of_the_last_one() {
 }
 
 #[test]
+fn timeout_of_a_round_of_timers_starts_at_its_first_commit() {
+    let mut schedule = build_schedule();
+    schedule.handle_flush(Duration::from_millis(20));
+    run_timers(&mut schedule, 1000, 4000);
+    end_round(&mut schedule, 1002);
+    assert_eq!(poll_transmit_time(&mut schedule, 1020, &[1002]), 1036);
+    assert_eq!(poll_transmit_time(&mut schedule, 1024, &[]), 1024);
+}
+
+#[test]
 fn data_does_not_wait_for_a_stalled_commit_of_an_earlier_round() {
     let mut schedule = build_schedule();
     start_step(&mut schedule, 1000, 0);
