@@ -94,3 +94,10 @@ A separate `run_round`, which would hold the shard across its handlers, was not 
 cohorts are about 2% of `lock-step`, and the lock is not visible. What remains of a turn is cache misses on its votes and state, which such a
 loop would have too. It would need a second mechanism to take a shard back from a blocked handler. A record's buffer is not reused: it lives until its
 acknowledgement, so the next one is cold either way.
+
+## What remains
+
+- In total these changes show no gain in CPU for a vote or in a strict step's rate. They remove the collapse.
+- `random` on 200 dilated nodes made 14 passes over the arrivals in a tick, where one would do. The cause is not traced. One candidate: any round of
+  timers restarts the set of expected peers, so a small one between two ticks drops those that it has not heard.
+- `--unaligned` costs 1.8 times the aligned run, as before: it has about seven rounds a tick, each with its own records and frames.
