@@ -206,14 +206,7 @@ impl<T: Copy + Default> PairCounters<T> {
     #[inline(always)]
     pub fn find_index(&self, peer: ActorId) -> Option<usize> {
         let is_match = |index: &usize| self.get_peer(*index) == peer;
-        if self.entries.len() > MAX_SCANNED_PAIRS
-            && let Some(Extension { indexes, .. }) = self.extension.as_deref()
-            && !indexes.is_empty()
-        {
-            let index =
-                indexes.find(FxBuildHasher.hash_one(peer), |index| is_match(&(*index as usize)));
-            return index.map(|index| *index as usize);
-        }
+        // An actor's lasting pairs are usually its first, however many others come and go.
         let mut candidates = self.match_tags(peer.key as u32);
         while candidates != 0 {
             let index = candidates.trailing_zeros() as usize;
@@ -221,6 +214,14 @@ impl<T: Copy + Default> PairCounters<T> {
                 return Some(index);
             }
             candidates &= candidates - 1;
+        }
+        if self.entries.len() > MAX_SCANNED_PAIRS
+            && let Some(Extension { indexes, .. }) = self.extension.as_deref()
+            && !indexes.is_empty()
+        {
+            let index =
+                indexes.find(FxBuildHasher.hash_one(peer), |index| is_match(&(*index as usize)));
+            return index.map(|index| *index as usize);
         }
         (TAGGED_PAIR_COUNT..self.entries.len()).find(is_match)
     }

@@ -1,6 +1,7 @@
 //! Dispatches the messages of other nodes, and of this node to itself.
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 
 use super::Node;
 use super::divergence::read_disk_positions;
@@ -14,8 +15,11 @@ use crate::format::peer::{
 use crate::frame::FrameBytes;
 use crate::id::{Epoch, NodeId, ShardId};
 use crate::placement::get_generation;
+use crate::prefetch::prefetch;
 use crate::replication::Transmit;
 use crate::shard::{DataBody, SectionOrigin};
+
+const MAX_PREFETCHED_LANES: usize = 16;
 
 impl Node {
     pub(super) fn handle_peer_frame(
@@ -258,6 +262,16 @@ impl Node {
         witness_replies.into_iter().for_each(|(shard, reply)| self.send_transmit(shard, reply));
     }
 
+    /// Loads the peer's lane in every shard. One at a time, each would take three dependent cache misses.
+    #[inline]
+    fn prefetch_lanes(&self, peer: NodeId) {
+        let hosts = self.shards.iter_present_hosts().take(MAX_PREFETCHED_LANES);
+        let lanes: SmallVec<[_; MAX_PREFETCHED_LANES]> =
+            hosts.filter_map(|host| host.find_inbound_lane(peer)).collect();
+        lanes.iter().copied().for_each(prefetch);
+        lanes.iter().for_each(|lane| lane.prefetch_targets());
+    }
+
     fn receive_data(
         &mut self,
         peer: NodeId,
@@ -266,6 +280,7 @@ impl Node {
     ) -> Result<(), DecodeError> {
         let now = self.now;
         self.schedule.handle_data(now, peer);
+        self.prefetch_lanes(peer);
         let origin = SectionOrigin { peer, table_version, received_at: now };
         let mut body = DataBody::new(data);
         visit_sections(&data, |section| {

@@ -15,6 +15,7 @@ use crate::format::message::Message;
 use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::id::{ActorId, CLIENT_GROUP, ShardId};
 use crate::placement::{ShardLookup, ShardMap};
+use crate::prefetch::prefetch_line;
 
 pub(super) const ABSENT_MESSAGE: u32 = u32::MAX;
 /// The `Round::sequences` of a pair without a delivery, and of one whose first is listed.
@@ -22,6 +23,8 @@ const ABSENT: u64 = u64::MAX;
 const LISTED: u64 = u64::MAX - 1;
 /// A round reads the whole route, so a chunk with under about 1/32 of its pairs is listed instead.
 const MAX_PAIRS_PER_DIRECTORY_BYTE: usize = 8;
+/// How many messages ahead their senders are loaded, if all have one length.
+const MESSAGE_PREFETCH_DISTANCE: usize = 24;
 /// The most deliveries for which a builder keeps memory.
 const MAX_RETAINED_COUNT: usize = 1 << 13;
 
@@ -228,6 +231,8 @@ impl RoundBuilder {
             let Some(entry) = expect_valid(directory.read_entry()) else { break };
             let DirectoryEntry { start, length, delivery_count } = entry;
             let number = cursor.message_offsets.len() as u32 - 1;
+            let distance = MESSAGE_PREFETCH_DISTANCE * length as usize;
+            prefetch_line(cursor.bytes.as_ptr().wrapping_add(start as usize + distance));
             let sender = Message::read_validated(cursor.bytes, start).actor;
             let mut message =
                 MessageMatch { number, length, sender, send: None, expected_pairs: 0..0 };

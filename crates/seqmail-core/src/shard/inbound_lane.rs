@@ -7,14 +7,17 @@ use super::routes::InstalledRoutes;
 use super::window::RecentBytes;
 use crate::format::peer::{LaneAck, LaneId};
 use crate::id::{NodeId, ShardId};
+use crate::prefetch::prefetch_range;
 use crate::time::Instant;
 
-pub(super) struct InboundLane {
+/// The fields before `routes` are those that an ack reads.
+#[repr(C)]
+pub(crate) struct InboundLane {
     pub peer: NodeId,
     pub id: LaneId,
     /// Unique in its inbox. `id` is not: a sender that restarts counts from 1 again.
     pub opening: u64,
-    pub recent_bytes: RecentBytes,
+    pub(super) recent_bytes: RecentBytes,
     received_bytes: u64,
     /// Every section up to here is committed, and the last has `committed_message`.
     committed_bytes: u64,
@@ -45,7 +48,7 @@ pub(super) struct SectionSpan {
 
 impl InboundLane {
     /// Its first ack is due, since that may widen its window.
-    pub fn new(
+    pub(super) fn new(
         peer: NodeId,
         id: LaneId,
         opening: u64,
@@ -73,7 +76,17 @@ impl InboundLane {
     }
 
     #[inline(always)]
-    pub fn add_section(&mut self, message_number: u64, cost: u32, tick: u64) -> SectionSpan {
+    pub fn prefetch_counters(&self) {
+        prefetch_range(std::ptr::from_ref(self).cast(), mem::offset_of!(Self, routes));
+    }
+
+    #[inline(always)]
+    pub fn prefetch_targets(&self) {
+        self.routes.prefetch_targets();
+    }
+
+    #[inline(always)]
+    pub(super) fn add_section(&mut self, message_number: u64, cost: u32, tick: u64) -> SectionSpan {
         // Sections must have distinct starts, whatever the sender says.
         let span = SectionSpan { start: self.received_bytes, message_number, cost: cost.max(1) };
         self.received_bytes += u64::from(span.cost);
@@ -111,7 +124,7 @@ impl InboundLane {
     }
 
     #[inline(always)]
-    pub fn mark_committed(&mut self, mut span: SectionSpan) {
+    pub(super) fn mark_committed(&mut self, mut span: SectionSpan) {
         let start = span.start;
         if start != self.committed_bytes && !planted_bug!(AcknowledgementSkipsSection) {
             let is_new = self.early_sections.insert(start, span).is_none();

@@ -117,7 +117,6 @@ impl Inbox {
     pub fn extend_lane(&mut self, peer: NodeId, section: &DataSection) -> Option<LaneSection> {
         let key = self.find_open_lane(peer, section.header.lane_id)?;
         let (lane, cost) = (&mut self.lanes[key as usize], section.header.cost);
-        lane.routes.prefetch_targets();
         let span = lane.add_section(section.message_number, cost, self.tick);
         self.recent_bytes.add(self.tick, cost as usize);
         self.has_blocked_sender |= lane.is_window_full();
@@ -141,6 +140,11 @@ impl Inbox {
 
     pub fn remove_unused_routes(&mut self) {
         self.lanes.iter_mut().for_each(|(_, lane)| lane.routes.remove_unused());
+    }
+
+    #[inline]
+    pub fn prefetch_lane(&self, section: LaneSection) {
+        self.lanes.get(section.lane as usize).into_iter().for_each(InboundLane::prefetch_counters);
     }
 
     #[inline]
@@ -192,6 +196,11 @@ impl ShardHost {
     pub fn set_window_budget(&mut self, window_budget: WindowBudget) {
         self.inbox.window_budget = window_budget;
         self.input_table.set_max_bytes(window_budget.get_shard_bytes());
+    }
+
+    #[inline]
+    pub fn find_inbound_lane(&self, peer: NodeId) -> Option<&InboundLane> {
+        self.inbox.lanes.get(*self.inbox.lane_keys.get(&peer)? as usize)
     }
 
     /// Call once for each tick of the node.

@@ -262,12 +262,9 @@ impl ShardHost {
             self.shard,
             self.next_routed_index,
         );
-        while let Some(&(index, section)) = self.acks.front()
-            && index <= last_index
-        {
-            self.inbox.mark_committed(section);
-            self.acks.pop_front();
-        }
+        let committed_count = self.acks.partition_point(|(index, _)| *index <= last_index);
+        self.acks.range(..committed_count).for_each(|(_, it)| self.inbox.prefetch_lane(*it));
+        self.acks.drain(..committed_count).for_each(|(_, it)| self.inbox.mark_committed(it));
         let acks = outbox.get_pending_acks();
         while let Some((peer, ack, is_urgent)) =
             self.inbox.poll_ack(now, self.shard, |peer, time| {
