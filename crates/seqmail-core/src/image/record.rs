@@ -165,8 +165,8 @@ impl ShardLog {
     }
 
     /// Forgets the pairs at `indexes`, which descend, and sends `notice` to close their other ends.
+    /// `request_commit_of_closes` must follow.
     pub fn remove_recipients(&mut self, slot: Slot, indexes: &[usize], notice: &[u8]) {
-        self.request_commit();
         let actor = self.image.modify_actor(slot);
         let closes = indexes.iter().map(|&index| {
             let (recipient, sequence) =
@@ -178,6 +178,14 @@ impl ShardLog {
             actor.remove_recipient(index);
             write_tag(&mut self.operations, REMOVE_OUTBOUND, slot);
             self.operations.write_length(index);
+        }
+    }
+
+    /// Call once for each tick. A shard with unacknowledged sends is likely to send again, and its
+    /// closes then share that record and its frames.
+    pub fn request_commit_of_closes(&mut self) {
+        if self.outbox_chunk.get_length() > 0 && self.image.outbox_bytes == 0 {
+            self.request_commit();
         }
     }
 
@@ -220,9 +228,7 @@ impl ShardLog {
         }
         self.request_commit();
         let chunk = &mut self.outbox_chunk;
-        if chunk.get_length() == 0 {
-            chunk.messages.reserve(self.size_hints.chunk_bytes);
-        }
+        chunk.messages.reserve(self.size_hints.chunk_bytes.saturating_sub(chunk.messages.len()));
         chunk.messages.extend_from_slice(&context.messages);
         let actor = self.image.modify_actor(slot);
         actor.accepted_total += context.recipients.len() as u64;
@@ -493,5 +499,27 @@ fn freeze_buffer(buffer: Vec<u8>, size_hint: &mut usize) -> Bytes {
         Bytes::copy_from_slice(&buffer)
     } else {
         buffer.into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn close_waits_for_the_next_record_only_while_a_send_is_unacknowledged() {
+        let (mut log, recipient) = (ShardLog::default(), ActorId { group: 1, key: 1 });
+        let slot = log.create_actor(ActorId { group: 1, key: 0 });
+        log.image.actors[slot].outbound.push(recipient, SequenceNumber::FIRST);
+        let tags = [DeliveryTag::default()].into_iter();
+        log.insert_send(Message { actor: recipient, payload: &[] }, tags);
+        let id = ChunkId { index: log.image.get_open_index(), ordinal: 0 };
+        log.seal_record(Epoch(1));
+        log.remove_recipients(slot, &[0], &[]);
+        log.request_commit_of_closes();
+        assert!(log.has_open_record() && !log.is_awaited());
+        log.remove_chunk(id);
+        log.request_commit_of_closes();
+        assert!(log.is_awaited());
     }
 }

@@ -162,6 +162,7 @@ impl ShardHost {
         for slot in self.reclamation.postponed.keys().copied().collect::<Vec<_>>() {
             max_count -= self.close_postponed_pairs(slot, max_count, log);
         }
+        log.request_commit_of_closes();
         self.reclamation.next_slot = self.reclamation.next_slot.max(end_slot);
         if progress >= 1.0 {
             self.start_sweep(now, log);
