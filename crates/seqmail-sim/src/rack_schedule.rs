@@ -100,7 +100,8 @@ fn draw_domain(world: &World, rng: &mut Rng) -> Vec<usize> {
     let config = world.get_config();
     if config.racks.is_empty() {
         // Destroyed machines keep their names, and so are part of a fifth, until they exceed one.
-        let machine_count = config.node_counts.len();
+        let all_machines = (0..world.get_node_count()).map(|node| world.get_machine(node));
+        let machine_count = all_machines.max().map_or(0, |last| last + 1);
         if machine_count - machines.len() <= machine_count.div_ceil(5) {
             machines = (0..machine_count).collect();
         }
