@@ -67,7 +67,8 @@ describe today's system.
 |-|-|-|
 | [data-path-interfaces](design/data-path-interfaces.md) | The types and assertions that guard the data path's invariants | current |
 | [cost-per-vote](design/cost-per-vote.md) | Four rounds of CPU optimization, with each change's gain | partly superseded by [compiled-routes](design/compiled-routes.md) and [direct-journal-writes](design/direct-journal-writes.md) |
-| [compiled-routes](design/compiled-routes.md) | Routes that are compiled once for a repeated list of recipients | current |
+| [compiled-routes](design/compiled-routes.md) | Routes that are compiled once for a repeated list of recipients | superseded by [link-routes](design/link-routes.md) |
+| [link-routes](design/link-routes.md) | One route for each source shard and peer, matched pair by pair, and one ack for each peer | current |
 | [wake-ups](design/wake-ups.md) | Fewer wake-ups, frames and journal writes in a tick | partly superseded by [direct-journal-writes](design/direct-journal-writes.md) and [memory-reserve](design/memory-reserve.md) |
 | [input-table](design/input-table.md) | Received messages in their recipients' rows, and votes in planes | current |
 | [commit-schedule](design/commit-schedule.md) | One commit schedule for timers and cohorts of step actors | partly superseded by [rounds](design/rounds.md) |
