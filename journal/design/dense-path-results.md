@@ -35,8 +35,8 @@ The same run had 92 flushes and 14 arrival passes a tick.
 - **That the counters stand for the cost.** The host was too busy to time anything during the build, so each part was judged by its counter. Every counter passed.
 - **That the safer variant of each part would keep its gain.** The prototype's gain came from what it does not do for each vote. This build still checks each delivery's pair, writes an
   envelope for it, stages it and counts its section's references, and it added a copy into a row. The prototype's fixed slot for each pair exists only for step votes.
-- **That the parts add up without the last one.** `run_round` and `SendPattern` as a replacement of the general turn were not built, so each turn takes the general path.
-  Removing stages from that path had already been shown to stop at 2.85.
+- **That the parts add up without the last one.** `run_round` and its reused record buffer were not built, because turn logic is 2% of a profile. So each turn takes the general path,
+  with its cache misses on votes, rows, pairs and state. Removing stages from that path had already been shown to stop at 2.85.
 
 A profile of `lock-step` on 8 nodes is flat. Accepting, staging and delivering take 12% of the samples and `memmove` 6%, the handler 5%, and no other function of the core has 2%.
 
