@@ -142,3 +142,9 @@ the changes above, and only the two runs with a p99 reached their verification.
 
 So the saving in bytes did not make it fit. Its second round of frames to every peer is the likely cost,
 where packets are scarcer than bytes.
+
+## Placement by speed and pings on 60 machines
+
+The question, which one host cannot answer because its nodes share cores and its noise is a guess: on machines with real stolen time, do placement by speed and two witnesses
+raise `lock-step` relative to the reference, does a vote delay pipeline steps, and does the 200 ms tolerance of pings evict healthy machines?
+Sixty machines should include several slow ones, and allow 12 reliefs.
