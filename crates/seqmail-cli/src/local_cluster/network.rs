@@ -46,16 +46,24 @@ impl Network {
         cluster.add_command_hook(|machine, command| {
             command.gid(FIRST_GROUP_ID + machine as u32);
         });
-        let is_dial = "tcp flags & (syn | ack) == syn";
-        let mut rules = format!("{is_dial} ct mark set {}\n", CLIENTS << 8);
-        for machine in 0..cluster.get_machine_count() {
-            let group_id = FIRST_GROUP_ID + machine as u32;
-            rules += &format!("{is_dial} meta skgid {group_id} ct mark set {}\n", machine << 8);
-        }
-        for machine in 0..cluster.get_machine_count() {
-            for address in cluster.get_addresses(machine) {
-                let (_, port) = address.rsplit_once(':').context("an address has no port")?;
-                rules += &format!("{is_dial} tcp dport {port} ct mark set ct mark | {machine}\n");
+        let mut rules = String::new();
+        // The sender of the first ping between two nodes counts as the dialer of their UDP flow.
+        for (protocol, is_dial) in [
+            ("tcp", "tcp flags & (syn | ack) == syn"),
+            ("udp", "meta l4proto udp ct direction original"),
+        ] {
+            rules += &format!("{is_dial} ct mark set {}\n", CLIENTS << 8);
+            for machine in 0..cluster.get_machine_count() {
+                let group_id = FIRST_GROUP_ID + machine as u32;
+                rules += &format!("{is_dial} meta skgid {group_id} ct mark set {}\n", machine << 8);
+            }
+            for machine in 0..cluster.get_machine_count() {
+                for address in cluster.get_addresses(machine) {
+                    let (_, port) = address.rsplit_once(':').context("an address has no port")?;
+                    rules += &format!(
+                        "{is_dial} {protocol} dport {port} ct mark set ct mark | {machine}\n"
+                    );
+                }
             }
         }
         // Filtering on input, unlike on output, gives the sender no error. Connection tracking
