@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::peer_set::{PeerIndex, PeerSet};
+use crate::id::NodeId;
 use crate::rate_limit::RateLimit;
 use crate::time::Instant;
 
@@ -23,6 +24,11 @@ const MEDIAN_STEP_DIVISOR: u32 = 8;
 /// A sweep leaves in slices of this many frames. Between them the node reads its sockets, so its
 /// primaries' records do not wait for the whole sweep.
 const SLICE_FRAME_COUNT: usize = 32;
+
+/// Each node starts at its successor, so that no receiver gets every node's frame at once.
+pub(super) fn get_sweep_rank(node_id: NodeId, peer: NodeId) -> u64 {
+    peer.0.wrapping_sub(node_id.0)
+}
 
 pub(crate) struct FramePacer {
     /// The peers of the next sweep.
@@ -114,7 +120,7 @@ mod tests {
 
     /// The node is peer 150.
     fn take_peers(pacer: &mut FramePacer, now: Instant) -> Vec<u32> {
-        let get_rank = |peer: PeerIndex| u64::from(peer.0).wrapping_sub(150);
+        let get_rank = |peer: PeerIndex| get_sweep_rank(NodeId(150), NodeId(peer.0.into()));
         pacer.take_due_peers(now, get_rank).map(|peer| peer.0).collect()
     }
 

@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 
 use super::batch::FrameBatch;
 use super::control::ControlChannels;
-use super::pacer::FramePacer;
+use super::pacer::{FramePacer, get_sweep_rank};
 use super::peer_set::{PeerIndex, PeerSet};
 use super::progress::Transit;
 use crate::config::NodeConfig;
@@ -321,8 +321,7 @@ impl Sender {
     pub(super) fn take_due_peers(&mut self, now: Instant, peers: &mut Vec<PeerIndex>) {
         let Self { due, pacer, queues, node_id, .. } = self;
         peers.extend(due.get_members().iter().inspect(|index| pacer.remove_peer(**index)));
-        // Each node starts at its successor, so that no receiver gets every node's frame at once.
-        let get_rank = |index: PeerIndex| queues[index.to_index()].peer.0.wrapping_sub(node_id.0);
+        let get_rank = |index: PeerIndex| get_sweep_rank(*node_id, queues[index.to_index()].peer);
         let paced = pacer.take_due_peers(now, get_rank);
         peers.extend(paced.filter(|it| !due.contains(*it) && queues[it.to_index()].has_messages()));
         due.clear();

@@ -221,7 +221,7 @@ fn ack_counts_only_for_its_own_opening_of_the_lane() {
     outbox.add_chunk(Instant(0), ORIGIN, &build_chunk(1, &[build_tag(0, 1)]), &shard_map);
     run_sweep(&mut outbox);
     let open_id = outbox.peers[0].lanes[0].get_id().unwrap();
-    for lane_id in [open_id + 1, open_id] {
+    for lane_id in [open_id.wrapping_sub(1), open_id + 1, open_id] {
         let ack = LaneMessage::Ack(vec![build_ack(lane_id, 1, usize::MAX, 1 << 20)]);
         outbox.handle_message(Instant(0), PEER, ack);
         assert_eq!(outbox.is_idle(), lane_id == open_id);

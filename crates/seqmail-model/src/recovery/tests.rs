@@ -95,6 +95,22 @@ fn assert_correct(model: &RecoveryModel) -> bool {
     has_fork
 }
 
+/// `model` is also correct under `CommitRule::Witnessed`, whichever witness covers the sender's commit.
+fn assert_correct_with_witnessed_commits(model: &RecoveryModel) {
+    let (node, shard) = (PRIMARY, SENDER);
+    let model = RecoveryModel { commit_rule: CommitRule::Witnessed, ..model.clone() };
+    let commit = Action::Commit { node, shard };
+    let Some(commit_index) = model.prefix.iter().position(|action| *action == commit) else {
+        assert_correct(&model);
+        return;
+    };
+    for witness in [0, 1] {
+        let mut model = model.clone();
+        model.prefix.insert(commit_index + 1, Action::Respond { node, shard, witness });
+        assert_correct(&model);
+    }
+}
+
 fn assert_violation(model: &RecoveryModel, defects: &[Defect], property: &'static str) {
     let builder = RecoveryModel { defects: defects.to_vec(), ..model.clone() }.checker();
     let checker = builder.finish_when(HasDiscoveries::AllOf([property].into())).spawn_dfs().join();
@@ -255,6 +271,7 @@ fn four_machines_recover_from_a_power_loss_with_one_gone() {
 fn dependent_record_needs_floors_ahead_of_messages_and_fencing() {
     let model = RecoveryModel { has_clients: [false, true], ..build_dependency_model() };
     assert_rules_needed(&model, &[Defect::LazyFloors, Defect::NoFencing], DEPENDENCIES_SURVIVE);
+    assert_correct_with_witnessed_commits(&model);
 }
 
 #[test]
@@ -267,6 +284,7 @@ fn faulty_disk_may_hold_replicas_of_both_shards() {
     let model = build_rollback_model([BACKUP, 3, WITNESS], &before_rollback);
     let model = RecoveryModel { has_clients: [false, true], ..model };
     assert_rules_needed(&model, &[Defect::ShardsConfirmedSeparately], SHARDS_CONTINUE);
+    assert_correct_with_witnessed_commits(&model);
 }
 
 #[test]
@@ -274,6 +292,7 @@ fn dependent_record_may_survive_on_its_backup_alone() {
     let model = build_rollback_model([2, 3, 1], &[handle_message(2)]);
     let model = RecoveryModel { crashing_indexes: vec![2], ..model };
     assert_rules_needed(&model, &[Defect::NoFloorsWithUpdate], DEPENDENCIES_SURVIVE);
+    assert_correct_with_witnessed_commits(&model);
 }
 
 #[test]
@@ -283,6 +302,7 @@ fn dependent_record_may_survive_in_an_inherited_copy() {
     model.prefix.push(crash_node(2));
     model.delayed_indexes.push(3);
     assert_rules_needed(&model, &[Defect::NoFloorsWithInheritedCopy], DEPENDENCIES_SURVIVE);
+    assert_correct_with_witnessed_commits(&model);
 }
 
 #[test]
@@ -290,6 +310,7 @@ fn dependent_record_may_reach_a_node_after_its_report() {
     let mut model = build_rollback_model([3, 2, 1], &[handle_message(3)]);
     model.delayed_indexes.push(3);
     assert_rules_needed(&model, &[Defect::ReportsOutlastTheirQuery], DEPENDENCIES_SURVIVE);
+    assert_correct_with_witnessed_commits(&model);
 }
 
 #[test]
@@ -298,15 +319,18 @@ fn dependent_record_may_return_with_an_absent_node() {
     model.heartbeat_index = Some(3);
     let defects = [Defect::AdmissionWithoutCheck, Defect::EarlierEpochsForgotten];
     assert_rules_needed(&model, &defects, DEPENDENCIES_SURVIVE);
+    assert_correct_with_witnessed_commits(&model);
     // The node learns of its eviction, and then of nothing else.
     model.prefix.push(delay_node(3));
     assert_rules_needed(&model, &[Defect::AdmissionOnOldTable], DEPENDENCIES_SURVIVE);
+    assert_correct_with_witnessed_commits(&model);
 }
 
 #[test]
 fn absent_node_may_handle_the_message_after_the_fork() {
     let model = RecoveryModel { heartbeat_index: Some(3), ..build_absent_recipient_model(&[]) };
     assert_rules_needed(&model, &[Defect::LateFloorOfEarlierEpochIgnored], DEPENDENCIES_SURVIVE);
+    assert_correct_with_witnessed_commits(&model);
 }
 
 #[test]
@@ -315,4 +339,5 @@ fn shard_whose_replicas_are_both_away_blocks_a_fork() {
     let before_rollback = [&before_evictions[..], &evict_node(4), &evict_node(3)].concat();
     let model = build_rollback_model([3, 4, 2], &before_rollback);
     assert_rules_needed(&model, &[Defect::ShardsConfirmedSeparately], NO_DIVERGED_NODE_IS_NEEDED);
+    assert_correct_with_witnessed_commits(&model);
 }

@@ -58,11 +58,25 @@ fn links_that_stall_one_after_another_evict_no_node() {
 
 #[test]
 fn kill_after_a_hung_disk_evicts_no_healthy_node_of_a_slow_host() {
+    assert_kill_after_a_hung_disk_evicts_no_paused_node(PingBehavior::AnsweredInPause, 400);
+}
+
+#[test]
+fn kill_after_a_hung_disk_evicts_no_healthy_node_if_pings_are_blocked() {
+    assert_kill_after_a_hung_disk_evicts_no_paused_node(PingBehavior::Blocked, 400);
+}
+
+#[test]
+fn kill_after_a_hung_disk_evicts_no_process_that_stops_briefly() {
+    assert_kill_after_a_hung_disk_evicts_no_paused_node(PingBehavior::Normal, 180);
+}
+
+fn assert_kill_after_a_hung_disk_evicts_no_paused_node(pings: PingBehavior, max_pause_ms: u64) {
     let build_config = |seed| {
         let mut config = build_five_machines(seed);
         config.node_counts = vec![1 + seed as usize % 2; 5];
         config.process.max_sync_time = millis(100);
-        config.pings = PingBehavior::AnsweredInPause;
+        config.pings = pings;
         config
     };
     assert_scenario(build_config, |world| {
@@ -84,7 +98,7 @@ fn kill_after_a_hung_disk_evicts_no_healthy_node_of_a_slow_host() {
             }
             for _ in 0..rng.u8(..10) {
                 let node = healthy[rng.usize(..healthy.len())];
-                inject_for(world, Fault::Pause(node), rng.u64(..400))?;
+                inject_for(world, Fault::Pause(node), rng.u64(..max_pause_ms))?;
                 world.run_for(millis(rng.u64(20..200)))?;
             }
         }

@@ -13,9 +13,26 @@ const TICK_COUNT: u32 = 20;
 fn build_config(seed: u64) -> WorldConfig {
     let mut config = build_five_machines(seed);
     (config.limits.lane_queue_bytes, config.limits.part_bytes) = (LANE_QUEUE_BYTES, 1024);
-    // The tests measure node 0, whose shards would otherwise move away from its saturated link.
+    config
+}
+
+/// Shards move away from the saturated link of node 0.
+fn build_slow_network(seed: u64) -> WorldConfig {
+    let mut config = build_config(seed);
+    config.network.bytes_per_second = 48 << 10;
+    config
+}
+
+fn build_slow_network_without_moves(seed: u64) -> WorldConfig {
+    let mut config = build_slow_network(seed);
     config.timeouts.overload = Duration::MAX;
     config
+}
+
+/// Returns the bytes in the largest outbox of any node.
+fn get_max_outbox_bytes(world: &World) -> u64 {
+    let statuses = (0..5).map(|node| world.get_status(node).unwrap());
+    statuses.map(|status| status.shards.iter().map(|it| it.outbox_bytes).sum()).max().unwrap()
 }
 
 /// Adds one recipient to each shard, and has `sender` send to all of them every 100 ms.
@@ -30,12 +47,16 @@ fn start_ticks(world: &mut World, sender: ActorId) -> Vec<ActorId> {
 
 #[test]
 fn overloaded_network_delays_timers_and_keeps_the_outbox_small() {
-    let build_slow_network = |seed| {
-        let mut config = build_config(seed);
-        config.network.bytes_per_second = 48 << 10;
-        config
-    };
-    assert_scenario(build_slow_network, |world| {
+    assert_overload_keeps_the_outbox_small(build_slow_network);
+}
+
+#[test]
+fn overloaded_network_keeps_the_outbox_small_without_moves() {
+    assert_overload_keeps_the_outbox_small(build_slow_network_without_moves);
+}
+
+fn assert_overload_keeps_the_outbox_small(build_config: fn(u64) -> WorldConfig) {
+    assert_scenario(build_config, |world| {
         world.create_cluster()?;
         let shards = world.get_status(0).unwrap().shards;
         let mut pairs = Vec::new();
@@ -44,15 +65,14 @@ fn overloaded_network_delays_timers_and_keeps_the_outbox_small() {
             pairs.push((sender, start_ticks(world, sender)[0]));
         }
         let (start_time, mut peak_bytes) = (world.get_time(), 0);
+        // `admitted_count` includes the uncommitted turns that run again after a move.
         let has_finished = |world: &World, &(sender, recipient): &(ActorId, ActorId)| {
-            world.get_pair_totals(sender, recipient).admitted_count == TICK_COUNT as usize
+            world.get_pair_totals(sender, recipient).admitted_count >= TICK_COUNT as usize
         };
         while !pairs.iter().all(|pair| has_finished(world, pair)) {
             assert!(world.get_time() - start_time < seconds(60), "a tick is missing");
             world.run_for(millis(50))?;
-            let shards = world.get_status(0).unwrap().shards;
-            peak_bytes =
-                peak_bytes.max(shards.iter().map(|shard| shard.outbox_bytes as usize).sum());
+            peak_bytes = peak_bytes.max(get_max_outbox_bytes(world));
         }
         assert!(world.get_time() - start_time > 2 * TICK_COUNT * millis(100), "no overload");
         // All ticks together take about 700 KiB.
@@ -85,9 +105,7 @@ fn backlog_for_one_peer_delays_no_timer() {
 
 /// Returns the seconds for each tick and the peak outbox bytes of a node that can fire under half of its ticks on time.
 fn measure_overload(tick_count: u32) -> (f64, u64) {
-    let mut config = build_config(1);
-    config.network.bytes_per_second = 48 << 10;
-    let mut world = World::new(config);
+    let mut world = World::new(build_slow_network_without_moves(1));
     world.create_cluster().unwrap();
     let shards: Vec<_> = world.get_table().iter_assignments().map(|(shard, _)| shard).collect();
     let recipients: Vec<_> = shards.into_iter().map(|shard| world.add_actor(shard)).collect();
@@ -108,14 +126,14 @@ fn measure_overload(tick_count: u32) -> (f64, u64) {
     while outbox_bytes > 0 || !senders.iter().all(|sender| has_finished(&world, *sender)) {
         assert!(world.get_time() - start_time < tick_count * seconds(3), "a tick is missing");
         world.run_for(millis(50)).unwrap();
-        outbox_bytes = world.get_status(0).unwrap().shards.iter().map(|it| it.outbox_bytes).sum();
+        outbox_bytes = get_max_outbox_bytes(&world);
         peak_bytes = peak_bytes.max(outbox_bytes);
     }
     ((world.get_time() - start_time).as_secs_f64() / f64::from(tick_count), peak_bytes)
 }
 
 #[test]
-fn longer_overload_costs_neither_throughput_nor_memory() {
+fn longer_overload_costs_neither_throughput_nor_memory_without_moves() {
     let results @ [(short_seconds, short_bytes), (long_seconds, long_bytes)] =
         [TICK_COUNT, 10 * TICK_COUNT].map(measure_overload);
     assert!(short_seconds > 0.2, "no overload: {results:?}");

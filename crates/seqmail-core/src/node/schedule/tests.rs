@@ -83,6 +83,19 @@ fn work_outside_a_round_waits_at_no_stage() {
 }
 
 #[test]
+fn small_round_of_timers_waits_at_no_stage_without_pending_commits() {
+    let mut schedule = build_schedule();
+    run_timers(&mut schedule, 1010, 10);
+    end_round(&mut schedule, 1010);
+    assert!(schedule.poll_timer_start(to_instant(1010)) <= to_instant(1010));
+    assert!(schedule.get_seal_delay(to_instant(1010), SHARD, true, false).is_zero());
+    for priority in [Priority::Background, Priority::Record, Priority::Commit] {
+        assert_eq!(get_write_time(&schedule, 1010, priority), 1010);
+    }
+    assert_eq!(poll_transmit_time(&mut schedule, 1010, &[]), 1010);
+}
+
+#[test]
 fn frames_wait_for_every_peer_only_after_a_large_round_of_timers() {
     for (sent_count, expected) in [(10, 1110), (50_000, 1126)] {
         let mut schedule = build_schedule();
@@ -125,6 +138,18 @@ fn cohort_runs_when_it_is_complete_or_after_one_timeout() {
 fn step_timeout_follows_the_rounds_up_to_the_cost_of_a_split() {
     for (interval, expected) in [(10, TIMEOUT), (25, 50), (500, 64)] {
         let mut schedule = build_schedule();
+        [1000, 1000 + interval].into_iter().for_each(|time| start_step(&mut schedule, time, 0));
+        assert_eq!(poll_cohort_time(&mut schedule, 2000, COHORT, INCOMPLETE), 2000 + expected);
+    }
+}
+
+#[test]
+fn step_timeout_grows_with_the_peers_up_to_the_failure_timeout() {
+    // The first three have the lower bound, and the others the upper bound.
+    let cases = [(10, 8, TIMEOUT), (10, 40, 46), (10, 199, 125), (500, 40, 320), (500, 199, 800)];
+    for (interval, peer_count, expected) in cases {
+        let mut schedule = build_schedule();
+        receive_frames(&mut schedule, 900, 0..peer_count);
         [1000, 1000 + interval].into_iter().for_each(|time| start_step(&mut schedule, time, 0));
         assert_eq!(poll_cohort_time(&mut schedule, 2000, COHORT, INCOMPLETE), 2000 + expected);
     }
