@@ -148,3 +148,22 @@ where packets are scarcer than bytes.
 The question, which one host cannot answer because its nodes share cores and its noise is a guess: on machines with real stolen time, do placement by speed and two witnesses
 raise `lock-step` relative to the reference, does a vote delay pipeline steps, and does the 200 ms tolerance of pings evict healthy machines?
 Sixty machines should include several slow ones, and allow 12 reliefs.
+
+Two sets of 60 four-core machines ran 90,000 actors at `aad35818`, for about 29 core-hours. Each row is one verified run, in the order shown, with no refusal.
+
+| Set | Run | Steps a second | p50, p99 in ms | Table changes |
+|-|-|-:|-|-:|
+| 1 | Reference | 11.1 | 86, 205 | |
+| 1 | `lock-step` | 10.0 (0.90) | 83, 332 | 341 |
+| 2 | Reference | 7.4 | 128, 260 | |
+| 2 | `lock-step` | 5.3 (0.71) | 178, 434 | 299 |
+| 2 | The same, `overload = "never"` | 4.4 (0.59) | 225, 344 | 0 |
+| 2 | `--vote-delay 2` | 6.1 | 117, 762 | 350 |
+| 2 | `random --exact`, with one machine cut off for 8 s | 22.5 M votes | 73, 479 | 450 |
+
+- Pings evicted no healthy machine. The cut stalled actors for 1.18 s.
+- Placement gained 20% in the one pair, which is within what these hosts vary. It never settles: its budget was full, and it changed the table about nine times a second.
+  In set 1, seconds without a change ran 9 to 13 steps, and those with many ran 5 to 8. So moves are not cheap yet, and they make the tail.
+- The vote delay does not pipeline beside moves: a step took 27 records, 8 rounds and 19 journal writes.
+- A step of 86 ms on the mean node of set 1 was 12 ms of turns, 9 of disk, 4 of backup, 10 of witness, 13 of sending and 39 of waiting for others.
+- Only 7% of the deliveries used rows, because the frames of 60 nodes mostly exceed 128 KiB once a fifth are relieved.

@@ -1,4 +1,4 @@
-# Two witnesses, and no floors in data frames
+# Two witnesses
 
 Supersedes the witness and the open cost of `commit-evidence.md`, and the rejected removal in `../bugs/recovery/old-disk-undoes-long-outage.md`.
 
@@ -36,6 +36,14 @@ are evicted for booting late. The table then had to assume such commits, and the
 A failure now changes four times as many shards, and the busiest of 120 nodes sent 1,225 KiB, above its test's 1,000. A delta lists a change of witnesses without the rest of the assignment.
 
 ## Floors
+
+**Reverted: data frames carry floors again.** A model that tested real processes declared a replica and both witnesses lost beside an old disk. No running node then knew of three
+commits whose messages had been handled, so the shard was confirmed without them, and three later accepted sends were dropped as duplicates (2 of 2 runs).
+The model check had missed that. Sending only a section's own position might be enough, and is unchecked. The figures for floors below and in `dense-path-results.md` predate the reversal.
+
+The same tester rolled back a replica and its witness in one of two racks, and lost an accepted send without a declaration. A witness in the replica's labelled rack no longer counts.
+
+The reasoning that failed:
 
 A witness has each commit before it has an effect, and the model passes without any floor in a frame. Four uses remain:
 

@@ -11,7 +11,7 @@
 use super::eviction::is_admitted;
 use crate::format::peer::ControlReport;
 use crate::id::{NodeId, Position};
-use crate::placement::{Assignment, Fork, Table};
+use crate::placement::{Assignment, FailureDomains, Fork, Table};
 
 /// `next` is the plan that follows `table`, complete in every other respect.
 pub(super) fn confirm_replicas(table: &Table, next: &mut Table, reports: &[&ControlReport]) {
@@ -53,8 +53,9 @@ pub(super) fn halt_below_floor(assignment: &mut Assignment, floor: Position) {
 
 fn decide_on_all_reports(table: &mut Table) {
     let is_every_shard_heard = table.assignments.iter().all(|entry| entry.primary.is_some());
+    let has_racks = FailureDomains::new(table).has_separate_racks();
     let has_evidence =
-        |entry: &Assignment| is_every_shard_heard && are_witnesses_heard(entry, table);
+        |entry: &Assignment| is_every_shard_heard && are_witnesses_heard(entry, table, has_racks);
     let is_gone = |node_id: NodeId| !table.is_up(node_id) && table.is_lost(node_id);
     let (mut is_blocked, mut is_undecided) = (false, false);
     for entry in &table.assignments {
@@ -90,13 +91,15 @@ fn decide_on_all_reports(table: &mut Table) {
     }
 }
 
-/// Any one witness may be the only one to know of a commit. A disk fault may hit every node of one machine.
-fn are_witnesses_heard(assignment: &Assignment, table: &Table) -> bool {
+/// Any one witness may be the only one to know of a commit. A disk fault may hit every node of one
+/// machine, or of one rack.
+fn are_witnesses_heard(assignment: &Assignment, table: &Table, has_racks: bool) -> bool {
     let is_heard = |node_id| {
         let members = table.members.get(&node_id).zip(table.members.get(&assignment.primary?));
         members.map(|(witness, primary)| {
             (witness.is_up || planted_bug!(ConfirmationWithoutWitness))
                 && witness.machine != primary.machine
+                && !(has_racks && witness.rack.is_some() && witness.rack == primary.rack)
         })
     };
     let witnesses = &assignment.witnesses;
@@ -170,6 +173,23 @@ mod tests {
             }
             let assignment = plan_assignment(&table, 5);
             assert!(assignment.is_halted && assignment.forks.is_empty());
+        }
+    }
+
+    #[test]
+    fn witness_in_the_rack_of_the_replica_is_no_evidence() {
+        for (witness_rack, fork_count) in [("small", 0), ("large", 1)] {
+            let mut table = build_table();
+            let primary = table.assignments[0].primary.unwrap();
+            for (node_id, member) in &mut table.members {
+                let rack = match *node_id {
+                    NodeId(4) => witness_rack,
+                    other if other == primary => "small",
+                    _ => "large",
+                };
+                member.rack = Some(rack.to_owned());
+            }
+            assert_eq!(plan_assignment(&table, 5).forks.len(), fork_count);
         }
     }
 

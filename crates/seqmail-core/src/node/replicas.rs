@@ -5,7 +5,6 @@ use crate::format::peer::PeerMessage;
 use crate::frame::FrameWriter;
 use crate::id::{Position, ShardId};
 use crate::image::ShardLog;
-use crate::placement::Assignment;
 use crate::replication::{Effect, Replica, Transmit};
 use crate::storage::{Owner, Storage};
 
@@ -105,13 +104,7 @@ impl Node {
 
     fn record_commit(&mut self, shard: ShardId, position: Position) {
         self.witness_requests.handle_commit(shard, position);
-        let (floors, copy) = (&mut self.evidence.floors, &self.shards[shard].replica.copy);
-        let Assignment { witnesses, backup, standby, .. } = copy.get_assignment();
-        if !witnesses.is_exempt() {
-            floors.record_witnessed_commit(shard, position, backup.iter().chain(standby).copied());
-        } else {
-            floors.record_unwitnessed_commit(shard, position);
-        }
+        self.evidence.floors.record_commit(shard, position);
     }
 
     pub(super) fn send_transmit(&mut self, shard: ShardId, transmit: Transmit) {

@@ -2,7 +2,7 @@
 //!
 //! Two machines with rack labels do if the labels are equal. Host names normally follow the racks,
 //! so any other two do if they are less than a fifth of the cluster apart in natural name order.
-//! This only ranks placements: safety depends on machine names alone.
+//! That order only ranks placements: safety depends on machine names and labels alone.
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -80,6 +80,11 @@ impl FailureDomains {
         }
         let min_distance = ranks[labels.len()].div_ceil(UNLABELED_DOMAIN_COUNT).max(1);
         Self { locations, ranks, min_distance, rack_capacity }
+    }
+
+    /// Whether labels separate a shard's two replicas.
+    pub(crate) fn has_separate_racks(&self) -> bool {
+        self.rack_capacity > 1
     }
 
     /// Returns the domains in which ineligible machines count, however many there are.

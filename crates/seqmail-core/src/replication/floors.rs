@@ -1,11 +1,8 @@
 //! The commit positions that a node knows of, and which of them each peer has yet to be told.
 //!
-//! A shard's *floor* is the highest position that it is known to have committed. A witness has each
-//! commit before it has any effect, so its floor goes only to the shard's other replicas.
-//!
-//! A commit has no witness on two machines, or in the data of an earlier release. Its floor travels
-//! ahead of whatever depends on it, in frames and in the journal. So any node that has an effect of
-//! such a commit can show that a replica without it is old.
+//! A shard's *floor* is the highest position that it is known to have committed. It travels ahead of whatever
+//! depends on it, in frames and in the journal. So any node that has an effect of a commit can show that a
+//! replica without it is old, even if that commit had no witness, or its witnesses are declared lost.
 
 use std::mem;
 
@@ -19,7 +16,7 @@ use crate::placement::Table;
 /// Which floors a peer needs before a message. Each scope includes the previous one.
 #[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
 pub(crate) enum Scope {
-    /// This node's commits without a witness, on which its messages and acknowledgements depend.
+    /// This node's commits, on which its messages and acknowledgements depend.
     #[default]
     Own,
     /// Those that it got from their primaries too, on which its new records depend.
@@ -32,7 +29,7 @@ pub(crate) enum Scope {
 pub(crate) struct Floors {
     /// Indexed by shard.
     positions: Vec<Position>,
-    /// This node's last commit of each shard without a witness. A floor of a later epoch does not cover it after a fork.
+    /// This node's last commit of each shard. A floor of a later epoch does not cover it after a fork.
     commits: Vec<Position>,
     /// Floors of earlier epochs, until the table shows that no fork excludes them.
     superseded: Vec<(ShardId, Position)>,
@@ -50,8 +47,6 @@ pub(crate) struct Floors {
 struct Peer {
     cursors: [u64; 3],
     next_scope: Scope,
-    /// The shards with a replica at the peer, and a commit that it has not been told of.
-    committed_shards: Vec<ShardId>,
 }
 
 /// Lists the shards that have changed since any earlier moment, in time proportional to their count.
@@ -77,23 +72,8 @@ impl Floors {
         self.superseded.iter().copied().chain(current)
     }
 
-    /// Call when this node, as the primary, has committed `position` with a witness. The next frame
-    /// to each of the other `replicas` has it, so that their disks show which records have committed.
-    pub fn record_witnessed_commit(
-        &mut self,
-        shard: ShardId,
-        position: Position,
-        replicas: impl Iterator<Item = NodeId>,
-    ) {
-        self.record_first_hand(shard, position);
-        for peer in replicas {
-            let shards = &mut self.peers.entry(peer).or_default().committed_shards;
-            shards.extend(Some(shard).filter(|shard| !shards.contains(shard)));
-        }
-    }
-
-    /// Call when this node, as the primary, has committed `position` without a witness.
-    pub fn record_unwitnessed_commit(&mut self, shard: ShardId, position: Position) {
+    /// Call when this node, as the primary, has committed `position`.
+    pub fn record_commit(&mut self, shard: ShardId, position: Position) {
         let commit = get_or_extend(&mut self.commits, shard);
         if position > *commit {
             *commit = position;
@@ -151,12 +131,9 @@ impl Floors {
 
     /// Returns the floors for the frame to `peer` that is about to leave.
     pub fn encode_for_peer(&mut self, peer: NodeId) -> Vec<u8> {
-        let Peer { cursors, next_scope, committed_shards } = self.peers.entry(peer).or_default();
+        let Peer { cursors, next_scope } = self.peers.entry(peer).or_default();
         let scope_count = mem::take(next_scope) as usize + 1;
         let mut buffer = Vec::new();
-        for shard in committed_shards.drain(..) {
-            write_floor(&mut buffer, shard, self.positions[shard.to_index()], false);
-        }
         for (index, (log, cursor)) in self.changes.iter().zip(cursors).enumerate().take(scope_count)
         {
             let is_own = index == Scope::Own as usize;
@@ -278,9 +255,9 @@ mod tests {
     #[test]
     fn each_scope_carries_its_changes_once_for_each_connection() {
         let mut origin = Floors::default();
-        origin.record_unwitnessed_commit(ShardId(1), to_position(1, 5));
+        origin.record_commit(ShardId(1), to_position(1, 5));
         let mut floors = receive_frame(&mut origin, Scope::Own);
-        floors.record_unwitnessed_commit(ShardId(0), to_position(1, 7));
+        floors.record_commit(ShardId(0), to_position(1, 7));
         floors.raise_floor(ShardId(2), to_position(1, 9));
         assert_eq!(list_shards(&receive_frame(&mut floors, Scope::Own)), [0]);
         assert_eq!(list_shards(&receive_frame(&mut floors, Scope::FirstHand)), [1]);
@@ -291,22 +268,10 @@ mod tests {
     }
 
     #[test]
-    fn witnessed_commit_goes_only_to_its_replicas_and_with_inherited_copies() {
-        let mut floors = Floors::default();
-        floors.record_witnessed_commit(ShardId(1), to_position(1, 5), [PEER].into_iter());
-        floors.record_witnessed_commit(ShardId(2), to_position(1, 5), [NodeId(9)].into_iter());
-        let mut backup = receive_frame(&mut floors, Scope::FirstHand);
-        assert_eq!(list_shards(&backup), [1]);
-        assert_eq!(list_shards(&receive_frame(&mut floors, Scope::FirstHand)), []);
-        assert_eq!(list_shards(&receive_frame(&mut backup, Scope::FirstHand)), []);
-        assert_eq!(list_shards(&receive_frame(&mut floors, Scope::All)), [1, 2]);
-    }
-
-    #[test]
     fn floor_that_first_came_second_hand_is_passed_on_once_its_primary_sends_it() {
         let (mut origin, mut floors) = (Floors::default(), Floors::default());
         floors.raise_floor(ShardId(3), to_position(1, 5));
-        origin.record_unwitnessed_commit(ShardId(3), to_position(1, 5));
+        origin.record_commit(ShardId(3), to_position(1, 5));
         floors.merge_encoded(&origin.encode_for_peer(PEER)).unwrap();
         assert_eq!(list_shards(&receive_frame(&mut floors, Scope::FirstHand)), [3]);
     }
@@ -318,10 +283,10 @@ mod tests {
         for is_commit_first in [true, false] {
             let [mut sender, mut recipient, mut recovered] = <[Floors; 3]>::default();
             if is_commit_first {
-                sender.record_unwitnessed_commit(shard, commit);
+                sender.record_commit(shard, commit);
             }
             sender.raise_floor(shard, later);
-            sender.record_unwitnessed_commit(shard, commit);
+            sender.record_commit(shard, commit);
             recipient.raise_floor(shard, later);
             recovered.merge_encoded(&recipient.encode_for_journal(true)).unwrap();
             recipient.merge_encoded(&sender.encode_for_peer(PEER)).unwrap();

@@ -1,4 +1,4 @@
-//! A commit needs either of two witnesses, and no floor in the frames of other shards.
+//! A commit needs either of two witnesses, and its floor reaches every node that has an effect of it.
 
 use std::time::Duration;
 
@@ -113,7 +113,7 @@ fn witness_shows_that_every_copy_is_old() {
 }
 
 #[test]
-fn round_costs_one_request_and_one_write_for_each_witness_and_two_floors_for_each_shard() {
+fn round_costs_one_request_and_one_write_for_each_witness_and_spreads_its_floors() {
     const VERTEX_COUNT: usize = 400;
     let build_mesh = |seed| {
         let mut config = WorldConfig { racks: vec![0, 1, 2, 3], ..build_config(seed) };
@@ -139,7 +139,8 @@ fn round_costs_one_request_and_one_write_for_each_witness_and_two_floors_for_eac
             assert!((0.9..1.1).contains(&count(Work::StepRound)));
             // A node has three witnesses, and asks the third only while another is late.
             assert!(count(Work::SentWitnessRequest) <= 3.0 && count(Work::WitnessWrite) < 1.5);
-            assert!(count(Work::ReceivedFloorByte) <= count(Work::Record) * 2.0 * 4.0);
+            // The backup and the standby alone would get at most four bytes each.
+            assert!(count(Work::ReceivedFloorByte) > count(Work::Record) * 2.0 * 4.0);
             Ok(())
         });
         assert!(report.result.is_ok(), "{report}");
