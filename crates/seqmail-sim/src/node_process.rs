@@ -1,6 +1,7 @@
 //! Drives one production `Node` as the real event loop does: sockets, a disk and workers.
 
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use seqmail_core::config::{NodeConfig, Timeouts};
 use seqmail_core::format::crash::Crash;
@@ -21,6 +22,9 @@ use crate::random::{Draw, micros};
 use crate::workload::TurnEnvironment;
 use crate::world::{CLUSTER_ID, Environment};
 
+/// A longer turn blocks for the rest. Its end is fixed at its start, so a slow CPU would otherwise
+/// stretch it far beyond the end of that fault.
+const MAX_TURN_CPU_TIME: Duration = Duration::from_secs(1);
 /// The wall time at which every run starts.
 const WALL_ORIGIN: WallTime = 1_800_000_000_000_000;
 /// The least time between two polls of a node.
@@ -382,8 +386,9 @@ impl Run {
                 std::mem::take(&mut workload.lock().turn);
             violation.map_or(Ok(()), Err)?;
             let max_time = config.process.max_turn_time;
-            let cpu_time = duration.unwrap_or_else(|| rng.draw_duration(max_time / 64, max_time));
-            let end = time + cpu.scale_duration(cpu_time);
+            let turn_time = duration.unwrap_or_else(|| rng.draw_duration(max_time / 64, max_time));
+            let cpu_time = turn_time.min(MAX_TURN_CPU_TIME);
+            let end = time + cpu.scale_duration(cpu_time) + (turn_time - cpu_time);
             self.turns.push(RunningBatch { batch, end, is_slow: duration.is_some(), loan });
             self.finish_turns(time);
         }
