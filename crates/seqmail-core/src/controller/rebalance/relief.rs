@@ -29,11 +29,26 @@ const MIN_SPEEDUP_PERCENT: u64 = 110;
 const URGENT_SPEEDUP_PERCENT: u64 = 150;
 /// With a full budget, a node must be this much slower than a relieved one to replace it.
 const REPLACEMENT_PERCENT: u64 = 150;
+/// How many periods a disk or network verdict must last for a new relief, by the number of rotations.
+const VERDICT_PERIOD_COUNTS: [u32; 7] = [0, 0, 2, 4, 8, 16, 32];
+/// The rotation count expires after this many periods without a new relief for a disk or network.
+const ROTATION_PERIOD_COUNT: u32 = 64;
 
 #[derive(Default)]
 pub(super) struct Reliefs {
     histories: BTreeMap<NodeId, History>,
     last_change_at: Option<Instant>,
+    last_io_relief: Option<IoRelief>,
+}
+
+/// The start of a relief for a slow disk or network. Its copies can make another node slow, whose
+/// relief starts more copies. Such a verdict ends with the copies, unlike that of a slow machine.
+struct IoRelief {
+    node_id: NodeId,
+    started_at: Instant,
+    /// How often such a relief has gone to another node than the previous one, after one had ended.
+    rotation_count: usize,
+    has_any_relief_ended: bool,
 }
 
 struct History {
@@ -55,6 +70,7 @@ struct Candidate {
 
 impl Reliefs {
     pub fn handle_table(&mut self, now: Instant, table: &Table, period: Duration) {
+        self.count_rotations(now, table, period);
         let memory = period.saturating_mul(RELAPSE_PERIOD_COUNT);
         self.histories.retain(|node_id, history| {
             table.members.contains_key(node_id)
@@ -72,6 +88,37 @@ impl Reliefs {
                 self.last_change_at = Some(now);
             }
         }
+    }
+
+    /// Call before `histories` is updated from `table`.
+    fn count_rotations(&mut self, now: Instant, table: &Table, period: Duration) {
+        let was_relieved =
+            |id: &NodeId| self.histories.get(id).is_some_and(|it| it.primary_limit.is_some());
+        let has_ended =
+            table.members.iter().any(|(id, it)| it.relief.is_none() && was_relieved(id));
+        let started = table.members.iter().find(|(id, member)| {
+            member.relief.is_some_and(|it| it.resource != SlowResource::Cpu) && !was_relieved(id)
+        });
+        if let Some(last) = &mut self.last_io_relief {
+            last.has_any_relief_ended |= has_ended;
+        }
+        if let Some((&node_id, _)) = started {
+            let rotation_count = self.get_recent_io_relief(now, period).map_or(0, |last| {
+                last.rotation_count
+                    + usize::from(last.has_any_relief_ended && last.node_id != node_id)
+            });
+            self.last_io_relief = Some(IoRelief {
+                node_id,
+                started_at: now,
+                rotation_count,
+                has_any_relief_ended: false,
+            });
+        }
+    }
+
+    fn get_recent_io_relief(&self, now: Instant, period: Duration) -> Option<&IoRelief> {
+        let lifetime = period.saturating_mul(ROTATION_PERIOD_COUNT);
+        self.last_io_relief.as_ref().filter(|last| now - last.started_at < lifetime)
     }
 
     /// Returns the members whose relief changes. Changes wait for the end of a period and so share
@@ -139,6 +186,14 @@ impl Reliefs {
         period: Duration,
     ) -> Option<Candidate> {
         let (current, history) = (table.members[&node_id].relief, self.histories.get(&node_id));
+        let rotation_count =
+            self.get_recent_io_relief(now, period).map_or(0, |it| it.rotation_count);
+        let min_io_duration = period.saturating_mul(
+            VERDICT_PERIOD_COUNTS[rotation_count.min(VERDICT_PERIOD_COUNTS.len() - 1)],
+        );
+        let slowness = slowness.filter(|it| {
+            current.is_some() || it.resource == SlowResource::Cpu || it.duration >= min_io_duration
+        });
         // A first verdict counts once it has cost a fifth of a period, which a single stall does not.
         let is_confirmed = |slowness: &Slowness| {
             let lost_time =

@@ -19,6 +19,7 @@ struct Cluster {
     resource: SlowResource,
     /// The factor of each slow node, by its machine number.
     factor_percents: BTreeMap<u64, u32>,
+    verdict_duration: Duration,
     /// The table changes that have moved a shard.
     phase_count: usize,
 }
@@ -48,9 +49,16 @@ impl Cluster {
         let hellos: Vec<_> = (0..machine_count).map(|it| build_hello(it, rack_count)).collect();
         let table = build_genesis_table(&hellos).unwrap();
         let (rebalancer, now, factor_percents) = Default::default();
-        let resource = SlowResource::Cpu;
-        let mut cluster =
-            Self { table, rebalancer, now, resource, factor_percents, phase_count: 0 };
+        let (resource, verdict_duration) = (SlowResource::Cpu, Duration::MAX);
+        let mut cluster = Self {
+            table,
+            rebalancer,
+            now,
+            resource,
+            factor_percents,
+            verdict_duration,
+            phase_count: 0,
+        };
         cluster.update_table(|_| {});
         cluster
     }
@@ -72,7 +80,7 @@ impl Cluster {
             self.now = self.now + TICK;
             let build_slowness = |(number, &factor_percent): (&u64, _)| {
                 let (added_delay, duration) =
-                    (Duration::from_micros(200) * (factor_percent - 100), Duration::MAX);
+                    (Duration::from_micros(200) * (factor_percent - 100), self.verdict_duration);
                 let resource = self.resource;
                 (get_node_id(*number), Slowness { resource, factor_percent, added_delay, duration })
             };
@@ -190,6 +198,25 @@ fn shard_that_fills_every_link_does_not_circle() {
     }
     primaries.dedup();
     assert_eq!(primaries.len(), 2, "{primaries:?}");
+}
+
+#[test]
+fn short_network_verdicts_stop_rotating_reliefs_and_a_long_one_still_counts() {
+    let mut cluster = Cluster::new(6, None);
+    (cluster.resource, cluster.verdict_duration) = (SlowResource::Network, Duration::from_secs(3));
+    let mut relieved = Vec::new();
+    for number in 0..6 {
+        cluster.factor_percents = [(number, 300)].into();
+        cluster.run_for(3);
+        relieved.extend(cluster.list_relieved());
+        cluster.factor_percents.clear();
+        cluster.run_for(20);
+    }
+    assert_eq!(relieved, [0, 1, 2]);
+    (cluster.factor_percents, cluster.verdict_duration) =
+        ([(5, 300)].into(), Duration::from_secs(10));
+    cluster.run_for(1);
+    assert_eq!(cluster.list_relieved(), [5]);
 }
 
 #[test]
