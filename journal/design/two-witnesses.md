@@ -42,6 +42,7 @@ commits whose messages had been handled, so the shard was confirmed without them
 The model check had missed that. Sending only a section's own position might be enough, and is unchecked. The figures for floors below and in `dense-path-results.md` predate the reversal.
 
 The same tester rolled back a replica and its witness in one of two racks, and lost an accepted send without a declaration. A witness in the replica's labelled rack no longer counts.
+Extending that to machines that are adjacent by name stopped shards in about 1 of 100 simulated seeds that must need no operator, because small clusters often have no independent witness. That case is open.
 
 The reasoning that failed:
 
