@@ -18,7 +18,7 @@ describe today's system.
 |-|-|-|
 | [replication-protocol](design/replication-protocol.md) | One update type for every copy, and fencing by the table | current |
 | [commit-evidence](design/commit-evidence.md) | Witnesses and floors, which show that a restarted replica is current | partly superseded by [bugs/recovery/old-disk-undoes-long-outage](bugs/recovery/old-disk-undoes-long-outage.md), [conflicting-histories](design/conflicting-histories.md) and [two-witnesses](design/two-witnesses.md) |
-| [two-witnesses](design/two-witnesses.md) | The first of two witnesses commits, and data frames carry no floors | current |
+| [two-witnesses](design/two-witnesses.md) | The first of two witnesses commits; why data frames still carry floors | current |
 | [stale-disks](design/stale-disks.md) | Detection of an old disk by marks and a timeout | superseded by [commit-evidence](design/commit-evidence.md) |
 | [conflicting-histories](design/conflicting-histories.md) | Two histories with commits both stop, until an operator discards one | current |
 | [indistinguishable-recoveries](design/indistinguishable-recoveries.md) | Waits and rollbacks that no rule can remove | current |

@@ -28,7 +28,7 @@ class Sensor:
 
     def handle(self, context: Context, sender: Address, frame: bytes) -> None:
         # After a restore, the cells need some time to pause the sensor again.
-        time.sleep(0.05 * (not sender.is_client))
+        time.sleep(0.003 * bool(frame) if sender.is_client else 0.05)
         context.send_vote(Cell, CELL_KEYS, frame)
 
 

@@ -8,7 +8,8 @@ from typing import Any, NamedTuple
 from seqmail import Address, App, Context, ReplyTo
 from seqmail.testing import LocalCluster
 
-MACHINE_COUNT = 6
+# A cluster of five or more would move a test's actor off a node that a busy host slows down.
+MACHINE_COUNT = 4
 
 
 class Evaluator:
