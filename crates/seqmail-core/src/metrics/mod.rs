@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::delay::{Delay, DelayCause, Severity, WorstDelays};
 pub use self::histogram::Histogram;
-pub(crate) use self::phases::{Activity, PhaseClock};
+pub(crate) use self::phases::{Activity, PhaseClock, STEP_TRACE};
 pub use self::phases::{Phase, PhaseTimes};
 pub use self::speed::{NodeSpeed, SlowResource, Slowness, compute_median_speed};
 pub(crate) use self::step_graph::build_key_ranges;

@@ -7,6 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::time::Instant;
 
+/// The log target of the events that `benchmarks/step_table.py` reads.
+pub(crate) const STEP_TRACE: &str = "step_trace";
+/// A shorter output is not traced.
+const MIN_TRACED_OUTPUT: Duration = Duration::from_micros(300);
+
 /// `PhaseClock::get_recent_times` covers one to two such periods.
 const PERIOD: Duration = Duration::from_secs(1);
 
@@ -35,7 +40,7 @@ pub struct PhaseTimes {
 }
 
 /// What a node does after a flush. A commit is divided among its phases once it is over.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Activity {
     Turns,
     Commit,
@@ -84,6 +89,9 @@ impl PhaseClock {
     /// Ends the previous activity at `now`. `step_count` is the node's total.
     pub fn start_activity(&mut self, now: Instant, activity: Activity, step_count: u64) {
         let previous = mem::replace(&mut self.activity, activity);
+        if previous != activity {
+            tracing::trace!(target: STEP_TRACE, now = now.0, ?activity, "activity");
+        }
         self.account_time(now, previous);
         self.totals.step_count = step_count;
         if now >= self.period_end {
@@ -93,12 +101,24 @@ impl PhaseClock {
 
     /// The driver has executed the last flush's output until `end`.
     pub fn record_output_end(&mut self, end: Instant) {
+        let duration = end - self.accounted_until;
+        if duration >= MIN_TRACED_OUTPUT {
+            tracing::trace!(target: STEP_TRACE, end = end.0, micros = duration.as_micros(), "output");
+        }
         self.account_time(end, Activity::Sending);
     }
 
     /// Divides the time since the previous commit as this record's was. `own_disk` and `backup` ran
     /// in parallel, and `witness` after both.
     pub fn record_commit(&mut self, now: Instant, [own_disk, backup, witness]: [Duration; 3]) {
+        tracing::trace!(
+            target: STEP_TRACE,
+            now = now.0,
+            disk = own_disk.as_micros(),
+            backup = backup.as_micros(),
+            witness = witness.as_micros(),
+            "commit"
+        );
         self.account_time(now, self.activity);
         let total = own_disk.max(backup) + witness;
         if self.undivided_commit_time.is_zero() || total.is_zero() {

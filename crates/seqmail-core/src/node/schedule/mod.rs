@@ -22,7 +22,7 @@ use self::timer_credit::TimerCredit;
 use self::timer_slack::TimerSlack;
 use crate::config::Limits;
 use crate::id::{NodeId, ShardId, StepNumber};
-use crate::metrics::{Work, WorkCounts};
+use crate::metrics::{STEP_TRACE, Work, WorkCounts};
 use crate::node::turn_summary::TurnSummary;
 use crate::shard::{CohortId, CohortState};
 use crate::storage::Priority;
@@ -252,6 +252,7 @@ impl Schedule {
         shards: impl Iterator<Item = ShardId>,
     ) {
         self.counts[Work::StepRound] += 1;
+        tracing::trace!(target: STEP_TRACE, now = now.0, step = id.step.0, "round");
         self.steps.record_round(now, state.is_complete());
         self.steps.add_threshold(now, id.get_next(), id.get_next_rank(state.held_rank), threshold);
         self.is_step_round = true;
