@@ -161,7 +161,12 @@ class Topology:
     def to_symmetric(self) -> "Topology":
         """Returns the graph with each edge in both directions. A reversed edge keeps its weight."""
         sources, targets = self.edges.T
-        is_new = ~np.isin(_encode_edges(targets, sources), self._edge_codes, kind="sort")
+        # `np.isin` would call `np.unique`, which is slow for large arrays in NumPy 2.4.
+        codes, reversed_codes = self._edge_codes, _encode_edges(targets, sources)
+        order = np.argsort(reversed_codes)
+        indexes = np.searchsorted(codes, reversed_codes[order])
+        is_new = np.empty(len(codes), bool)
+        is_new[order] = codes.take(indexes, mode="clip") != reversed_codes[order]
         weights = None if self._weights is None else np.r_[self._weights, self._weights[is_new]]
         edges = Edges(np.r_[sources, targets[is_new]], np.r_[targets, sources[is_new]], weights)
         symmetric = Topology(edges)
