@@ -29,9 +29,11 @@ from seqmail._native import (
     Received,
     ReplyTo,
     Run,
+    StackContext,
     Timer,
 )
 from seqmail._reduction import Reduction
+from seqmail._stacks import StackedVotes
 from seqmail._startup_files import record_startup_files as _record_startup_files
 from seqmail._tables import read_table
 from seqmail._topology import Topology
@@ -60,6 +62,8 @@ __all__ = [
     "ReplyTo",
     "Run",
     "SeqmailError",
+    "StackContext",
+    "StackedVotes",
     "StateError",
     "Timer",
     "Topology",

@@ -18,6 +18,7 @@ from seqmail._handler_process import prepare_handler_process, prepare_hook_proce
 from seqmail._main_module import publish_main_module, rename_main_definitions
 from seqmail._process import fix_hash_seed, get_own_command, run_command, tune_for_handlers
 from seqmail._reduction import Reduction
+from seqmail._stacks import StackDeclaration, declare_stack
 from seqmail._startup_files import StartupFiles
 from seqmail._user_code import application_packages
 
@@ -83,6 +84,7 @@ class App:
         vote: Format = None,
         voter_groups: Iterable[int] | None = None,
         vote_formats: Mapping[Any, Format] | None = None,
+        stacked: Iterable[str] | None = None,
         placement: Literal["hash", "graph"] = "hash",
         verify_every_save: bool | None = None,
     ) -> Callable[[ActorClass], ActorClass]:
@@ -95,6 +97,7 @@ class App:
             voter_groups: The groups that may vote, by default its own. They can send it only votes.
             vote_formats: Further classes or groups that may vote, each with its own format. A step
                 gets their votes from `Context.get_votes`.
+            stacked: The attributes that `handle_steps` gets, each as one array for many actors.
             placement: With "graph", sends are refused until a client has called `place_graph`.
             verify_every_save: Whether to load each saved state again before it commits, or only
                 some. By default, each one whose load runs your `__setstate__` or `__reduce__`.
@@ -111,11 +114,11 @@ class App:
         def register(actor_class: ActorClass) -> ActorClass:
             _check_class(actor_class)
             voters = _resolve_voter_groups(actor_class, group, vote, voter_groups)
-            self._add_type(
-                ActorType(
-                    actor_class, group, message, vote, voters, formats, placement, verify_every_save
-                )
-            )
+            stack = declare_stack(actor_class, stacked)
+            if stack and not isinstance(vote, Array):
+                raise TypeError(f"vote must be a seqmail.Array for handle_steps, not {vote!r}")
+            options = placement, verify_every_save, stack
+            self._add_type(ActorType(actor_class, group, message, vote, voters, formats, *options))
             return actor_class
 
         return register
@@ -274,6 +277,7 @@ class ActorType:
     vote_formats: dict[int, Format]
     placement: str
     verify_every_save: bool | None
+    stack: StackDeclaration | None
 
 
 @dataclasses.dataclass
@@ -319,7 +323,7 @@ def _check_class(actor_class: type) -> None:
     _check_signature(f"{name}.__init__", actor_class, ("key",), is_bound=True)
     check_function(f"{name}.__setstate__", getattr(actor_class, "__setstate__", None))
     handler_names = [method for method in _HANDLER_PARAMETERS if hasattr(actor_class, method)]
-    if not handler_names:
+    if not handler_names and not hasattr(actor_class, "handle_steps"):
         raise TypeError(f"{name} has none of the methods {', '.join(_HANDLER_PARAMETERS)}")
     for method in handler_names:
         handler = getattr(actor_class, method)
@@ -340,7 +344,7 @@ def _resolve_voter_groups(
     actor_class: type, group: int, vote: Format, voter_groups: Iterable[int] | None
 ) -> list[int]:
     name = actor_class.__name__
-    if not hasattr(actor_class, "handle_step"):
+    if not (hasattr(actor_class, "handle_step") or hasattr(actor_class, "handle_steps")):
         if vote is not None or voter_groups is not None:
             raise TypeError(f"{name} declares votes, and has no handle_step method")
         return []

@@ -11,6 +11,7 @@ from typing_extensions import disjoint_base
 
 from seqmail._app import ActorType, App, Hooks
 from seqmail._reduction import Reduction
+from seqmail._stacks import StackedVotes
 from seqmail._streams import Streams
 
 __all__ = [
@@ -142,6 +143,39 @@ class Context:
     def set_timer_at(self, timer_id: int, due: float, *, paced: bool = False) -> None: ...
     def wake_when_room(self, timer_id: int, recipient: Address) -> None: ...
     def cancel_timer(self, timer_id: int) -> None: ...
+
+@final
+class StackContext:
+    @property
+    def keys(self) -> NDArray[np.uint64]: ...
+    @property
+    def step(self) -> int: ...
+    def __len__(self) -> int: ...
+    def __getitem__(self, index: int, /) -> Context: ...
+    def send_vote(
+        self,
+        actor_type: _Group,
+        keys: Iterable[_Keys] | str,
+        votes: Any,
+        *,
+        is_empty: NDArray[np.bool_] | Sequence[bool] | None = None,
+        step: int | None = None,
+    ) -> None: ...
+    def contribute(
+        self,
+        reduction: Reduction,
+        values: Any,
+        *,
+        is_empty: NDArray[np.bool_] | Sequence[bool] | None = None,
+    ) -> None: ...
+    def set_voters(
+        self,
+        voters: dict[Any, Iterable[_Keys] | str],
+        *,
+        reductions: Sequence[Reduction] | None = None,
+    ) -> None: ...
+    def get_votes(self, actor_type: _Group) -> StackedVotes: ...
+    def get_result(self, reduction: Reduction) -> Any: ...
 
 @final
 class Timer:

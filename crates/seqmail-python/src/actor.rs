@@ -6,7 +6,7 @@ use pyo3::call::PyCallArgs;
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::PyString;
-use seqmail::{ActorId, ActorLoader, CodecError, DynamicActor, SaveFormat, Votes};
+use seqmail::{ActorId, ActorLoader, CodecError, DynamicActor, DynamicTurn, SaveFormat, Votes};
 
 use crate::address::Address;
 use crate::application::{ActorType, Registry};
@@ -15,16 +15,17 @@ use crate::context::{Context, Timer};
 use crate::errors::is_caused_by_refusal;
 use crate::forked_child::call_in_parent;
 use crate::format::Format;
-use crate::globals::{begin_turn, check_globals};
+use crate::globals::{begin_turns, check_globals};
 use crate::interpreter::{attach_worker, check_call_result, import_cached};
 use crate::message::{Header, ReplyTo};
 use crate::settings::run_with_settings;
+use crate::stack::{MAX_BATCH_TURNS, run_steps};
 use crate::state::ActorState;
 use crate::streams::lend_streams;
 
 #[derive(Clone)]
 pub struct Loader {
-    registry: Arc<Registry>,
+    pub registry: Arc<Registry>,
     type_index: usize,
 }
 
@@ -34,13 +35,19 @@ impl Loader {
     }
 
     #[inline]
-    fn get_type(&self) -> &ActorType {
+    pub fn get_type(&self) -> &ActorType {
         &self.registry.types[self.type_index]
     }
 
     /// Returns the text that `status` shows for a suspended actor.
     #[cold]
-    fn describe_failure(&self, py: Python<'_>, key: u64, step: u64, failure: Failure) -> String {
+    pub fn describe_failure(
+        &self,
+        py: Python<'_>,
+        key: u64,
+        step: u64,
+        failure: Failure,
+    ) -> String {
         let Failure { activity, sender, input, error } = failure;
         let names = self.registry.types.iter().map(|other| (other.info.id, &other.info.name));
         let arguments = (
@@ -63,7 +70,7 @@ impl ActorLoader for Loader {
         attach_worker(|py| {
             let actor_type = self.get_type();
             let actor = ActorId { group: actor_type.info.id, key };
-            let (activity, result) = match (begin_turn(actor), saved) {
+            let (activity, result) = match (begin_turns(&[actor]), saved) {
                 (Err(error), _) => (CHECKING_GLOBALS, Err(error)),
                 (_, Some(bytes)) => ("loading the state", ActorState::load(py, actor_type, bytes)),
                 (_, None) => {
@@ -81,12 +88,48 @@ impl ActorLoader for Loader {
         ActorState::read_step_count(saved_state)
     }
 
+    fn get_max_batch_turns(&self) -> Option<usize> {
+        self.get_type().stack.is_some().then_some(MAX_BATCH_TURNS)
+    }
+
+    fn handle_message_turns<'a>(
+        &self,
+        turns: &mut [DynamicTurn<'a, seqmail::Batch<'a, [u8]>>],
+    ) -> Result<(), String> {
+        run_separately(turns, |turn| turn.actor.handle_batch(&mut turn.context, &mut turn.input))
+    }
+
+    fn handle_timer_turns<'a>(
+        &self,
+        turns: &mut [DynamicTurn<'a, seqmail::Timer>],
+    ) -> Result<(), String> {
+        run_separately(turns, |turn| turn.actor.handle_timer(&mut turn.context, turn.input))
+    }
+
+    fn handle_step_turns<'a>(
+        &self,
+        turns: &mut [DynamicTurn<'a, Votes<'a, [u8]>>],
+    ) -> Result<(), String> {
+        attach_worker(|py| run_steps(py, self, turns))
+    }
+
     fn render_state(&self, _: u64, saved_state: &[u8]) -> Result<serde_json::Value, CodecError> {
         render_as_json(|py| {
             let state = ActorState::load(py, self.get_type(), saved_state)?;
             import_cached!(py, "seqmail._render", "render_actor")?.call1((state.object,))?.extract()
         })
     }
+}
+
+/// An exception fails only its own turn.
+fn run_separately<'a, I>(
+    turns: &mut [DynamicTurn<'a, I>],
+    run: impl Fn(&mut DynamicTurn<'a, I>) -> Result<(), String>,
+) -> Result<(), String> {
+    for turn in turns {
+        run(turn).unwrap_or_else(|error| turn.fail(error));
+    }
+    Ok(())
 }
 
 pub fn render_output(payload: &[u8]) -> Result<serde_json::Value, CodecError> {
@@ -104,10 +147,10 @@ fn render_as_json(
     serde_json::from_str(&text).map_err(|error| CodecError::new(error.to_string()))
 }
 
-struct PythonActor {
+pub struct PythonActor {
     loader: Loader,
-    key: u64,
-    state: ActorState,
+    pub key: u64,
+    pub state: ActorState,
 }
 
 impl DynamicActor for PythonActor {
@@ -162,6 +205,9 @@ impl DynamicActor for PythonActor {
     }
 
     fn save_state(&mut self, output: &mut Vec<u8>) -> Result<SaveFormat, String> {
+        if self.state.is_captured() {
+            return self.state.write_captured(output);
+        }
         attach_worker(|py| {
             self.state.capture(py, self.loader.get_type()).map_err(|error| {
                 let failure = Failure::new("saving the state", error);
@@ -181,18 +227,19 @@ impl PythonActor {
     ) -> Result<(), String> {
         self.state.prefetch();
         attach_worker(|py| {
+            self.state.unbind_stacked();
             let (actor_type, step) = (self.loader.get_type(), self.state.get_step_count());
             let actor = ActorId { group: actor_type.info.id, key: self.key };
             let (object, generator) = (self.state.object.bind(py), &mut self.state.generator);
             let registry = &self.loader.registry;
             let result = lend_streams(py, registry.seed, actor, &mut self.state.streams, || {
-                begin_turn(actor)?;
+                begin_turns(&[actor])?;
                 Context::lend(py, (registry, actor, step), context, generator, |context| {
                     handle(&Turn { actor_type, object, context })
                 })
             });
             // Also after an exception, because the rollback does not undo a change of a global.
-            check_globals(py, actor)
+            check_globals(py, &[actor])
                 .map_err(|error| Failure::new(CHECKING_GLOBALS, error))
                 .and(result.unwrap_or_else(|error| Err(error.into())))
                 .map_err(|failure| {
@@ -268,19 +315,19 @@ impl<'py> Turn<'_, 'py> {
     }
 }
 
-const CHECKING_GLOBALS: &str = "the check of the globals";
-const DECODING: &str = "decoding its input";
+pub const CHECKING_GLOBALS: &str = "the check of the globals";
+pub const DECODING: &str = "decoding its input";
 
-struct Failure {
-    activity: String,
-    sender: Option<ActorId>,
+pub struct Failure {
+    pub activity: String,
+    pub sender: Option<ActorId>,
     /// In a tuple, because the input itself can be `None`.
-    input: Option<(Py<PyAny>,)>,
-    error: PyErr,
+    pub input: Option<(Py<PyAny>,)>,
+    pub error: PyErr,
 }
 
 impl Failure {
-    fn new(activity: &str, error: PyErr) -> Self {
+    pub fn new(activity: &str, error: PyErr) -> Self {
         Self { activity: activity.to_owned(), sender: None, input: None, error }
     }
 

@@ -20,6 +20,7 @@ use crate::globals::{GlobalCheck, check_all_globals};
 use crate::message::add_message_header;
 use crate::reduction::ReductionType;
 use crate::run::Hooks;
+use crate::stack::StackDeclaration;
 
 /// The frozen form of a `seqmail.App`.
 #[pyclass(module = "seqmail._native", frozen)]
@@ -44,6 +45,8 @@ pub struct ActorType {
     /// Of the voter groups that do not use `vote_format`.
     pub typed_vote_formats: BTreeMap<GroupId, Format>,
     pub should_verify_every_save: Option<bool>,
+    /// Present if the class has `handle_steps`.
+    pub stack: Option<StackDeclaration>,
     pub has_batch_handler: bool,
     pub has_message_handler: bool,
     has_request_handler: bool,
@@ -203,10 +206,18 @@ impl ActorType {
             vote_format: Format::new(&declaration.getattr("vote")?)?,
             typed_vote_formats: formats.collect::<PyResult<_>>()?,
             should_verify_every_save: declaration.getattr("verify_every_save")?.extract()?,
+            stack: StackDeclaration::new(declaration.getattr("stack")?)?,
             has_batch_handler,
             has_message_handler: has_batch_handler || class.hasattr("handle")?,
             has_request_handler: class.hasattr("handle_request")?,
             class: class.unbind(),
+        })
+    }
+
+    pub fn get_typed_vote_format(&self, group: GroupId) -> PyResult<&Format> {
+        self.typed_vote_formats.get(&group).ok_or_else(|| {
+            let name = &self.info.name;
+            PyValueError::new_err(format!("group {group} is not in vote_formats of {name}"))
         })
     }
 

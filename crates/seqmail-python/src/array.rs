@@ -123,6 +123,19 @@ pub unsafe fn get_memory<'a>(extent: Range<usize>) -> &'a [u8] {
     unsafe { slice::from_raw_parts(ptr::with_exposed_provenance(extent.start), extent.len()) }
 }
 
+/// # Safety
+///
+/// As for `get_memory`. The buffers must also be writeable, and no other slice may overlap them.
+#[inline]
+pub unsafe fn get_memory_mut<'a>(extent: Range<usize>) -> &'a mut [u8] {
+    if extent.is_empty() {
+        return &mut [];
+    }
+    let start = ptr::with_exposed_provenance_mut(extent.start);
+    // SAFETY: the caller's promise.
+    unsafe { slice::from_raw_parts_mut(start, extent.len()) }
+}
+
 /// Returns the addresses from the array's lowest byte to its highest, for any strides.
 #[inline]
 pub fn get_extent(array: &Array<'_>) -> Range<usize> {

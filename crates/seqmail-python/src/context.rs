@@ -152,12 +152,8 @@ impl Context {
 
     /// Returns the running step's votes from `actor_type`, which is in the class's `vote_formats`.
     fn get_votes<'py>(&self, actor_type: &Bound<'py, PyAny>) -> PyResult<Bound<'py, Batch>> {
-        let (group, own_type) =
-            (extract_group(actor_type)?, self.registry.get_type(self.actor.group)?);
-        let format = own_type.typed_vote_formats.get(&group).ok_or_else(|| {
-            let name = &own_type.info.name;
-            PyValueError::new_err(format!("group {group} is not in vote_formats of {name}"))
-        })?;
+        let group = extract_group(actor_type)?;
+        let format = self.registry.get_type(self.actor.group)?.get_typed_vote_format(group)?;
         let votes: Vec<_> = self.use_context(|context| {
             let votes = context.get_encoded_votes(group);
             votes.map(|(key, vote)| (ActorId { group, key }, vote.map(<[u8]>::to_vec))).collect()
@@ -272,23 +268,52 @@ impl Context {
         generator: &mut Option<Py<PyAny>>,
         run: impl FnOnce(&Bound<'py, Self>) -> R,
     ) -> PyResult<R> {
-        let turn = Turn { context: NonNull::from(context).cast(), generator: generator.take() };
-        let object = Self {
-            registry: registry.clone(),
-            actor,
-            completed_step_count: step,
-            turn: Mutex::new(Some(turn)),
-        };
-        let loan = Loan { object: Bound::new(py, object)?, generator };
+        let object = Self::create(py, registry, actor, step)?;
+        #[allow(unsafe_code)]
+        // SAFETY: `Loan` closes it before the exclusive borrow of `context` ends.
+        unsafe {
+            object.get().open(NonNull::from(context).cast(), generator.take());
+        }
+        let loan = Loan { object, generator };
         Ok(run(&loan.object))
+    }
+
+    /// Returns a context that is closed.
+    #[inline]
+    pub fn create<'py>(
+        py: Python<'py>,
+        registry: &Arc<Registry>,
+        actor: ActorId,
+        completed_step_count: u64,
+    ) -> PyResult<Bound<'py, Self>> {
+        let (registry, turn) = (registry.clone(), Mutex::new(None));
+        Bound::new(py, Self { registry, actor, completed_step_count, turn })
+    }
+
+    /// # Safety
+    ///
+    /// Until `close`, `context` must stay valid, and nothing else may use it while Python can run.
+    #[inline]
+    #[allow(unsafe_code)]
+    pub unsafe fn open(
+        &self,
+        context: NonNull<seqmail::Context<'static>>,
+        generator: Option<Py<PyAny>>,
+    ) {
+        *self.lock_turn() = Some(Turn { context, generator });
+    }
+
+    /// Returns the actor's generator.
+    #[inline]
+    pub fn close(&self) -> Option<Py<PyAny>> {
+        self.lock_turn().take().and_then(|turn| turn.generator)
     }
 
     #[inline]
     fn use_context<R>(&self, run: impl FnOnce(&mut seqmail::Context<'_>) -> R) -> PyResult<R> {
         let mut turn = self.lock_turn();
         #[allow(unsafe_code)]
-        // SAFETY: `lend` holds the exclusive borrow, and removes the pointer under this lock before
-        // it ends.
+        // SAFETY: the promise of the caller of `open`. `close` removes the pointer under this lock.
         Ok(run(unsafe { get_turn(&mut turn)?.context.as_mut() }))
     }
 
@@ -330,7 +355,7 @@ struct Loan<'a, 'py> {
 impl Drop for Loan<'_, '_> {
     #[inline]
     fn drop(&mut self) {
-        *self.generator = self.object.get().lock_turn().take().and_then(|turn| turn.generator);
+        *self.generator = self.object.get().close();
     }
 }
 

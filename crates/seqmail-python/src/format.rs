@@ -38,6 +38,12 @@ pub enum Encoded<'py> {
     Array(Array<'py>),
 }
 
+/// One value for each actor of a stack. `None` and `true` stand for an empty one.
+pub enum EncodedStack<'a, 'py> {
+    Rows { array: Array<'py>, is_empty: &'a [bool] },
+    Values(Vec<Option<Encoded<'py>>>),
+}
+
 impl Format {
     /// `declaration` is `None`, the type `bytes` or a `seqmail.Array`.
     pub fn new(declaration: &Bound<'_, PyAny>) -> PyResult<Self> {
@@ -75,6 +81,55 @@ impl Format {
             }),
             Self::Array(format) => format.convert_value(value).map(Encoded::Array),
         }
+    }
+
+    /// Encodes one value for each element of `is_empty`.
+    pub fn encode_stack<'a, 'py>(
+        &self,
+        values: &Bound<'py, PyAny>,
+        is_empty: &'a [bool],
+    ) -> PyResult<EncodedStack<'a, 'py>> {
+        let (py, count) = (values.py(), is_empty.len());
+        if let Self::Array(format @ ArrayFormat { is_variable: false, .. }) = self {
+            let is_encoded = |array: &&Array<'py>| {
+                array.shape().first() == Some(&count) && format.has_rows(array, 1)
+            };
+            let array = match cast_plain_array(values).filter(is_encoded) {
+                Some(array) => array.clone(),
+                None => import_cached!(py, "seqmail._stacks", "convert_value_stack")?
+                    .call1((&format.declaration, values, count))?
+                    .cast_into()?,
+            };
+            return Ok(EncodedStack::Rows { array, is_empty });
+        }
+        let values: Vec<Bound<'py, PyAny>> = import_cached!(py, "seqmail._stacks", "list_values")?
+            .call1((values, count))?
+            .extract()?;
+        let encode = |(value, is_empty): (&Bound<'py, PyAny>, &bool)| match is_empty {
+            true => Ok(None),
+            false if value.is_none() => {
+                Err(PyTypeError::new_err("a value is None; mark its row in is_empty to abstain"))
+            }
+            false => self.encode(value).map(Some),
+        };
+        values.iter().zip(is_empty).map(encode).collect::<PyResult<_>>().map(EncodedStack::Values)
+    }
+
+    /// Like `decode_all` for each of `rows`, which have equal numbers of bytes, in one array.
+    pub fn decode_stack<'a, 'py>(
+        &self,
+        py: Python<'py>,
+        rows: impl ExactSizeIterator<Item = &'a [&'a [u8]]> + Clone,
+    ) -> PyResult<Array<'py>> {
+        let Self::Array(format) = self else {
+            return Err(PyTypeError::new_err(
+                "only votes with an Array format can be stacked; use context[i].get_votes",
+            ));
+        };
+        let value_count = format.count_rows(rows.clone().flatten().copied())?;
+        let mut shape = SmallVec::<[usize; 4]>::from_slice(&[rows.len(), value_count / rows.len()]);
+        shape.extend_from_slice(&format.row_shape);
+        concatenate_bytes(format.dtype.bind(py), &shape, rows.flatten().copied())
     }
 
     pub fn decode<'py>(&self, py: Python<'py>, bytes: &[u8]) -> PyResult<Bound<'py, PyAny>> {
@@ -155,16 +210,38 @@ impl Encoded<'_> {
     }
 }
 
+impl EncodedStack<'_, '_> {
+    /// `read` must not run Python code.
+    #[inline]
+    pub fn read_row<R>(&self, index: usize, read: impl FnOnce(Option<&[u8]>) -> R) -> R {
+        match self {
+            Self::Rows { is_empty, .. } if is_empty[index] => read(None),
+            Self::Rows { array, is_empty } => read_contiguous(array, |bytes| {
+                let length = bytes.len() / is_empty.len();
+                read(Some(&bytes[index * length..][..length]))
+            }),
+            Self::Values(values) => match &values[index] {
+                Some(value) => value.read(|bytes| read(Some(bytes))),
+                None => read(None),
+            },
+        }
+    }
+}
+
 impl ArrayFormat {
+    /// Whether `array` has the encoding of rows, after its first `axis_count` axes.
+    #[inline]
+    fn has_rows(&self, array: &Array<'_>, axis_count: usize) -> bool {
+        array.shape().get(axis_count..) == Some(&self.row_shape)
+            && array.is_c_contiguous()
+            && array.dtype().is_equiv_to(self.dtype.bind(array.py()))
+    }
+
     #[inline]
     fn convert_value<'py>(&self, value: &Bound<'py, PyAny>) -> PyResult<Array<'py>> {
         let py = value.py();
-        let is_encoded = |array: &&Array<'py>| {
-            array.shape().get(usize::from(self.is_variable)..) == Some(&self.row_shape)
-                && array.is_c_contiguous()
-                && array.dtype().is_equiv_to(self.dtype.bind(py))
-        };
-        match cast_plain_array(value).filter(is_encoded) {
+        match cast_plain_array(value).filter(|array| self.has_rows(array, self.is_variable.into()))
+        {
             Some(array) => Ok(array.clone()),
             None => {
                 let declaration = self.declaration.bind(py);
@@ -175,8 +252,17 @@ impl ArrayFormat {
 
     #[inline]
     fn concatenate_rows<'py>(&self, py: Python<'py>, parts: &[&[u8]]) -> PyResult<Array<'py>> {
+        let mut shape =
+            SmallVec::<[usize; 4]>::from_slice(&[self.count_rows(parts.iter().copied())?]);
+        shape.extend_from_slice(&self.row_shape);
+        concatenate_bytes(self.dtype.bind(py), &shape, parts.iter().copied())
+    }
+
+    /// Fails unless each of `parts` is one value.
+    #[inline]
+    fn count_rows<'a>(&self, parts: impl Iterator<Item = &'a [u8]>) -> PyResult<usize> {
         let mut byte_count = 0;
-        for length in parts.iter().map(|part| part.len()) {
+        for length in parts.map(<[u8]>::len) {
             if length != self.row_bytes && !(self.is_variable && length % self.row_bytes == 0) {
                 let declaration = &self.declaration;
                 let message = format!("{length} bytes are not a value of {declaration}");
@@ -184,8 +270,6 @@ impl ArrayFormat {
             }
             byte_count += length;
         }
-        let mut shape = SmallVec::<[usize; 4]>::from_slice(&[byte_count / self.row_bytes]);
-        shape.extend_from_slice(&self.row_shape);
-        concatenate_bytes(self.dtype.bind(py), &shape, parts.iter().copied())
+        Ok(byte_count / self.row_bytes)
     }
 }

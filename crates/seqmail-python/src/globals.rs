@@ -47,28 +47,28 @@ impl TurnCheck for GlobalCheck {
     }
 }
 
-/// Call it before any code of `actor` runs.
+/// Call it before any code of `actors` runs.
 #[inline]
-pub fn begin_turn(actor: ActorId) -> PyResult<()> {
+pub fn begin_turns(actors: &[ActorId]) -> PyResult<()> {
     install_fault_handler();
     let mut watch = lock_watch();
     watch.get_result()?;
-    watch.unchecked_actors.insert(actor);
+    watch.unchecked_actors.extend(actors);
     Ok(())
 }
 
-/// Checks the globals that are quick to compare. If there are others, the turn stays pending.
+/// Checks the globals that are quick to compare. If there are others, the turns stay pending.
 #[inline]
-pub fn check_globals(py: Python<'_>, actor: ActorId) -> PyResult<()> {
+pub fn check_globals(py: Python<'_>, actors: &[ActorId]) -> PyResult<()> {
     // A declared cache can differ after every turn.
     static BUDGET: Budget = Budget::new(100);
-    if lock_watch().complete_turn(py, actor)? {
+    if lock_watch().complete_turns(py, actors)? {
         return Ok(());
     }
     BUDGET.run_if_due(py, Budget::read_clock(), || {
         import_cached!(py, "seqmail._global_watch", "check_turn_group")?.call0().map(drop)
     })?;
-    lock_watch().complete_turn(py, actor).map(drop)
+    lock_watch().complete_turns(py, actors).map(drop)
 }
 
 /// For code that commits without a `GlobalCheck`, as a reduction's `combine` does.
@@ -117,16 +117,14 @@ pub fn fail_unchecked_turns(message: String) {
 impl Watch {
     /// Returns whether `detector` shows no change.
     #[inline]
-    fn complete_turn(&mut self, py: Python<'_>, actor: ActorId) -> PyResult<bool> {
-        if let Err(error) = self.get_result() {
-            self.unchecked_actors.remove(&actor);
-            return Err(error);
+    fn complete_turns(&mut self, py: Python<'_>, actors: &[ActorId]) -> PyResult<bool> {
+        let result = self.get_result().map(|()| self.is_unchanged(py));
+        if result.as_ref().map_or(true, |is_unchanged| *is_unchanged && self.is_complete) {
+            for actor in actors {
+                self.unchecked_actors.remove(actor);
+            }
         }
-        let is_unchanged = self.is_unchanged(py);
-        if is_unchanged && self.is_complete {
-            self.unchecked_actors.remove(&actor);
-        }
-        Ok(is_unchanged)
+        result
     }
 
     #[inline]

@@ -23,6 +23,7 @@ mod process_local;
 mod reduction;
 mod run;
 mod settings;
+mod stack;
 mod state;
 mod streams;
 mod topology;
@@ -57,6 +58,8 @@ mod _native {
     use crate::run::{Run, expand_path};
     #[pymodule_export]
     use crate::settings::set_turn_context;
+    #[pymodule_export]
+    use crate::stack::StackContext;
     #[pymodule_export]
     use crate::state::{
         StateRecorder, add_global_containers, apply_set_layout, clear_tuple_hashes, decode_state,

@@ -11,6 +11,7 @@ mod pickler;
 mod segments;
 mod set_layout;
 mod snapshot;
+mod stacked;
 mod type_filter;
 mod verification;
 mod write_tracker;
@@ -30,6 +31,7 @@ use self::collector::Contents;
 use self::generators::GeneratorLayout;
 use self::pickler::Pickler;
 use self::snapshot::{RestoredActor, Snapshot};
+use self::stacked::StackedValues;
 use self::verification::verify_snapshot;
 use crate::application::{ActorType, Application};
 use crate::errors::StateError;
@@ -47,6 +49,7 @@ pub struct ActorState {
     generator_layout: Option<GeneratorLayout>,
     snapshot: Snapshot,
     saver: StateSaver,
+    stacked: Option<Box<StackedValues>>,
     is_new: bool,
 }
 
@@ -97,7 +100,11 @@ impl ActorState {
 
     /// Brings the snapshot up to date. After an error, `self` must not be used again.
     pub fn capture(&mut self, py: Python<'_>, actor_type: &ActorType) -> PyResult<()> {
+        if let Some(stack) = &actor_type.stack {
+            self.bind_stacked(py, stack)?;
+        }
         let (state, Contents { mut types, sets }) = self.update_snapshot(py)?;
+        self.locate_stacked(py, actor_type)?;
         if !sets.is_empty() {
             let check = import_cached!(py, "seqmail._set_order", "check_set_orders")?;
             types.extend(check.call1((&self.object, sets))?.extract::<Vec<usize>>()?);
@@ -156,6 +163,7 @@ impl ActorState {
             generator_layout: None,
             snapshot,
             saver,
+            stacked: None,
             is_new: true,
         }
     }
@@ -181,6 +189,7 @@ impl StateRecorder {
 
     /// Saves the actor, and returns how many bytes the commit would record.
     fn save(&mut self, py: Python<'_>) -> PyResult<usize> {
+        self.state.unbind_stacked();
         self.state.capture(py, self.application.get().registry.get_type(self.group)?)?;
         self.state.update_saved_state(&mut self.saved_state)
     }

@@ -1,0 +1,109 @@
+//! A class's `handle_steps`, and the sampled check that its rows are independent.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use pyo3::exceptions::PyRuntimeError;
+use pyo3::prelude::*;
+use pyo3::types::PyString;
+
+use super::StackContext;
+use crate::budget::Budget;
+use crate::interpreter::import_cached;
+
+pub struct StackDeclaration {
+    /// The `StackDeclaration` of `seqmail/_stacks.py`.
+    declaration: Py<PyAny>,
+    handler: Py<PyAny>,
+    state_class: Py<PyAny>,
+    /// The stacked attributes.
+    pub names: Vec<Py<PyString>>,
+    /// Its result may depend on the stacked attributes, so every save must call it.
+    pub has_own_getstate: bool,
+    check_budget: Budget,
+    /// Set once the handler has mixed rows. Smaller stacks would hide that, so every later call fails.
+    row_error: OnceLock<String>,
+    needs_single_rows: AtomicBool,
+    has_reported_failure: AtomicBool,
+}
+
+impl StackDeclaration {
+    pub fn new(declaration: Bound<'_, PyAny>) -> PyResult<Option<Self>> {
+        if declaration.is_none() {
+            return Ok(None);
+        }
+        let names: Vec<String> = declaration.getattr("names")?.extract()?;
+        let names = names.iter().map(|name| PyString::intern(declaration.py(), name).unbind());
+        Ok(Some(Self {
+            handler: declaration.getattr("handler")?.unbind(),
+            state_class: declaration.getattr("state_class")?.unbind(),
+            names: names.collect(),
+            has_own_getstate: declaration.getattr("has_own_getstate")?.extract()?,
+            check_budget: Budget::new(100),
+            row_error: OnceLock::new(),
+            needs_single_rows: AtomicBool::new(false),
+            has_reported_failure: AtomicBool::new(false),
+            declaration: declaration.unbind(),
+        }))
+    }
+
+    /// Whether the handler's results have depended on the number of rows.
+    pub fn needs_single_rows(&self) -> bool {
+        self.needs_single_rows.load(Ordering::Relaxed)
+    }
+
+    /// Returns an object with an empty slot for each of `names`.
+    pub fn create_state<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        self.state_class.bind(py).call0()
+    }
+
+    pub fn call_handler<'py>(
+        &self,
+        context: &Bound<'py, StackContext>,
+        state: &Bound<'py, PyAny>,
+        votes: &Bound<'py, PyAny>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        let (py, mut checked_result) = (context.py(), None);
+        self.check_row_error()?;
+        if context.len()? > 1 {
+            if self.needs_single_rows() {
+                return Err(build_row_count_error());
+            }
+            self.check_budget.run_if_due(py, Budget::read_clock(), || {
+                let check = import_cached!(py, "seqmail._row_check", "call_and_check_rows")?;
+                let (result, error, needs_single_rows): (_, Option<String>, bool) =
+                    check.call1((&self.declaration, context, state, votes))?.extract()?;
+                checked_result = Some(result);
+                if let Some(error) = error {
+                    self.row_error.get_or_init(|| error);
+                }
+                if needs_single_rows {
+                    self.needs_single_rows.store(true, Ordering::Relaxed);
+                    return Err(build_row_count_error());
+                }
+                self.check_row_error()
+            })?;
+        }
+        checked_result.map_or_else(|| self.handler.bind(py).call1((context, state, votes)), Ok)
+    }
+
+    /// No actor is suspended for an error that needs several actors, so only the log shows it.
+    #[cold]
+    pub fn report_failure(&self, py: Python<'_>, actor_count: usize, error: PyErr) -> String {
+        let description = format!("handle_steps failed for {actor_count} actors: {error}");
+        if !self.has_reported_failure.swap(true, Ordering::Relaxed) {
+            import_cached!(py, "seqmail._stacks", "report_stack_failure")
+                .and_then(|report| report.call1((&self.handler, actor_count, error.into_value(py))))
+                .map_or_else(|error| error.write_unraisable(py, None), drop);
+        }
+        description
+    }
+
+    fn check_row_error(&self) -> PyResult<()> {
+        self.row_error.get().map_or(Ok(()), |error| Err(PyRuntimeError::new_err(error.clone())))
+    }
+}
+
+fn build_row_count_error() -> PyErr {
+    PyRuntimeError::new_err("the results of handle_steps depend on the number of actors")
+}

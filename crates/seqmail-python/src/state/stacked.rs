@@ -1,0 +1,267 @@
+//! The attributes that a class declares with `stacked`, which `handle_steps` gets as one array each.
+//!
+//! That handler reaches nothing else in the actor. So its rows are written both to the actor's arrays
+//! and to their segments in the snapshot, and the save needs no pickle.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use numpy::{PyArrayDescr, PyArrayDescrMethods, PyUntypedArrayMethods};
+use pyo3::exceptions::PyAttributeError;
+use pyo3::prelude::*;
+use seqmail_core::turn::prefetch_range;
+use smallvec::SmallVec;
+
+use super::ActorState;
+use crate::application::ActorType;
+use crate::array::{self, Array};
+use crate::errors::StateError;
+use crate::interpreter::import_cached;
+use crate::stack::StackDeclaration;
+
+/// The values of the stacked attributes. It is dropped before any other handler runs.
+pub struct StackedValues {
+    layouts: Arc<[RowLayout]>,
+    values: SmallVec<[StackedValue; 4]>,
+    /// Arrays that `bind_stacked` has replaced with copies, and their attributes' indexes.
+    replaced_arrays: Vec<(usize, Py<PyAny>)>,
+    /// Whether the snapshot describes the actor as it is, and each value has its segment.
+    is_captured: bool,
+}
+
+struct StackedValue {
+    /// A C-contiguous array that only the attribute refers to. `None` until the attribute is set.
+    object: Option<Py<PyAny>>,
+    extent: Range<usize>,
+    segment_index: usize,
+}
+
+/// Actors share a stack only if all of these are equal.
+struct RowLayout {
+    dtype: Py<PyArrayDescr>,
+    shape: Vec<usize>,
+}
+
+impl ActorState {
+    /// Call it before a handler gets the object.
+    #[inline]
+    pub fn unbind_stacked(&mut self) {
+        self.stacked = None;
+    }
+
+    /// Whether a save can skip `capture`.
+    #[inline]
+    pub fn is_captured(&self) -> bool {
+        self.stacked.as_ref().is_some_and(|stacked| stacked.is_captured)
+    }
+
+    /// Makes the next save call `capture`.
+    pub fn require_capture(&mut self) {
+        self.stacked.iter_mut().for_each(|stacked| stacked.is_captured = false);
+    }
+
+    /// Prepares the actor for a stack, and returns the bytes of its rows.
+    #[inline]
+    pub fn prepare_rows(&mut self, py: Python<'_>, stack: &StackDeclaration) -> PyResult<usize> {
+        let values = &self.bind_stacked(py, stack)?.values;
+        match values.iter().position(|value| value.object.is_none()) {
+            Some(index) => Err(PyAttributeError::new_err(format!(
+                "the stacked attribute {} must be set before the first step",
+                stack.names[index]
+            ))),
+            None => Ok(values.iter().map(|value| value.extent.len()).sum()),
+        }
+    }
+
+    /// Whether the rows of both actors have equal dtypes and shapes. They then share the layouts,
+    /// so that the next comparison is one of pointers.
+    #[inline]
+    pub fn unify_layouts(&mut self, py: Python<'_>, other: &Self) -> bool {
+        let (layouts, other) = (&mut self.get_stacked_mut().layouts, &other.get_stacked().layouts);
+        if Arc::ptr_eq(layouts, other) {
+            return true;
+        }
+        let is_equal = layouts.iter().zip(other.iter()).all(|(layout, other)| {
+            layout.shape == other.shape && layout.dtype.bind(py).is_equiv_to(other.dtype.bind(py))
+        });
+        if is_equal {
+            *layouts = other.clone();
+        }
+        is_equal
+    }
+
+    /// Loads the start of each row and of its copy.
+    #[inline]
+    pub fn prefetch_rows(&self) {
+        const MAX_ROW_BYTES: usize = 256;
+        for value in self.stacked.iter().flat_map(|stacked| &stacked.values) {
+            let length = value.extent.len().min(MAX_ROW_BYTES);
+            prefetch_range(std::ptr::without_provenance(value.extent.start), length);
+        }
+    }
+
+    /// Returns a new array with the attribute `index` of each of `states`, whose layouts are equal.
+    pub fn gather_stack<'py>(
+        py: Python<'py>,
+        states: &[&mut Self],
+        index: usize,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        let layout = &states[0].get_stacked().layouts[index];
+        #[allow(unsafe_code)]
+        // SAFETY: each value holds its array, and the copy runs no Python code.
+        let rows = states.iter().map(|state| unsafe {
+            array::get_memory(state.get_stacked().values[index].extent.clone())
+        });
+        let shape = layout.get_stack_shape(states.len());
+        Ok(array::concatenate_bytes(layout.dtype.bind(py), &shape, rows)?.into_any())
+    }
+
+    /// Copies each row of `stack`, which the handler has left in the attribute `name`, to its actor.
+    pub fn scatter_stack(
+        states: &mut [&mut Self],
+        index: usize,
+        name: &Bound<'_, PyAny>,
+        stack: &Bound<'_, PyAny>,
+    ) -> PyResult<()> {
+        let layout = &states[0].get_stacked().layouts[index];
+        let (dtype, shape) = (layout.dtype.bind(stack.py()), layout.get_stack_shape(states.len()));
+        let is_valid = |array: &&Array<'_>| {
+            array.shape() == &shape[..]
+                && array.is_c_contiguous()
+                && array.dtype().is_equiv_to(dtype)
+        };
+        let stack = match array::cast_plain_array(stack).filter(is_valid) {
+            Some(array) => array.clone(),
+            None => import_cached!(stack.py(), "seqmail._stacks", "convert_state_stack")?
+                .call1((name, stack, dtype, shape.to_vec()))?
+                .cast_into()?,
+        };
+        array::read_contiguous(&stack, |bytes| {
+            let row_length = bytes.len() / states.len();
+            for (row_index, state) in states.iter_mut().enumerate() {
+                state.write_row(index, &bytes[row_index * row_length..][..row_length]);
+            }
+        });
+        Ok(())
+    }
+
+    /// Finds the segment of each value in the snapshot, which must be up to date.
+    pub(super) fn locate_stacked(
+        &mut self,
+        py: Python<'_>,
+        actor_type: &ActorType,
+    ) -> PyResult<()> {
+        let (Some(stacked), Some(stack)) = (&mut self.stacked, &actor_type.stack) else {
+            return Ok(());
+        };
+        let find_segment = |extent: &Range<usize>| {
+            self.snapshot.segments.iter().position(|segment| {
+                let end = segment.address + segment.bytes.len();
+                segment.address.max(extent.start) < end.min(extent.end)
+            })
+        };
+        for (index, replaced) in std::mem::take(&mut stacked.replaced_arrays) {
+            let extent = array::cast_plain_array(replaced.bind(py)).map(array::get_extent);
+            if extent.is_some_and(|extent| find_segment(&extent).is_some()) {
+                return Err(StateError::new_err(format!(
+                    "the stacked attribute {} shares memory with another part of the state; give \
+                     one of them a copy()",
+                    stack.names[index]
+                )));
+            }
+        }
+        stacked.is_captured = !stack.has_own_getstate;
+        for value in stacked.values.iter_mut().filter(|value| !value.extent.is_empty()) {
+            match find_segment(&value.extent) {
+                Some(index) => value.segment_index = index,
+                None => stacked.is_captured = false,
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives each stacked attribute an array of its own. A step could otherwise change another
+    /// attribute, another actor or a global.
+    #[inline]
+    pub(super) fn bind_stacked(
+        &mut self,
+        py: Python<'_>,
+        stack: &StackDeclaration,
+    ) -> PyResult<&StackedValues> {
+        if self.stacked.is_none() {
+            self.stacked = Some(Box::new(StackedValues::bind(self.object.bind(py), stack)?));
+        }
+        Ok(self.get_stacked())
+    }
+
+    #[inline]
+    fn write_row(&mut self, index: usize, row: &[u8]) {
+        let stacked = self.stacked.as_ref().expect("`prepare_rows` has run");
+        let value = &stacked.values[index];
+        #[allow(unsafe_code)]
+        // SAFETY: the value holds its array, which is writeable and which nothing else refers to.
+        // The thread is attached, and runs no Python code.
+        let memory = unsafe { array::get_memory_mut(value.extent.clone()) };
+        if memory == row {
+            return;
+        }
+        memory.copy_from_slice(row);
+        if stacked.is_captured {
+            let segment = &mut self.snapshot.segments[value.segment_index];
+            segment.bytes.assign_range(value.extent.start - segment.address, row);
+        }
+    }
+
+    #[inline]
+    fn get_stacked(&self) -> &StackedValues {
+        self.stacked.as_ref().expect("`prepare_rows` has run")
+    }
+
+    #[inline]
+    fn get_stacked_mut(&mut self) -> &mut StackedValues {
+        self.stacked.as_mut().expect("`prepare_rows` has run")
+    }
+}
+
+impl StackedValues {
+    fn bind(actor: &Bound<'_, PyAny>, stack: &StackDeclaration) -> PyResult<Self> {
+        let py = actor.py();
+        let (mut layouts, mut values, mut replaced_arrays) = (vec![], SmallVec::new(), vec![]);
+        for (index, name) in stack.names.iter().map(|name| name.bind(py)).enumerate() {
+            let Some(mut object) = actor.getattr_opt(name)? else {
+                values.push(StackedValue { object: None, extent: 0..0, segment_index: 0 });
+                continue;
+            };
+            if !is_private_array(&object) {
+                let copy = import_cached!(py, "seqmail._stacks", "copy_attribute")?;
+                let copy = copy.call1((actor, name, &object))?;
+                replaced_arrays.push((index, std::mem::replace(&mut object, copy).unbind()));
+            }
+            let array: &Array<'_> = object.cast()?;
+            layouts.push(RowLayout { dtype: array.dtype().unbind(), shape: array.shape().into() });
+            let extent = array::get_extent(array);
+            values.push(StackedValue { object: Some(object.unbind()), extent, segment_index: 0 });
+        }
+        Ok(Self { layouts: layouts.into(), values, replaced_arrays, is_captured: false })
+    }
+}
+
+impl RowLayout {
+    fn get_stack_shape(&self, row_count: usize) -> SmallVec<[usize; 4]> {
+        std::iter::once(row_count).chain(self.shape.iter().copied()).collect()
+    }
+}
+
+/// `object` and the attribute are the two references.
+fn is_private_array(object: &Bound<'_, PyAny>) -> bool {
+    #[allow(unsafe_code)]
+    // SAFETY: the object is alive, and the thread is attached.
+    let reference_count = unsafe { pyo3::ffi::Py_REFCNT(object.as_ptr()) };
+    reference_count == 2
+        && array::cast_plain_array(object).is_some_and(|array| {
+            array::owns_memory(array)
+                && array::is_writeable(array)
+                && array.is_c_contiguous()
+                && !array.dtype().has_object()
+        })
+}

@@ -1,0 +1,227 @@
+"""Checks that `handle_steps` gives an actor the same results, whichever actors share the call.
+
+A sampled call is repeated on copies of some of its rows. Those repetitions have no effects.
+"""
+
+import copy
+import sys
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from seqmail._native import Context, StackContext
+from seqmail._stacks import StackDeclaration, StackedVotes
+
+# A library may round differently for another number of rows.
+_RELATIVE_TOLERANCE = 1e-3
+# A nondeterministic output with few possible values can repeat itself by chance.
+_REPETITION_COUNT = 20
+
+# The state and the sent values of one call, by their descriptions
+Outputs = dict[str, NDArray[Any]]
+
+
+def call_and_check_rows(
+    declaration: StackDeclaration, context: StackContext, state: Any, votes: StackedVotes
+) -> tuple[object, str | None, bool]:
+    """Returns the handler's result, an error if it mixes rows, and whether it needs single rows."""
+    call = _CheckedCall(declaration, context, state, votes)
+    result, row = call.run(state, votes), len(context) - 1
+    name = call.compare_row(row, 1)
+    if name is None:
+        return result, None, False
+    # With as many rows, a library rounds in the same way.
+    is_mixed = call.compare_row(row, len(context)) == name
+    # Rounding can cross a threshold in one row, but hardly in two.
+    if not (is_mixed or call.compare_row(0, 1) == name) or not call.is_repeatable(name):
+        return result, None, False
+    handler_name = getattr(declaration.handler, "__qualname__", "handle_steps")
+    if is_mixed:
+        error = (
+            f"{name} of one actor depends on the other actors in its call of {handler_name}, which "
+            "vary with timing. Look for a reduction or an index over axis 0. After the fix, "
+            "restart the run, since earlier steps may be affected."
+        )
+        return result, error, False
+    print(
+        f"warning: {name} depends on the number of actors in a call of {handler_name}, so each "
+        "actor now gets its own call. Look for a use of len() or shape[0].",
+        file=sys.stderr,
+    )
+    return result, None, True
+
+
+class _CheckedCall:
+    def __init__(
+        self, declaration: StackDeclaration, context: StackContext, state: Any, votes: StackedVotes
+    ) -> None:
+        self._declaration, self._context = declaration, context
+        all_rows = list(range(len(context)))
+        self._old_state = {name: getattr(state, name).copy() for name in declaration.names}
+        self._old_votes = _select_votes(votes, all_rows)
+        self._old_generators: dict[int, Any] = {}
+        self._outputs: Outputs = {}
+
+    def run(self, state: Any, votes: StackedVotes) -> object:
+        context = _RecordingContext(self._context, self._old_generators)
+        result = self._declaration.handler(context, state, votes)
+        self._outputs = self._detach_state(state) | context.outputs
+        return result
+
+    def compare_row(self, row: int, copy_count: int) -> str | None:
+        """Returns the first output that differs in a call with only copies of `row`."""
+        for name, values in self._repeat_rows([row] * copy_count).items():
+            expected = self._outputs.get(name)
+            if expected is None or expected.shape[:1] != (len(self._context),):
+                continue
+            old = self._old_state.get(name.removeprefix("state."))
+            if values.shape[:1] == (copy_count,) and not _are_close(
+                values[-1], expected[row], None if old is None else old[row]
+            ):
+                return name
+        return None
+
+    def is_repeatable(self, name: str) -> bool:
+        """Whether the whole call always gives the output `name`. A handler may read a clock."""
+        rows, expected = list(range(len(self._context))), self._outputs[name].tobytes()
+        outputs = (self._repeat_rows(rows).get(name) for _ in range(_REPETITION_COUNT))
+        return all(output is not None and output.tobytes() == expected for output in outputs)
+
+    def _repeat_rows(self, rows: list[int]) -> Outputs:
+        state = self._declaration.state_class()
+        for name, values in self._old_state.items():
+            setattr(state, name, values[rows])
+        context = _RepeatingContext(self._context, self._old_generators, rows)
+        try:
+            self._declaration.handler(context, state, _select_votes(self._old_votes, rows))
+        except Exception:
+            # The handler may refuse repeated keys, and a real call reports any other error.
+            return {}
+        return self._detach_state(state) | context.outputs
+
+    def _detach_state(self, state: Any) -> Outputs:
+        """Replaces the arrays with copies, since the handler may reuse them in its next call."""
+        outputs = {}
+        for name in self._old_state:
+            if type(value := getattr(state, name, None)) is np.ndarray:
+                outputs[f"state.{name}"] = value = value.copy()
+                setattr(state, name, value)
+        return outputs
+
+
+class _ContextProxy:
+    """Forwards to the real context, and records the arrays that the handler sends."""
+
+    def __init__(self, context: StackContext, generators: dict[int, Any]) -> None:
+        self._context, self._generators = context, generators
+        self.outputs: Outputs = {}
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._context, name)
+
+    def _record(self, method: str, values: Any, is_empty: Any) -> None:
+        if type(values) is np.ndarray and not values.dtype.hasobject:
+            # With a mask, the values of the empty rows are arbitrary.
+            recorded = np.array(values if is_empty is None else is_empty)
+            self.outputs[f"the value for context.{method} (send {len(self.outputs) + 1})"] = (
+                recorded
+            )
+
+
+class _RecordingContext(_ContextProxy):
+    def __len__(self) -> int:
+        return len(self._context)
+
+    def __getitem__(self, index: int) -> Any:
+        return _RecordingActorContext(self._context[index], self._generators)
+
+    def send_vote(self, actor_type: Any, keys: Any, votes: Any, **options: Any) -> None:
+        self._context.send_vote(actor_type, keys, votes, **options)
+        self._record("send_vote", votes, options.get("is_empty"))
+
+    def contribute(self, reduction: Any, values: Any, **options: Any) -> None:
+        self._context.contribute(reduction, values, **options)
+        self._record("contribute", values, options.get("is_empty"))
+
+
+class _RepeatingContext(_ContextProxy):
+    def __init__(self, context: StackContext, generators: dict[int, Any], rows: list[int]) -> None:
+        super().__init__(context, generators)
+        self._rows, self.keys = rows, context.keys[rows]
+        self._actor_contexts: dict[int, _RepeatingActorContext] = {}
+
+    def __len__(self) -> int:
+        return len(self._rows)
+
+    def __getitem__(self, index: int) -> Any:
+        index = range(len(self))[index]
+        if index not in self._actor_contexts:
+            context = self._context[self._rows[index]]
+            self._actor_contexts[index] = _RepeatingActorContext(context, self._generators)
+        return self._actor_contexts[index]
+
+    def send_vote(self, actor_type: Any, keys: Any, votes: Any, **options: Any) -> None:
+        self._record("send_vote", votes, options.get("is_empty"))
+
+    def contribute(self, reduction: Any, values: Any, **options: Any) -> None:
+        self._record("contribute", values, options.get("is_empty"))
+
+    def set_voters(self, voters: Any, **options: Any) -> None:
+        pass
+
+    def get_votes(self, actor_type: Any) -> StackedVotes:
+        return _select_votes(self._context.get_votes(actor_type), self._rows)
+
+
+class _RecordingActorContext:
+    def __init__(self, context: Context, generators: dict[int, Any]) -> None:
+        self._context, self._generators = context, generators
+
+    def __getattr__(self, name: str) -> Any:
+        if name == "random" and self._context.key not in self._generators:
+            self._generators[self._context.key] = copy.deepcopy(self._context.random)
+        return getattr(self._context, name)
+
+
+class _RepeatingActorContext:
+    _READ_NAMES = frozenset({"address", "get_result", "get_votes", "key", "step"})
+
+    def __init__(self, context: Context, generators: dict[int, Any]) -> None:
+        self._context, self.random = context, copy.deepcopy(generators.get(context.key))
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._context, name) if name in self._READ_NAMES else lambda *_, **__: None
+
+
+def _select_votes(votes: StackedVotes, rows: list[int]) -> StackedVotes:
+    """Returns copies of `rows`."""
+    old_indexes = votes.empty_senders[:, 0]
+    new_indexes, entries = np.nonzero(np.array(rows, np.uint64)[:, None] == old_indexes)
+    empty_senders = votes.empty_senders[entries]
+    empty_senders[:, 0] = new_indexes
+    offsets = None if votes.offsets is None else votes.offsets[rows]
+    keys, groups = votes.keys[rows], votes.groups[rows]
+    return StackedVotes(votes.values[rows], keys, groups, offsets, empty_senders)
+
+
+def _are_close(actual: Any, expected: Any, old: Any) -> bool:
+    """A state is judged by its change from `old`, which can be much smaller than its values."""
+    if actual.shape != expected.shape or actual.dtype != expected.dtype:
+        return False
+    if actual.tobytes() == expected.tobytes():
+        return True
+    if actual.dtype.names:
+        return all(_are_close(actual[name], expected[name], None) for name in actual.dtype.names)
+    if actual.dtype.kind not in "iufc":
+        return False
+    epsilon = float(np.finfo(actual.dtype).eps) if actual.dtype.kind in "fc" else 0.0
+    actual, expected = np.asarray(actual, complex), np.asarray(expected, complex)
+    with np.errstate(all="ignore"):
+        change = expected - old if old is not None and old.shape == expected.shape else expected
+        largest_change, largest = (
+            np.abs(values).max(initial=0, where=np.isfinite(values))
+            for values in (change, expected)
+        )
+        tolerance = _RELATIVE_TOLERANCE * largest_change + 8 * epsilon * largest
+        return bool(np.allclose(actual, expected, rtol=0, atol=tolerance, equal_nan=True))

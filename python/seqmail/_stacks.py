@@ -1,0 +1,143 @@
+"""The declaration and the arguments of `handle_steps`. `crates/seqmail-python/src/stack` is the
+other half.
+"""
+
+import dataclasses
+import inspect
+import sys
+from collections.abc import Callable, Iterable
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from seqmail._deferred_calls import check_function
+from seqmail._errors import StateError
+from seqmail._failures import format_traceback
+from seqmail._formats import Array
+from seqmail._streams import Streams
+
+
+@dataclasses.dataclass(frozen=True, slots=True)
+class StackedVotes:
+    """One step's votes for each actor of a stack. Row `i` of each array is that of actor `i`, as in
+    its `Batch`: sorted by voter, and without the empty votes.
+    """
+
+    # Of shape `(actors, votes, *shape)`. An actor's votes of varying length are concatenated.
+    values: NDArray[Any]
+    keys: NDArray[np.uint64]
+    groups: NDArray[np.uint16]
+    # Only if the votes vary in length: vote `j` is `values[i, offsets[i, j]:offsets[i, j + 1]]`.
+    offsets: NDArray[np.int64] | None
+    # One row for each empty vote: the actor's row index, and the voter's group and key
+    empty_senders: NDArray[np.uint64]
+
+
+@dataclasses.dataclass(frozen=True)
+class StackDeclaration:
+    handler: Callable[..., object]
+    names: tuple[str, ...]
+    # Its slots are `names`, so that an assignment to any other attribute fails.
+    state_class: type
+    has_own_getstate: bool
+
+
+def declare_stack(actor_class: Any, stacked: Iterable[str] | None) -> StackDeclaration | None:
+    """Returns `None` for a class without `handle_steps`."""
+    name = actor_class.__name__
+    if not hasattr(actor_class, "handle_steps"):
+        if stacked is not None:
+            raise TypeError(f"{name} declares stacked attributes, and has no handle_steps method")
+        return None
+    if hasattr(actor_class, "handle_step"):
+        raise TypeError(f"{name} must have either handle_step or handle_steps, not both")
+    handler = actor_class.handle_steps
+    check_function(f"{name}.handle_steps", handler)
+    method = inspect.getattr_static(actor_class, "handle_steps")
+    try:
+        inspect.signature(handler).bind("context", "state", "votes")
+    except TypeError:
+        method = None
+    if not isinstance(method, staticmethod | classmethod):
+        raise TypeError(f"{name}.handle_steps must be a staticmethod of (context, state, votes)")
+    if stacked is None or isinstance(stacked, str):
+        raise TypeError(
+            f"{name} has handle_steps, so stacked must list attributes, not {stacked!r}"
+        )
+    names = tuple(stacked)
+    for attribute in names:
+        if not isinstance(attribute, str) or not attribute.isidentifier() or attribute[:2] == "__":
+            raise ValueError(f"stacked must list the names of attributes, not {attribute!r}")
+        if names.count(attribute) > 1:
+            raise ValueError(f"stacked of {name} has {attribute!r} more than once")
+        default = inspect.getattr_static(actor_class, attribute, None)
+        if hasattr(default, "__get__") and not inspect.ismemberdescriptor(default):
+            raise TypeError(f"the stacked {name}.{attribute} must not be a property or a method")
+    state_class = type(f"stacked state of {name}", (), {"__slots__": names})
+    has_own_getstate = actor_class.__getstate__ is not object.__getstate__
+    return StackDeclaration(handler, names, state_class, has_own_getstate)
+
+
+def copy_attribute(actor: object, name: str, value: Any) -> NDArray[Any]:
+    """Replaces the attribute `name` with an array that nothing else refers to, and returns it."""
+    is_number = type(value) in (bool, int, float, complex) or isinstance(value, np.generic)
+    if not (is_number or type(value) is np.ndarray) or np.asarray(value).dtype.hasobject:
+        raise StateError(
+            f"the stacked attribute {name} must be a number, an EventSourced or a plain "
+            f"numpy.ndarray without objects, not {_describe_value(value)}"
+        )
+    copy = np.array(value, order="C")
+    object.__setattr__(actor, name, copy)
+    return copy
+
+
+def convert_state_stack(
+    name: str, value: Any, dtype: np.dtype[Any], shape: list[int]
+) -> NDArray[Any]:
+    """Nothing is broadcast or cast, since `handle_step` would have kept such a value as it is."""
+    if type(value) is not np.ndarray or value.dtype != dtype or value.shape != tuple(shape):
+        raise TypeError(
+            f"state.{name} must remain an array of dtype {dtype} and shape {tuple(shape)}, not "
+            f"{_describe_value(value)}"
+        )
+    return np.ascontiguousarray(value)
+
+
+def convert_value_stack(value_format: Array, values: Any, count: int) -> NDArray[Any]:
+    return Array(value_format.dtype, (count, *value_format.shape)).convert_value(values)
+
+
+def list_values(values: Any, count: int) -> list[Any]:
+    """For a format without a fixed shape."""
+    if not isinstance(values, list | tuple | np.ndarray) or len(values) != count:
+        raise TypeError(f"expected a list with a value for each of the {count} actors")
+    return list(values)
+
+
+def check_unused_streams(streams: Streams) -> None:
+    """Streams and settings belong to one actor, which a stack does not have."""
+    if streams or any(streams.entropy_counts.values()):
+        raise RuntimeError(
+            "handle_steps has used a global or unseeded random generator, whose numbers would "
+            "depend on which actors share the call; use context[i].random"
+        )
+    if streams.settings:
+        raise RuntimeError(
+            f"handle_steps has changed settings of {', '.join(streams.settings)}; change them in "
+            "the script, or only within a with statement"
+        )
+
+
+def report_stack_failure(handler: Any, actor_count: int, error: BaseException) -> None:
+    print(
+        f"warning: {handler.__qualname__} failed for {actor_count} actors, which now run in "
+        f"smaller calls. Only the first such failure is logged.\n{format_traceback(error)}",
+        file=sys.stderr,
+    )
+
+
+def _describe_value(value: Any) -> str:
+    if type(value) is np.ndarray:
+        return f"an array of dtype {value.dtype} and shape {value.shape}"
+    return f"a value of type {type(value).__qualname__}"
