@@ -31,6 +31,7 @@ __all__ = [
     "Received",
     "ReplyTo",
     "Run",
+    "StackContext",
     "StateRecorder",
     "StreamMethod",
     "StreamScope",
