@@ -9,7 +9,7 @@ use seqmail_core::turn::{
     self, Behavior, Call, Input, MessageCursor, Messages, Placement, SaveFormat, TurnContext,
 };
 
-use crate::state::{StateSaver, load_state};
+use crate::state::{ReplayChecks, StateSaver, load_state};
 use crate::step::StepFunctions;
 use crate::turn::{ActorHolder, TurnInput, run_turns};
 use crate::{CodecError, Context, MessageTurn, Payload, State, Timer, TimerTurn};
@@ -138,6 +138,7 @@ pub(crate) struct Role<A> {
     pub step_functions: Option<StepFunctions<A>>,
     /// The groups of step actors for which this type's messages are votes.
     pub voted_groups: Box<[GroupId]>,
+    pub replay_checks: Option<ReplayChecks>,
 }
 
 impl<A: Actor> Role<A> {
@@ -217,7 +218,9 @@ impl<A: Actor> Behavior for Activation<A> {
     }
 
     fn save_state(&mut self, buffer: &mut Vec<u8>) -> Result<SaveFormat, String> {
-        self.saver.save_state(&self.actor, A::SHOULD_VERIFY_EVERY_SAVE, buffer)
+        ReplayChecks::run_save(self.role.replay_checks.as_ref(), || {
+            self.saver.save_state(&self.actor, A::SHOULD_VERIFY_EVERY_SAVE, buffer)
+        })
     }
 }
 

@@ -3,6 +3,7 @@
 use std::any::type_name;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::mpsc::SyncSender;
 
 use seqmail_core::id::{CLIENT_GROUP, GroupId};
 use seqmail_core::reduction::{
@@ -11,12 +12,12 @@ use seqmail_core::reduction::{
 use seqmail_core::turn::{Application, BatchHandler, Group};
 
 use crate::actor::{Role, load_behavior};
-use crate::dynamic::{build_batch_handler, load_dynamic_behavior};
+use crate::dynamic::{DynamicRole, build_batch_handler, load_dynamic_behavior};
 use crate::export::OutputTypes;
 use crate::group::remove_module_paths;
 use crate::reduction::{combine_values, get_groups};
 use crate::render::convert_to_plain_json;
-use crate::state::load_state;
+use crate::state::{ReplayChecks, ReplaySample, load_state};
 use crate::step::StepFunctions;
 use crate::{
     Actor, ActorId, ActorLoader, Code, CodecError, GroupInfo, Placement, Reduction, State,
@@ -107,11 +108,12 @@ impl App {
         self.add_group(Registration {
             info,
             render_state: Arc::new(move |key, bytes| renderer.render_state(key, bytes)),
-            build_group: Arc::new(move |voted_groups| {
-                let (loader, voted_groups) = (loader.clone(), Arc::<[_]>::from(voted_groups));
+            build_group: Arc::new(move |voted_groups, replay_checks| {
+                let (loader, role) =
+                    (loader.clone(), Arc::new(DynamicRole { voted_groups, replay_checks }));
                 let (batch_handler, reader) = (build_batch_handler(loader.clone()), loader.clone());
                 let load = move |key, state: Option<&[u8]>| {
-                    load_dynamic_behavior(&*loader, voted_groups.clone(), key, state)
+                    load_dynamic_behavior(&*loader, role.clone(), key, state)
                 };
                 Group {
                     placement,
@@ -184,7 +186,7 @@ impl App {
         let app = self.add_group(Registration {
             info: GroupInfo { id, name, placement: Placement::Hash, voter_groups },
             render_state: Arc::new(|_, bytes| ReducerSetup::load(bytes)?.render()),
-            build_group: Arc::new(move |_| build_reducer_group(groups, combine.clone())),
+            build_group: Arc::new(move |_, _| build_reducer_group(groups, combine.clone())),
         })?;
         app.register_dynamic_voter(groups.reducers, groups.recipients)
     }
@@ -273,9 +275,18 @@ impl App {
 
     /// Returns the type-erased form that the core runs, for a driver such as a simulator.
     pub fn build_application(&self) -> Application {
+        self.build_checked_application(None)
+    }
+
+    /// Its actors record the events of their event-sourced values, if `samples` pass their checks.
+    pub(crate) fn build_checked_application(
+        &self,
+        samples: Option<&SyncSender<ReplaySample>>,
+    ) -> Application {
         let groups = self.groups.iter().map(|(id, entry)| {
             let voted = self.get_groups().filter(|other| other.voter_groups.contains(id));
-            let mut group = (entry.build_group)(voted.map(|other| other.id).collect());
+            let checks = samples.map(|samples| ReplayChecks::new(*id, samples.clone()));
+            let mut group = (entry.build_group)(voted.map(|other| other.id).collect(), checks);
             // Typed voters are registered after their recipients.
             group.voter_groups.clone_from(&entry.info.voter_groups);
             group.typed_voter_groups.extend(self.typed_voter_groups.get(id).into_iter().flatten());
@@ -294,9 +305,9 @@ impl App {
         let entry = Registration {
             info: GroupInfo { voter_groups: voter_groups.to_vec(), ..GroupInfo::of::<A>() },
             render_state: Arc::new(|_, bytes| load_state::<A>(bytes)?.0.render_packed()),
-            build_group: Arc::new(move |voted_groups| {
+            build_group: Arc::new(move |voted_groups, replay_checks| {
                 let step_functions = build_step_functions.map(|build| build());
-                let role = Arc::new(Role { step_functions, voted_groups });
+                let role = Arc::new(Role { step_functions, voted_groups, replay_checks });
                 let batch_handler = A::MAX_BATCH_TURNS.map(|max_length| {
                     let role = role.clone();
                     BatchHandler {
@@ -350,10 +361,12 @@ type CheckFunction = dyn Fn() -> Result<(), String> + Send + Sync;
 
 type RenderFunction = dyn Fn(u64, &[u8]) -> Result<serde_json::Value, CodecError> + Send + Sync;
 
+/// Takes the groups that the type votes for, which are known once every type is registered.
+type GroupFunction = dyn Fn(Box<[GroupId]>, Option<ReplayChecks>) -> Group + Send + Sync;
+
 #[derive(Clone)]
 struct Registration {
     info: GroupInfo,
     render_state: Arc<RenderFunction>,
-    /// Takes the groups that the type votes for, which are known once every type is registered.
-    build_group: Arc<dyn Fn(Box<[GroupId]>) -> Group + Send + Sync>,
+    build_group: Arc<GroupFunction>,
 }

@@ -9,7 +9,7 @@ use seqmail_core::turn::{
 };
 
 use crate::turn::{ActorHolder, run_turns};
-use crate::{Batch, CodecError, Context, Timer, Turn, Votes};
+use crate::{Batch, CodecError, Context, ReplayChecks, Timer, Turn, Votes};
 
 /// A [`Turn`] whose actor can be downcast to the type that its loader builds.
 pub type DynamicTurn<'a, I> = Turn<'a, dyn DynamicActor, I>;
@@ -84,13 +84,20 @@ pub trait DynamicActor: Any + Send {
     fn save_state(&mut self, output: &mut Vec<u8>) -> Result<SaveFormat, String>;
 }
 
+/// What the application knows about a type beyond its loader.
+pub(crate) struct DynamicRole {
+    /// The groups of step actors for which this type's messages are votes.
+    pub voted_groups: Box<[GroupId]>,
+    pub replay_checks: Option<ReplayChecks>,
+}
+
 pub(crate) fn load_dynamic_behavior(
     loader: &dyn ActorLoader,
-    voted_groups: Arc<[GroupId]>,
+    role: Arc<DynamicRole>,
     key: u64,
     saved_state: Option<&[u8]>,
 ) -> Result<Box<dyn Behavior>, String> {
-    Ok(Box::new(Activation { actor: loader.load_actor(key, saved_state)?, voted_groups }))
+    Ok(Box::new(Activation { actor: loader.load_actor(key, saved_state)?, role }))
 }
 
 pub(crate) fn build_batch_handler(loader: Arc<dyn ActorLoader>) -> Option<BatchHandler> {
@@ -114,14 +121,14 @@ pub(crate) fn build_batch_handler(loader: Arc<dyn ActorLoader>) -> Option<BatchH
 
 struct Activation {
     actor: Box<dyn DynamicActor>,
-    voted_groups: Arc<[GroupId]>,
+    role: Arc<DynamicRole>,
 }
 
 impl ActorHolder for Activation {
     type Actor = dyn DynamicActor;
 
     fn split<'a>(&'a mut self, turn: &'a mut TurnContext) -> (&'a mut Self::Actor, Context<'a>) {
-        (&mut *self.actor, Context { turn, voted_groups: &self.voted_groups })
+        (&mut *self.actor, Context { turn, voted_groups: &self.role.voted_groups })
     }
 }
 
@@ -150,6 +157,6 @@ impl Behavior for Activation {
     }
 
     fn save_state(&mut self, buffer: &mut Vec<u8>) -> Result<SaveFormat, String> {
-        self.actor.save_state(buffer)
+        ReplayChecks::run_save(self.role.replay_checks.as_ref(), || self.actor.save_state(buffer))
     }
 }

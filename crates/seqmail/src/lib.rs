@@ -82,7 +82,9 @@ pub use query::{DiskSpace, Usage};
 pub use random::Random;
 pub use reduction::{Reduction, ReductionPlan};
 pub use reply::ReplyTo;
-pub use state::{StateSaver, TrackedBuffer, load_state};
+#[doc(hidden)]
+pub use state::{CallKind, EventLog, EventStart, ReplayChecks, ReplaySample, SavedValue};
+pub use state::{EventFunction, EventSourced, StateSaver, TrackedBuffer, load_state};
 pub use step::{StepActor, Votes};
 pub use topology::{EdgeColumn, EdgeListOptions, EdgeSink, RowOptions, Topology, TopologyError};
 pub use turn::{MessageTurn, StepTurn, TimerTurn, Turn};

@@ -64,13 +64,24 @@ const ELEMENT_TYPES: [ElementType; 11] = [
     describe_type!("bool", u8, |byte: u8| Value::from(byte != 0)),
 ];
 
-/// Lets [`pack_elements`] succeed during `render`.
+/// Lets [`serialize_elements`] pack them during `render`.
 pub(crate) fn allow_packing<T>(render: impl FnOnce() -> T) -> T {
     IS_PACKING.set(&(), render)
 }
 
+/// Serializes `elements` like a slice, or packed while a state is rendered.
+pub(crate) fn serialize_elements<T: Pod + Serialize, S: Serializer>(
+    elements: &[T],
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    match pack_elements(elements) {
+        Some(packed) => serializer.serialize_newtype_struct(PACKED_STRUCT_NAME, &packed),
+        None => elements.serialize(serializer),
+    }
+}
+
 /// Returns the content of a [`PACKED_STRUCT_NAME`], if `elements` are many numbers.
-pub(crate) fn pack_elements<T: Pod>(elements: &[T]) -> Option<(&'static str, usize, String)> {
+fn pack_elements<T: Pod>(elements: &[T]) -> Option<(&'static str, usize, String)> {
     if !IS_PACKING.is_set() || elements.len() < MIN_PACKED_LENGTH {
         return None;
     }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use seqmail_core::checkpoint::{Extent, SharedFile};
+use seqmail_core::id::GroupId;
 use serde::{Deserialize, Serialize};
 
 use crate::events::EventCursor;
@@ -48,4 +50,6 @@ pub(crate) enum Query {
     StorageOutage(String),
     /// Answered by whether the node has read them without an error, as `postcard`.
     CheckExtents(SharedFile, Vec<Extent>),
+    /// Answered by the result of loading that saved state of the group, as `postcard`.
+    CheckReplay(GroupId, Bytes),
 }

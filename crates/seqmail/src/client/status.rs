@@ -136,6 +136,19 @@ impl Client {
         calls.into_iter().for_each(|call| drop(call.wait()));
     }
 
+    /// Returns the answer of each of `addresses`, if it has arrived within the client's timeout.
+    pub(crate) fn query_addresses(
+        &self,
+        addresses: &[String],
+        query: &Query,
+    ) -> Vec<Option<Bytes>> {
+        let (body, timeout) = (Bytes::from(encode_value(query)), self.shared.lock().timeout);
+        let start_call =
+            |address: &String| self.start_call(address, false, Some(body.clone()), timeout);
+        let calls: Vec<_> = addresses.iter().map(start_call).collect();
+        calls.into_iter().map(|call| call.wait().ok()?.body).collect()
+    }
+
     /// Passes `body` to the `App::on_query` function of every node, and returns the answers of the
     /// reachable ones. A node that is silent for a few seconds is left out.
     pub fn query_nodes(&self, body: &[u8]) -> Result<Vec<(NodeId, Vec<u8>)>, ClientError> {

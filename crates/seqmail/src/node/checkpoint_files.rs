@@ -1,4 +1,5 @@
-//! The thread that reads and writes this node's parts of checkpoint files.
+//! The thread that reads and writes this node's parts of checkpoint files, and loads states outside
+//! any turn.
 
 use std::ffi::OsStr;
 use std::fs::{self, File};
@@ -7,13 +8,16 @@ use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 
+use bytes::Bytes;
 use rustix::fs::{Advice, fadvise};
 use seqmail_core::checkpoint::{Extent, SharedFile, read_extent};
 use seqmail_core::format::client::{RequestId, SnapshotContent};
 use seqmail_core::format::encode_value;
-use seqmail_core::id::ConnectionId;
+use seqmail_core::id::{ConnectionId, GroupId};
 use seqmail_core::node::FileJob;
+use seqmail_core::turn::Application;
 
+use super::replay_checks::load_sample;
 use super::runtime::{Runtime, Stopped};
 
 /// Joins small states into one write.
@@ -27,15 +31,22 @@ pub(super) enum FileWork {
         file: SharedFile,
         extents: Vec<Extent>,
     },
+    CheckReplay {
+        connection: ConnectionId,
+        request_id: RequestId,
+        group: GroupId,
+        state: Bytes,
+    },
 }
 
 /// Its `flush` makes the written bytes durable.
 struct DurableFile(BufWriter<File>);
 
-/// Returns when the node stops.
+/// Returns when the node stops. `application` has no replay checks, so it saves plain values.
 pub(super) fn serve_files(
     runtime: &Arc<Runtime>,
     queue: Receiver<FileWork>,
+    application: &Application,
 ) -> Result<(), Stopped> {
     for work in queue {
         let mut state = match work {
@@ -49,6 +60,12 @@ pub(super) fn serve_files(
             }
             FileWork::Check { connection, request_id, file, extents } => {
                 let answer = encode_value(&check_extents(&file, &extents).is_some());
+                let mut state = runtime.lock_state()?;
+                state.core.answer_query(connection, request_id, answer.into());
+                state
+            }
+            FileWork::CheckReplay { connection, request_id, group, state } => {
+                let answer = load_sample(application, group, &state);
                 let mut state = runtime.lock_state()?;
                 state.core.answer_query(connection, request_id, answer.into());
                 state

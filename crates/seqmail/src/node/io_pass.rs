@@ -195,6 +195,10 @@ impl Io {
                 let check = FileWork::Check { connection, request_id, file, extents };
                 drop(self.queries.files.send(check));
             }
+            Ok(Query::CheckReplay(group, state)) => {
+                let check = FileWork::CheckReplay { connection, request_id, group, state };
+                drop(self.queries.files.send(check));
+            }
             Ok(Query::StorageOutage(message)) => {
                 self.storage_outage = Some((Instant::now(), message));
                 self.inputs.answers.push((connection, request_id, Bytes::new()));

@@ -13,6 +13,7 @@ pub(crate) mod lock_wait;
 mod options;
 mod pool;
 mod queries;
+mod replay_checks;
 mod runtime;
 mod scheduler;
 mod turn_markers;
@@ -39,6 +40,7 @@ use self::io_pass::Io;
 use self::io_thread::run_io_thread;
 pub use self::options::NodeOptions;
 use self::queries::{create_query_queue, serve_queries};
+use self::replay_checks::{create_sample_queue, send_samples};
 use self::runtime::{Clock, Runtime};
 use self::turn_markers::TurnMarkers;
 pub use self::unchecked_turns::TurnCheck;
@@ -146,7 +148,8 @@ impl Node {
                 options.timeouts.failure,
             ),
         };
-        let application = Arc::new(app.build_application());
+        let (sample_feed, samples) = create_sample_queue();
+        let application = Arc::new(app.build_checked_application(Some(&sample_feed)));
         let location = Location { machine: machine.clone(), address: address.clone() };
         let (mut core, clock) =
             recover_core(config, &application, &mut directory, options.data_directory.clone())?;
@@ -205,8 +208,14 @@ impl Node {
         // From here on, an error drops `node`, which ends the threads that have started.
         let mut node =
             Self { runtime: runtime.clone(), watchdog: None, recorder: None, journal_bytes };
-        let handler = app.query_handler.clone();
-        (runtime.spawn_thread("seqmail-query", |runtime| serve_queries(runtime, queries, handler)))
+        let (handler, plain) = (app.query_handler.clone(), app.build_application());
+        (runtime.spawn_thread("seqmail-query", |runtime| {
+            serve_queries(runtime, queries, handler, plain)
+        }))
+        .map_err(NodeError::Start)?;
+        let (weak_runtime, cluster) = (Arc::downgrade(&runtime), cluster.clone());
+        (thread::Builder::new().name("seqmail-replay".to_owned()))
+            .spawn(move || send_samples(&weak_runtime, &cluster, node_id, &samples))
             .map_err(NodeError::Start)?;
         (runtime.spawn_thread("seqmail-creation", move |runtime| {
             record_creation(runtime, &creation_ids, &creation_record, &path)

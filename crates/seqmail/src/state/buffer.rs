@@ -14,7 +14,7 @@ use super::dirty_ranges::DirtyRanges;
 use super::elements::Elements;
 use super::source;
 use crate::CodecError;
-use crate::packed_array::{PACKED_STRUCT_NAME, pack_elements};
+use crate::packed_array::serialize_elements;
 
 /// A smaller buffer is part of its owner's encoding, where comparison finds its changes.
 pub(super) const MIN_TRACKED_BYTES: usize = 1024;
@@ -246,10 +246,7 @@ impl<T: Pod + fmt::Debug> fmt::Debug for TrackedBuffer<T> {
 impl<T: Pod + Serialize> Serialize for TrackedBuffer<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         if !collector::is_saving() {
-            return match pack_elements(self) {
-                Some(packed) => serializer.serialize_newtype_struct(PACKED_STRUCT_NAME, &packed),
-                None => (**self).serialize(serializer),
-            };
+            return serialize_elements(self, serializer);
         }
         let (header, inline_bytes) = self.encode();
         (header, ByteString(inline_bytes)).serialize(serializer)

@@ -8,6 +8,7 @@ use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::mem;
 use std::ops::Range;
+use std::sync::Arc;
 
 use scoped_tls_hkt::scoped_thread_local;
 use seqmail_core::config::MAX_STATE_BYTES;
@@ -15,12 +16,15 @@ use seqmail_core::format::patch::PatchWriter;
 
 use super::dirty_ranges::DirtyRanges;
 use super::layout::{Layout, LayoutId, PLAIN_FORMAT, Region, append_trailer, get_trailer_length};
+use super::replay_checks::{CallKind, FunctionCheck};
 use super::source::Content;
-use crate::State;
 use crate::codec::MAX_SCRATCH_BYTES;
+use crate::{CodecError, State};
 
 /// Gaps below this size are never worth writing every buffer again.
 const MIN_COMPACTED_GAP_BYTES: usize = 64 << 10;
+/// Room for events is not added to a larger state, which then stays clear of its limit.
+const MAX_EXTENDED_STATE_BYTES: usize = MAX_STATE_BYTES / 4 * 3;
 
 /// The region that held a buffer's bytes, apart from those written since.
 #[derive(Clone, Copy)]
@@ -34,6 +38,16 @@ pub(super) struct Tracking {
     /// `None` until the buffer is saved or loaded as a large one.
     pub origin: Option<Origin>,
     pub dirty_ranges: DirtyRanges,
+}
+
+/// Only a `Save` has an effect on the next save. The others copy every buffer whole.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Purpose {
+    #[default]
+    Save,
+    Copy,
+    /// An event-sourced value that has a sample is written as that.
+    Sample,
 }
 
 /// One save's buffers. A buffer may be a temporary of its owner's `Serialize`, so bytes are copied.
@@ -50,8 +64,14 @@ pub(super) struct Collector {
     /// Indexes of `entries`, by ascending offset.
     order: Vec<usize>,
     encoding: Vec<u8>,
-    /// Whether it copies every buffer whole, and leaves its `Tracking` unchanged.
-    is_copying: bool,
+    /// The bytes that this save has added for events.
+    reserved_log_bytes: usize,
+    pub purpose: Purpose,
+    pub allows_event_logs: bool,
+    pub has_sample: bool,
+    pub sampled_calls: Vec<(Arc<FunctionCheck>, CallKind)>,
+    /// `postcard` drops the text of a serializer's error.
+    pub failure: Option<CodecError>,
 }
 
 struct Entry {
@@ -59,6 +79,8 @@ struct Entry {
     /// Whether the region is where the buffer already is. If not, one change covers the buffer.
     is_retained: bool,
     changes: Range<usize>,
+    /// Whether the region has capacity for events.
+    has_event_log: bool,
 }
 
 scoped_thread_local!(static mut COLLECTOR: Collector);
@@ -69,10 +91,14 @@ pub(super) fn is_saving() -> bool {
 
 /// Adds a buffer to the save in progress, and returns its index.
 pub(super) fn register_buffer(bytes: &[u8], tracking: &mut Tracking) -> usize {
-    COLLECTOR.with(|collector| match collector.is_copying {
-        true => collector.add_buffer(bytes, &mut Tracking::default()),
-        false => collector.add_buffer(bytes, tracking),
+    COLLECTOR.with(|collector| match collector.purpose {
+        Purpose::Save => collector.add_buffer(bytes, tracking),
+        Purpose::Copy | Purpose::Sample => collector.add_copy(bytes),
     })
+}
+
+pub(super) fn with_collector<R>(run: impl FnOnce(&mut Collector) -> R) -> R {
+    COLLECTOR.with(run)
 }
 
 impl Collector {
@@ -100,18 +126,24 @@ impl Collector {
     ) -> Result<(), String> {
         self.previous_regions_end = previous.as_ref().map_or(0, |layout| layout.tail_offset);
         (self.previous, self.id) = (previous, None);
+        (self.reserved_log_bytes, self.has_sample) = (0, false);
         self.entries.clear();
         self.changes.clear();
         self.bytes.clear();
         self.order.clear();
         encoding.clear();
-        (COLLECTOR.set(self, || state.save(encoding)))
-            .map_err(|error| format!("the state was not saved: {error}"))
+        COLLECTOR.set(self, || state.save(encoding)).map_err(|error| {
+            format!("the state was not saved: {}", self.failure.take().unwrap_or(error))
+        })
     }
 
     /// Like `collect`, with all contents, and without any effect on the next save.
-    pub fn copy_state(state: &impl State, encoding: &mut Vec<u8>) -> Result<Self, String> {
-        let mut collector = Self { is_copying: true, ..Self::default() };
+    pub fn copy_state(
+        state: &impl State,
+        purpose: Purpose,
+        encoding: &mut Vec<u8>,
+    ) -> Result<Self, String> {
+        let mut collector = Self { purpose, ..Self::default() };
         collector.collect(state, None, encoding).map(|()| collector)
     }
 
@@ -128,15 +160,19 @@ impl Collector {
             self.allocate_new_regions();
             self.order.sort_unstable_by_key(|index| self.entries[*index].region.offset);
         }
-        let used_bytes: usize = self.entries.iter().map(|entry| entry.region.length).sum();
         self.previous.is_none()
-            || (self.get_tail_offset() <= 2 * used_bytes + MIN_COMPACTED_GAP_BYTES
+            || (self.get_tail_offset() <= 2 * self.count_used_bytes() + MIN_COMPACTED_GAP_BYTES
                 && self.get_state_length(encoding_length) <= MAX_STATE_BYTES)
     }
 
     #[inline]
     pub fn get_state_length(&self, encoding_length: usize) -> usize {
         self.get_tail_offset() + encoding_length + get_trailer_length(self.entries.len())
+    }
+
+    /// Returns the length of the state without the gaps among its regions.
+    pub fn get_compacted_length(&self, encoding_length: usize) -> usize {
+        self.count_used_bytes() + encoding_length + get_trailer_length(self.entries.len())
     }
 
     pub fn has_all_contents(&self) -> bool {
@@ -168,38 +204,98 @@ impl Collector {
         layout.regions.extend(self.entries.iter().map(|entry| entry.region));
         self.encoding.clear();
         self.encoding.append(output);
-        append_trailer(&mut self.encoding, &layout.regions);
+        let has_event_log = self.entries.iter().any(|entry| entry.has_event_log);
+        append_trailer(&mut self.encoding, &layout.regions, has_event_log);
         self.write_patches(&mut layout, output);
         Some(layout)
     }
 
+    pub fn add_copy(&mut self, bytes: &[u8]) -> usize {
+        self.add_buffer(bytes, &mut Tracking::default())
+    }
+
+    /// Keeps the region `old` of an event-sourced value, which has capacity for `events`.
+    pub fn append_events(&mut self, old: Region, value_bytes: usize, events: &[u8]) -> Origin {
+        let region = Region { length: old.length + events.len(), ..old };
+        let (first_change, has_event_log) = (self.changes.len(), old.capacity > value_bytes);
+        if !events.is_empty() {
+            self.add_change(old.length, events);
+        }
+        let changes = first_change..self.changes.len();
+        self.add_entry(Entry { region, is_retained: true, changes, has_event_log })
+    }
+
+    /// Writes an event-sourced value whole, with `log_capacity` bytes after it.
+    pub fn add_snapshot(
+        &mut self,
+        old: Option<Region>,
+        value: &[u8],
+        log_capacity: usize,
+    ) -> Origin {
+        let (length, capacity) = (value.len(), value.len() + log_capacity);
+        let old = old
+            .filter(|old| capacity <= old.capacity || old.get_end() == self.previous_regions_end);
+        let region = Region { offset: old.map_or(0, |old| old.offset), length, capacity };
+        let (changes, has_event_log) =
+            (self.changes.len()..self.changes.len() + 1, log_capacity > 0);
+        self.add_change(0, value);
+        self.add_entry(Entry { region, is_retained: old.is_some(), changes, has_event_log })
+    }
+
+    /// Returns how many of `byte_count` more bytes the state has room for.
+    pub fn reserve_log_bytes(&mut self, byte_count: usize) -> usize {
+        let used_bytes = self.previous_regions_end + self.reserved_log_bytes;
+        let byte_count = byte_count.min(MAX_EXTENDED_STATE_BYTES.saturating_sub(used_bytes));
+        self.reserved_log_bytes += byte_count;
+        byte_count
+    }
+
+    pub fn claim_region(&mut self, origin: Option<Origin>) -> Option<Region> {
+        let (origin, previous) = origin.zip(self.previous.as_mut())?;
+        let region =
+            previous.regions.get_mut(origin.index).filter(|_| previous.id == origin.layout);
+        region.map(mem::take).filter(|region| region.capacity > 0)
+    }
+
     fn add_buffer(&mut self, bytes: &[u8], tracking: &mut Tracking) -> usize {
-        let (index, length, first_change) = (self.entries.len(), bytes.len(), self.changes.len());
+        let (length, first_change) = (bytes.len(), self.changes.len());
         let (region, is_retained) = match self.claim_region(tracking.origin) {
             None => (Region { offset: 0, length, capacity: length }, false),
             Some(old) => resize_region(old, length, old.get_end() == self.previous_regions_end),
         };
-        let mut add_change = |range: Range<usize>| {
-            self.changes.push((range.start, self.bytes.len()..self.bytes.len() + range.len()));
-            self.bytes.extend_from_slice(&bytes[range]);
-        };
+        let mut add_change = |range: Range<usize>| self.add_change(range.start, &bytes[range]);
         if is_retained {
             tracking.dirty_ranges.iter_merged(length).for_each(add_change);
         } else {
             add_change(0..length);
         }
-        self.entries.push(Entry { region, is_retained, changes: first_change..self.changes.len() });
-        let layout = *self.id.get_or_insert_with(LayoutId::allocate);
-        tracking.origin = Some(Origin { layout, index });
+        let changes = first_change..self.changes.len();
+        let origin = self.add_entry(Entry { region, is_retained, changes, has_event_log: false });
+        tracking.origin = Some(origin);
         tracking.dirty_ranges.clear();
-        index
+        origin.index
     }
 
-    fn claim_region(&mut self, origin: Option<Origin>) -> Option<Region> {
-        let (origin, previous) = origin.zip(self.previous.as_mut())?;
-        let region =
-            previous.regions.get_mut(origin.index).filter(|_| previous.id == origin.layout);
-        region.map(mem::take).filter(|region| region.capacity > 0)
+    #[inline]
+    fn add_change(&mut self, offset: usize, bytes: &[u8]) {
+        self.changes.push((offset, self.bytes.len()..self.bytes.len() + bytes.len()));
+        self.bytes.extend_from_slice(bytes);
+    }
+
+    #[inline]
+    fn add_entry(&mut self, entry: Entry) -> Origin {
+        self.entries.push(entry);
+        let layout = *self.id.get_or_insert_with(LayoutId::allocate);
+        Origin { layout, index: self.entries.len() - 1 }
+    }
+
+    #[inline]
+    fn count_used_bytes(&self) -> usize {
+        let count_bytes = |entry: &Entry| match entry.has_event_log {
+            true => entry.region.capacity,
+            false => entry.region.length,
+        };
+        self.entries.iter().map(count_bytes).sum()
     }
 
     fn allocate_new_regions(&mut self) {

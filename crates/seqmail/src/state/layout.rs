@@ -7,7 +7,7 @@
 //! |-|-|
 //! | Encoding | The `State` encoding, in which each large buffer is its index |
 //! | Regions | For each index: offset, length, capacity |
-//! | Footer | The region count, and a `BUFFERS_FORMAT` byte |
+//! | Footer | The region count, and a `BUFFERS_FORMAT` or `EVENTS_FORMAT` byte |
 
 use std::num::NonZeroU64;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -17,6 +17,8 @@ use crate::CodecError;
 
 pub(super) const PLAIN_FORMAT: u8 = 0;
 const BUFFERS_FORMAT: u8 = 1;
+/// Like `BUFFERS_FORMAT`. Some region has capacity for the events of an event-sourced value.
+pub(super) const EVENTS_FORMAT: u8 = 2;
 const REGION_BYTES: usize = 12;
 const FOOTER_BYTES: usize = 5;
 
@@ -56,10 +58,10 @@ impl Region {
 impl Layout {
     /// Returns the layout of the saved form `bytes`, and its `State` encoding.
     pub fn decode(bytes: &[u8]) -> Result<(Self, &[u8]), CodecError> {
-        if let Some(version) = bytes.last().filter(|version| **version > BUFFERS_FORMAT) {
+        if let Some(version) = bytes.last().filter(|version| **version > EVENTS_FORMAT) {
             return Err(CodecError::new(format!(
                 "the saved state has format version {version}, but this program reads versions \
-                 {PLAIN_FORMAT} and {BUFFERS_FORMAT}"
+                 {PLAIN_FORMAT} to {EVENTS_FORMAT}"
             )));
         }
         Self::parse(bytes).ok_or_else(|| {
@@ -74,7 +76,7 @@ impl Layout {
     }
 
     fn parse(bytes: &[u8]) -> Option<(Self, &[u8])> {
-        let (rest, count) = bytes.strip_suffix(&[BUFFERS_FORMAT])?.split_last_chunk()?;
+        let (rest, count) = bytes.split_last()?.1.split_last_chunk()?;
         let table_bytes = (u32::from_le_bytes(*count) as usize).checked_mul(REGION_BYTES)?;
         let (rest, table) = rest.split_at(rest.len().checked_sub(table_bytes)?);
         let decode_region = |fields: &[[u8; 4]; 3]| {
@@ -95,8 +97,8 @@ pub(super) fn get_trailer_length(region_count: usize) -> usize {
     if region_count == 0 { 1 } else { region_count * REGION_BYTES + FOOTER_BYTES }
 }
 
-pub(super) fn append_trailer(encoding: &mut Vec<u8>, regions: &[Region]) {
+pub(super) fn append_trailer(encoding: &mut Vec<u8>, regions: &[Region], has_event_log: bool) {
     let fields = regions.iter().flat_map(|region| [region.offset, region.length, region.capacity]);
     encoding.extend(fields.chain([regions.len()]).flat_map(|field| (field as u32).to_le_bytes()));
-    encoding.push(BUFFERS_FORMAT);
+    encoding.push(if has_event_log { EVENTS_FORMAT } else { BUFFERS_FORMAT });
 }

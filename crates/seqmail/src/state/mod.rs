@@ -7,15 +7,23 @@ mod buffer;
 mod collector;
 mod dirty_ranges;
 mod elements;
+mod event_log;
+mod event_sourced;
 mod layout;
+mod replay_checks;
 mod source;
 
 use seqmail_core::config::MAX_STATE_BYTES;
+use seqmail_core::format::codec::Reader;
+use seqmail_core::format::patch::apply_patches;
 use seqmail_core::turn::SaveFormat;
 
 pub use buffer::TrackedBuffer;
-use collector::Collector;
-use layout::{Layout, PLAIN_FORMAT};
+use collector::{Collector, Purpose};
+pub use event_log::{EventLog, EventStart, SavedValue};
+pub use event_sourced::{EventFunction, EventSourced};
+use layout::{EVENTS_FORMAT, Layout, PLAIN_FORMAT};
+pub use replay_checks::{CallKind, ReplayChecks, ReplaySample};
 
 use crate::{CodecError, State};
 
@@ -38,6 +46,11 @@ pub fn load_state<S: State>(bytes: &[u8]) -> Result<(S, StateSaver), CodecError>
     Ok((state, StateSaver { layout: Some(Box::new(layout)), has_saved: false }))
 }
 
+/// Whether a load of the saved form `bytes` may call an event function.
+pub(crate) fn has_event_log(bytes: &[u8]) -> bool {
+    bytes.last() == Some(&EVENTS_FORMAT)
+}
+
 impl StateSaver {
     /// Writes `state` to the empty `output`. After an error, `self` must not be used again.
     #[inline]
@@ -49,8 +62,16 @@ impl StateSaver {
     ) -> Result<SaveFormat, String> {
         let is_first_save = !std::mem::replace(&mut self.has_saved, true);
         Collector::with_thread_local(|collector| {
-            collector.collect(state, self.layout.take(), output)?;
-            if !collector.assign_regions(output.len()) {
+            // A save without checks writes plain values, and must not leave the logs' regions as gaps.
+            let previous = (self.layout.take())
+                .filter(|layout| !has_event_log(&layout.tail) || replay_checks::has_checks());
+            collector.allows_event_logs = true;
+            collector.collect(state, previous, output)?;
+            if !collector.assign_regions(output.len())
+                || collector.get_state_length(output.len()) > MAX_STATE_BYTES
+            {
+                collector.allows_event_logs =
+                    collector.get_compacted_length(output.len()) <= MAX_STATE_BYTES;
                 // Without a previous layout, every buffer is written again, with no gaps.
                 collector.collect(state, None, output)?;
                 collector.assign_regions(output.len());
@@ -64,9 +85,27 @@ impl StateSaver {
             if should_verify_every_save || (is_first_save && collector.has_all_contents()) {
                 verify_encoding(state, output, collector)?;
             }
+            if collector.has_sample {
+                submit_sample(state);
+            }
             self.layout = collector.write_state(output);
             Ok(if self.layout.is_some() { SaveFormat::Patches } else { SaveFormat::Whole })
         })
+    }
+}
+
+/// A sample that exceeds the limit of a state's size is dropped.
+#[cold]
+fn submit_sample(state: &impl State) {
+    let (mut output, mut sample) = (Vec::new(), Vec::new());
+    let Ok(mut collector) = Collector::copy_state(state, Purpose::Sample, &mut output) else {
+        return;
+    };
+    collector.assign_regions(output.len());
+    if collector.write_state(&mut output).is_some()
+        && apply_patches(&mut sample, &mut Reader::new(&output)).is_ok()
+    {
+        replay_checks::submit_sample(sample, collector.sampled_calls);
     }
 }
 
@@ -90,7 +129,7 @@ fn verify_encoding<S: State>(
         return Ok(());
     }
     let mut encoding = Vec::new();
-    let collector = Collector::copy_state(state, &mut encoding)?;
+    let collector = Collector::copy_state(state, Purpose::Copy, &mut encoding)?;
     load_encoding(&encoding, &collector)
 }
 

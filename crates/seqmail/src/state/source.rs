@@ -1,5 +1,7 @@
 //! Supplies the elements of large buffers while the runtime loads a state.
 
+use std::cell::Cell;
+
 use bytemuck::Pod;
 use scoped_tls_hkt::scoped_thread_local;
 
@@ -23,6 +25,11 @@ struct Source<'a> {
 
 scoped_thread_local!(static SOURCE: for<'a> Source<'a>);
 
+thread_local! {
+    /// `postcard` drops the text of a deserializer's error.
+    static FAILURE: Cell<Option<CodecError>> = const { Cell::new(None) };
+}
+
 /// Loads `encoding`, whose buffer indexes refer to `contents`.
 #[inline]
 pub(super) fn load_with_buffers<S: State>(
@@ -30,7 +37,14 @@ pub(super) fn load_with_buffers<S: State>(
     layout: Option<LayoutId>,
     contents: &[Content<'_>],
 ) -> Result<S, CodecError> {
-    SOURCE.set(Source { layout, contents }, || S::load(encoding))
+    SOURCE
+        .set(Source { layout, contents }, || S::load(encoding))
+        .map_err(|error| FAILURE.take().unwrap_or(error))
+}
+
+/// Makes `error` that of the load in progress, which must fail.
+pub(super) fn report_failure(error: &CodecError) {
+    FAILURE.set(Some(error.clone()));
 }
 
 pub(super) fn is_loading() -> bool {
@@ -59,7 +73,7 @@ pub(super) fn copy_elements<T: Pod>(bytes: &[u8]) -> Result<Vec<T>, CodecError> 
     Ok(bytemuck::pod_collect_to_vec(bytes))
 }
 
-fn count_elements<T>(byte_count: usize) -> Result<usize, CodecError> {
+pub(super) fn count_elements<T>(byte_count: usize) -> Result<usize, CodecError> {
     let element_bytes = size_of::<T>();
     (byte_count.checked_div(element_bytes).filter(|count| count * element_bytes == byte_count))
         .ok_or_else(|| {

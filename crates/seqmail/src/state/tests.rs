@@ -294,6 +294,6 @@ fn state_over_the_limit_is_refused_with_its_size() {
 
 #[test]
 fn a_state_of_a_later_format_is_refused_by_its_version() {
-    let error = load_state::<u8>(&[7, 2]).err().unwrap().to_string();
-    assert!(error.contains("has format version 2"), "{error}");
+    let error = load_state::<u8>(&[7, 3]).err().unwrap().to_string();
+    assert!(error.contains("has format version 3"), "{error}");
 }

@@ -1,0 +1,170 @@
+//! Decides whether the events of a function may be recorded in place of its values' bytes.
+//!
+//! They may once the other replicas have replayed some samples, and until one fails to. A sample
+//! is a whole saved state with the events of one save. `node/replay_checks.rs` sends them.
+
+use std::sync::mpsc::SyncSender;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use scoped_tls_hkt::scoped_thread_local;
+use seqmail_core::id::GroupId;
+
+/// The samples of one `CallKind` that must pass before its events are recorded.
+const INITIAL_SAMPLE_COUNT: u32 = 3;
+/// The interval between later samples doubles up to the maximum.
+const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(32);
+
+/// How an event's function was called. A replay has one value, so each kind needs its own samples.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum CallKind {
+    Single,
+    StackOfOne,
+    /// One call has changed the values of several actors.
+    Stack,
+}
+
+/// What one node knows about the event functions of one actor type.
+pub struct ReplayChecks {
+    group: GroupId,
+    functions: Mutex<Vec<Arc<FunctionCheck>>>,
+    samples: SyncSender<ReplaySample>,
+}
+
+/// A saved state that loads only where the events of some functions give the same bits.
+pub struct ReplaySample {
+    pub group: GroupId,
+    pub state: Vec<u8>,
+    calls: Vec<(Arc<FunctionCheck>, CallKind)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Trust {
+    Unverified,
+    Verified,
+    Never,
+}
+
+pub(super) struct FunctionCheck {
+    name: Box<str>,
+    results: Mutex<Results>,
+}
+
+#[derive(Default)]
+struct Results {
+    has_failed: bool,
+    /// Indexed by `CallKind`.
+    kinds: [Sampling; 3],
+}
+
+#[derive(Default)]
+struct Sampling {
+    claimed_count: u32,
+    passed_count: u32,
+    next_sample_time: Option<Instant>,
+}
+
+scoped_thread_local!(static CHECKS: ReplayChecks);
+
+pub(super) fn has_checks() -> bool {
+    CHECKS.is_set()
+}
+
+/// Sets `check` to that of the save in progress, if it has any.
+pub(super) fn update_function_check(check: &mut Option<Arc<FunctionCheck>>, function_name: &str) {
+    if !has_checks() {
+        return *check = None;
+    }
+    CHECKS.with(|checks| {
+        let mut functions = checks.functions.lock().unwrap_or_else(PoisonError::into_inner);
+        if check.as_ref().is_some_and(|check| functions.iter().any(|it| Arc::ptr_eq(it, check))) {
+            return;
+        }
+        *check = functions.iter().find(|it| *it.name == *function_name).cloned().or_else(|| {
+            let (name, results) = (function_name.into(), Mutex::default());
+            functions.push(Arc::new(FunctionCheck { name, results }));
+            functions.last().cloned()
+        });
+    });
+}
+
+/// A sample that is dropped only delays the next result.
+pub(super) fn submit_sample(state: Vec<u8>, calls: Vec<(Arc<FunctionCheck>, CallKind)>) {
+    CHECKS.with(|checks| {
+        drop(checks.samples.try_send(ReplaySample { group: checks.group, state, calls }));
+    });
+}
+
+impl CallKind {
+    pub(super) fn get_bit(self) -> u8 {
+        1 << self as u8
+    }
+}
+
+impl ReplayChecks {
+    pub fn new(group: GroupId, samples: SyncSender<ReplaySample>) -> Self {
+        Self { group, functions: Mutex::default(), samples }
+    }
+
+    /// Lets `save` record events. Any other save writes plain values.
+    #[inline]
+    pub fn run_save<R>(checks: Option<&Self>, save: impl FnOnce() -> R) -> R {
+        match checks {
+            Some(checks) => CHECKS.set(checks, save),
+            None => save(),
+        }
+    }
+}
+
+impl ReplaySample {
+    /// Every replica has loaded the state.
+    pub fn confirm(self) {
+        for (check, kind) in self.calls {
+            check.lock_results().kinds[kind as usize].passed_count += 1;
+        }
+    }
+
+    /// A replica could not load the state. Returns the functions for which that is new.
+    pub fn reject(self) -> Vec<String> {
+        let checks = self.calls.iter().map(|(check, _)| check);
+        let is_new =
+            |it: &&Arc<FunctionCheck>| !std::mem::replace(&mut it.lock_results().has_failed, true);
+        checks.filter(is_new).map(|check| check.name.to_string()).collect()
+    }
+}
+
+impl FunctionCheck {
+    /// `kind_bits` has the bit of each event's `CallKind`.
+    pub fn get_trust(&self, kind_bits: u8) -> Trust {
+        let results = self.lock_results();
+        let is_verified = |(index, sampling): (usize, &Sampling)| {
+            kind_bits & 1 << index == 0 || sampling.passed_count >= INITIAL_SAMPLE_COUNT
+        };
+        match results.kinds.iter().enumerate().all(is_verified) {
+            _ if results.has_failed => Trust::Never,
+            true => Trust::Verified,
+            false => Trust::Unverified,
+        }
+    }
+
+    /// Returns whether the event that starts `now` is to be a sample.
+    pub fn claim_sample(&self, kind: CallKind, now: Instant) -> bool {
+        let Results { has_failed, kinds } = &mut *self.lock_results();
+        let sampling = &mut kinds[kind as usize];
+        if *has_failed || sampling.next_sample_time.is_some_and(|time| now < time) {
+            return false;
+        }
+        sampling.claimed_count += 1;
+        if sampling.claimed_count >= INITIAL_SAMPLE_COUNT {
+            let exponent = sampling.passed_count.saturating_sub(INITIAL_SAMPLE_COUNT);
+            let interval = MIN_SAMPLE_INTERVAL * 2_u32.saturating_pow(exponent);
+            sampling.next_sample_time = Some(now + interval.min(MAX_SAMPLE_INTERVAL));
+        }
+        true
+    }
+
+    fn lock_results(&self) -> MutexGuard<'_, Results> {
+        self.results.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
