@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import IO, Any, ClassVar, Self, SupportsIndex, TypeAlias, TypeVar, final
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 from typing_extensions import disjoint_base
 
 from seqmail._app import ActorType, App, Hooks
@@ -24,6 +24,8 @@ __all__ = [
     "ChangeDetector",
     "Client",
     "Context",
+    "EventSourced",
+    "EventSourcedStack",
     "Graph",
     "LocalCluster",
     "PendingRequest",
@@ -350,6 +352,23 @@ class LocalCluster:
     def check_processes(self) -> None: ...
     def format_logs(self, line_count: int) -> str: ...
     def close(self) -> None: ...
+
+@final
+class EventSourced:
+    def __new__(cls, value: ArrayLike, function: Callable[..., object]) -> Self: ...
+    @property
+    def value(self) -> NDArray[Any]: ...
+    @property
+    def function(self) -> Callable[..., object]: ...
+    def apply(self, *event: object) -> None: ...
+
+@final
+class EventSourcedStack:
+    @property
+    def value(self) -> NDArray[Any]: ...
+    @property
+    def function(self) -> Callable[..., object]: ...
+    def apply(self, *event: object) -> None: ...
 
 @final
 class StateRecorder:

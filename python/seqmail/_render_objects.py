@@ -19,7 +19,7 @@ import numpy as np
 
 from seqmail._global_references import is_picklable
 from seqmail._global_values import is_generator, is_instance_of_library
-from seqmail._native import Address
+from seqmail._native import Address, EventSourced
 from seqmail._plain_numbers import get_subclass_attributes, get_unit, list_numpy_attributes
 from seqmail._streams import is_stream_proxy, reduce_global_generator
 from seqmail._user_code import is_user_class
@@ -77,6 +77,8 @@ def simplify_object(value: Any) -> Any:
         or is_instance_of_library(value, "torch", "dtype", "device")
     ):
         return tag_text(str(value), value)
+    if isinstance(value, EventSourced):
+        return value.value
     if isinstance(value, np.ndarray | np.generic):
         return _simplify_array(value)
     if is_instance_of_library(value, "pandas", "DataFrame", "Series"):

@@ -1,7 +1,8 @@
 """Pickles an actor and restores it. `crates/seqmail-python/src/state` is the other half.
 
-The pickle refers by persistent id to the actor itself, to its generator, to each set, sentinel
-and global container, and to each array, whose memory is stored apart in segments.
+The pickle refers by persistent id to the actor itself, to its generator, to each set, sentinel,
+global container and event-sourced value, and to each array, whose memory is stored apart in
+segments.
 """
 
 import contextlib
@@ -10,6 +11,7 @@ import importlib
 import io
 import math
 import pickle
+from collections.abc import Sequence
 from types import FunctionType
 from typing import Any
 
@@ -21,7 +23,7 @@ from seqmail._generator_state import restore_generators
 from seqmail._hashed_containers import RefillingUnpickler, refill_containers
 from seqmail._load_check import check_loaded_state
 from seqmail._loading import Load, current_load, set_state
-from seqmail._native import Address
+from seqmail._native import Address, EventSourced
 from seqmail._random import restore_generator
 from seqmail._reducers import reduce_special_object
 from seqmail._result_markers import add_marker_to_reduction, marked_instances
@@ -65,6 +67,7 @@ def restore_actor(
     pickled_generator: bytes,
     has_generator_segment: bool = False,
     original: tuple[object, object] | None = None,
+    event_sourced: Sequence[EventSourced] = (),
 ) -> tuple[object, np.random.Generator | None, Streams | None]:
     """`original` is the saved actor and its `__getstate__`, if the copy is to be compared."""
     generator, streams = None, None
@@ -77,9 +80,10 @@ def restore_actor(
 
     def load_actor(load: Load) -> object:
         actor: object = object.__new__(actor_class)
-        # The roots have the ids -4 to -1.
+        # The roots have the negative ids.
         stream = None if streams is None else streams.get("numpy")
         roots = [
+            *reversed(event_sourced),
             stream and stream._bit_generator,
             generator and generator.bit_generator,
             generator,

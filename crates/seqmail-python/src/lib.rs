@@ -62,8 +62,8 @@ mod _native {
     use crate::stack::StackContext;
     #[pymodule_export]
     use crate::state::{
-        StateRecorder, add_global_containers, apply_set_layout, clear_tuple_hashes, decode_state,
-        encode_set_layout, encode_state, get_array_extent,
+        EventSourced, EventSourcedStack, StateRecorder, add_global_containers, apply_set_layout,
+        clear_tuple_hashes, decode_state, encode_set_layout, encode_state, get_array_extent,
     };
     #[pymodule_export]
     use crate::streams::{

@@ -12,6 +12,7 @@ use seqmail_core::config::MAX_STATE_BYTES;
 use smallvec::SmallVec;
 
 use super::bases::{convert_bases, describe_bases};
+use super::event_sourced::{EventSourced, ValueSlot};
 use super::segments::{SegmentPlan, match_segments};
 use super::snapshot::{ALIGNMENT_BYTES, Dtype, Layout, Record, Snapshot};
 use super::type_filter::is_global_container;
@@ -43,6 +44,8 @@ pub struct Collector {
     pickle: Vec<u8>,
     /// The arrays and `bytes` objects. Holding them keeps temporary ones and their addresses alive.
     objects: Vec<Py<PyAny>>,
+    event_sourced: Vec<Py<EventSourced>>,
+    /// In `objects` or `event_sourced`, by address.
     indexes: FxHashMap<usize, usize>,
     /// Each set and sentinel by its address, which it keeps unique, with its persistent id.
     shared_ids: FxHashMap<usize, [Py<PyAny>; 2]>,
@@ -56,7 +59,7 @@ pub struct Collector {
 
 #[pymethods]
 impl Collector {
-    /// Returns an index for an array or a root, bytes for a NumPy scalar, a pair for an address,
+    /// Returns an index for an array, a root or an `EventSourced`, bytes for a NumPy scalar, a pair for an address,
     /// the id of `_sets.py`, `_sentinels.py` or `_global_containers.py`, and `None` for an object
     /// that `pickle` is to handle.
     fn identify<'py>(&mut self, object: &Bound<'py, PyAny>) -> PyResult<Option<Bound<'py, PyAny>>> {
@@ -84,6 +87,14 @@ impl Collector {
             // The type filter has declined every float except a NaN.
             if object.is_exact_instance_of::<PyFloat>() || object.is_exact_instance_of::<PyAny>() {
                 return self.identify_sentinel(object);
+            }
+            if let Ok(value) = object.cast_exact::<EventSourced>() {
+                let index = *self.indexes.entry(pointer).or_insert_with(|| {
+                    self.event_sourced.push(value.clone().unbind());
+                    self.event_sourced.len() - 1
+                });
+                let id = -1 - (self.roots.len() + index) as isize;
+                return Ok(Some(id.into_pyobject(py)?.into_any()));
             }
             let Ok(address) = object.cast_exact::<Address>() else {
                 if object.is_instance_of::<PySet>() || object.is_instance_of::<PyFrozenSet>() {
@@ -146,6 +157,8 @@ impl Collector {
         let exported_extents = self.find_exported_extents(py);
         self.plan.rebuild(self.objects.iter().map(|object| get_extent(object.bind(py))));
         self.check_plan(&exported_extents)?;
+        snapshot.header.event_sourced.clear();
+        snapshot.header.event_sourced.extend(self.event_sourced.drain(..).map(ValueSlot::Live));
         self.write_records(py, snapshot);
         let mut dtypes = self.list_dtypes(py);
         let bases = describe_bases(py, &self.objects, &self.plan);
@@ -232,6 +245,15 @@ impl Collector {
                 "the state's arrays span {byte_count} bytes; the limit is {MAX_STATE_BYTES}. A view \
                  counts with the gaps between its elements, so copy a slice of a large array"
             )));
+        }
+        for value in self.event_sourced.iter().map(Py::get) {
+            if self.plan.overlaps(&value.get_extent()) {
+                return Err(StateError::new_err(
+                    "an array or a tensor in the state shares memory with an EventSourced value, \
+                     and would not after a load. Keep a copy, or read its value in each turn",
+                ));
+            }
+            value.check_value()?;
         }
         match exported_extents.iter().find(|(_, extent)| self.plan.overlaps(extent)) {
             Some((type_name, _)) => Err(StateError::new_err(format!(

@@ -5,6 +5,7 @@
 
 mod bases;
 mod collector;
+mod event_sourced;
 mod generators;
 mod page_table;
 mod pickler;
@@ -16,14 +17,18 @@ mod type_filter;
 mod verification;
 mod write_tracker;
 
+use std::sync::Mutex;
+use std::sync::mpsc::{Receiver, sync_channel};
+
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyType};
-use seqmail::{ActorId, SaveFormat, StateSaver};
+use seqmail::{ActorId, ReplayChecks, ReplaySample, SaveFormat, StateSaver};
 use seqmail_core::format::codec::Reader;
 use seqmail_core::format::patch::apply_patches;
 
 pub use self::bases::get_array_extent;
+pub use self::event_sourced::{EventSourced, EventSourcedStack};
 pub use self::set_layout::{apply_set_layout, clear_tuple_hashes, encode_set_layout};
 pub use self::type_filter::add_global_containers;
 
@@ -68,7 +73,7 @@ impl ActorState {
     }
 
     pub fn load(py: Python<'_>, actor_type: &ActorType, saved_state: &[u8]) -> PyResult<Self> {
-        let (snapshot, saver) = Snapshot::load_saved(saved_state)?;
+        let (mut snapshot, saver) = Snapshot::load_saved(saved_state)?;
         let (object, generator, streams) =
             run_with_settings(py, false, || snapshot.restore(actor_type.class.bind(py), None))?;
         Ok(Self { generator, streams, snapshot, saver, is_new: false, ..Self::new(object) })
@@ -113,7 +118,7 @@ impl ActorState {
         verify_snapshot(
             [self.object.bind(py), &state],
             actor_type,
-            &self.snapshot,
+            &mut self.snapshot,
             &types,
             is_first_save,
         )
@@ -176,6 +181,9 @@ pub struct StateRecorder {
     group: u16,
     state: ActorState,
     saved_state: Vec<u8>,
+    replay_checks: ReplayChecks,
+    /// This process stands in for the other replicas.
+    samples: Mutex<Receiver<ReplaySample>>,
 }
 
 #[pymethods]
@@ -184,14 +192,25 @@ impl StateRecorder {
     fn new(application: Py<Application>, actor: &Bound<'_, PyAny>) -> PyResult<Self> {
         let group = crate::address::extract_group(&actor.get_type())?;
         let state = ActorState::new(actor.clone().unbind());
-        Ok(Self { application, group, state, saved_state: Vec::new() })
+        let (sample_feed, samples) = sync_channel(1);
+        let (replay_checks, samples) = (ReplayChecks::new(group, sample_feed), Mutex::new(samples));
+        Ok(Self { application, group, state, saved_state: Vec::new(), replay_checks, samples })
     }
 
     /// Saves the actor, and returns how many bytes the commit would record.
     fn save(&mut self, py: Python<'_>) -> PyResult<usize> {
         self.state.unbind_stacked();
-        self.state.capture(py, self.application.get().registry.get_type(self.group)?)?;
-        self.state.update_saved_state(&mut self.saved_state)
+        let actor_type = self.application.get().registry.get_type(self.group)?;
+        self.state.capture(py, actor_type)?;
+        let save = || self.state.update_saved_state(&mut self.saved_state);
+        let byte_count = ReplayChecks::run_save(Some(&self.replay_checks), save)?;
+        for sample in self.samples.get_mut().iter().flat_map(|samples| samples.try_iter()) {
+            match ActorState::load(py, actor_type, &sample.state) {
+                Ok(_) => sample.confirm(),
+                Err(_) => drop(sample.reject()),
+            }
+        }
+        Ok(byte_count)
     }
 
     /// Replaces the actor with one that is loaded from the last save, and returns it.

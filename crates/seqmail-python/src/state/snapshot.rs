@@ -4,9 +4,10 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple, PyType};
 use seqmail::{CodecError, State, StateSaver, TrackedBuffer, load_state};
 use seqmail_core::turn::{prefetch, prefetch_range};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
+use super::event_sourced::ValueSlot;
 use super::write_tracker::WriteTracker;
 use crate::errors::StateError;
 use crate::interpreter::import_cached;
@@ -20,7 +21,7 @@ pub type RestoredActor = (Py<PyAny>, Option<Py<PyAny>>, Option<Py<PyAny>>);
 /// The parts that seldom change their length come first, so that the others do not shift them.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Snapshot {
-    version: Version,
+    pub header: Header,
     /// Little-endian. A variable-length integer would shift everything after it as it grows.
     pub step_count: [u8; 8],
     /// Indexed by the persistent ids in `pickle`.
@@ -36,6 +37,14 @@ pub struct Snapshot {
     pub pickle: TrackedBuffer,
 }
 
+/// Without event-sourced values, it is encoded as its `Version`.
+#[derive(Default)]
+pub struct Header {
+    version: Version,
+    /// The persistent id of the first is -5, and those of the others descend.
+    pub event_sourced: Vec<ValueSlot>,
+}
+
 #[derive(Default, Serialize, Deserialize)]
 enum Version {
     First,
@@ -45,6 +54,39 @@ enum Version {
     #[default]
     WithBases,
     WithBasesAndGenerators,
+}
+
+const EVENT_SOURCED_VERSION: u32 = 4;
+
+impl Serialize for Header {
+    #[inline]
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if self.event_sourced.is_empty() {
+            return self.version.serialize(serializer);
+        }
+        (EVENT_SOURCED_VERSION, &self.version, &self.event_sourced).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Header {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        enum StoredHeader {
+            First,
+            WithGenerators,
+            WithBases,
+            WithBasesAndGenerators,
+            WithEventSourced(Version, Vec<ValueSlot>),
+        }
+        let (version, event_sourced) = match StoredHeader::deserialize(deserializer)? {
+            StoredHeader::First => (Version::First, Vec::new()),
+            StoredHeader::WithGenerators => (Version::WithGenerators, Vec::new()),
+            StoredHeader::WithBases => (Version::WithBases, Vec::new()),
+            StoredHeader::WithBasesAndGenerators => (Version::WithBasesAndGenerators, Vec::new()),
+            StoredHeader::WithEventSourced(version, values) => (version, values),
+        };
+        Ok(Self { version, event_sourced })
+    }
 }
 
 /// The encoded `Version` of a snapshot whose other fields may have any layout.
@@ -105,8 +147,8 @@ impl Snapshot {
     pub fn load_saved(bytes: &[u8]) -> PyResult<(Self, StateSaver)> {
         load_state(bytes).map_err(|error| {
             let reason = match load_state(bytes) {
-                Ok((VersionByte(Some(version @ 4..)), _)) => format!(
-                    "it has Python format version {version}, but this program reads versions 0 to 3"
+                Ok((VersionByte(Some(version @ 5..)), _)) => format!(
+                    "it has Python format version {version}, but this program reads versions 0 to 4"
                 ),
                 _ => error.to_string(),
             };
@@ -134,7 +176,7 @@ impl Snapshot {
     #[inline]
     pub fn take_generators(&mut self) -> TrackedBuffer {
         self.pickled_generator.clear();
-        match std::mem::take(&mut self.version) {
+        match std::mem::take(&mut self.header.version) {
             Version::First | Version::WithBases => TrackedBuffer::new(),
             Version::WithGenerators | Version::WithBasesAndGenerators => {
                 self.segments.pop().unwrap_or_default().bytes
@@ -145,17 +187,19 @@ impl Snapshot {
     #[inline]
     pub fn set_generators(&mut self, bytes: TrackedBuffer) {
         self.segments.push(Segment { bytes, ..Segment::default() });
-        self.version = Version::WithBasesAndGenerators;
+        self.header.version = Version::WithBasesAndGenerators;
     }
 
     /// NumPy checks each layout against its segment. The copy must equal `original`, which is the
     /// saved actor and the result of its `__getstate__`.
     pub fn restore(
-        &self,
+        &mut self,
         class: &Bound<'_, PyType>,
         original: Option<[&Bound<'_, PyAny>; 2]>,
     ) -> PyResult<RestoredActor> {
         let py = class.py();
+        let event_sourced = self.header.event_sourced.iter_mut().map(|slot| slot.restore_value(py));
+        let event_sourced = event_sourced.collect::<PyResult<Vec<_>>>()?;
         let convert_layout = |layout: &Layout| -> PyResult<_> {
             let Layout { offset, dtype, is_writeable, is_owner, .. } = *layout;
             let shape = PyTuple::new(py, &layout.shape)?;
@@ -175,8 +219,12 @@ impl Snapshot {
             segments.collect::<Vec<_>>(),
             PyBytes::new(py, &self.dtypes),
             PyBytes::new(py, &self.pickled_generator),
-            matches!(self.version, Version::WithGenerators | Version::WithBasesAndGenerators),
+            matches!(
+                self.header.version,
+                Version::WithGenerators | Version::WithBasesAndGenerators
+            ),
             original.map(|[actor, state]| (actor.as_unbound(), state.as_unbound())),
+            event_sourced,
         );
         import_cached!(py, "seqmail._state", "restore_actor")?.call1(arguments)?.extract()
     }

@@ -19,13 +19,13 @@ use crate::interpreter::import_cached;
 pub fn verify_snapshot(
     [actor, state]: [&Bound<'_, PyAny>; 2],
     actor_type: &ActorType,
-    snapshot: &Snapshot,
+    snapshot: &mut Snapshot,
     types: &[usize],
     is_first_save: bool,
 ) -> PyResult<()> {
     static BUDGET: Budget = Budget::new(1000);
     let (py, class_address) = (actor.py(), actor_type.class.as_ptr().addr());
-    let load = |should_compare: bool| {
+    let mut load = |should_compare: bool| {
         load_and_inspect(actor, should_compare.then_some(state), actor_type, snapshot).inspect_err(
             |_| {
                 lock_history().failed_classes.insert(class_address);
@@ -79,7 +79,7 @@ fn load_and_inspect<'py>(
     actor: &Bound<'py, PyAny>,
     state: Option<&Bound<'py, PyAny>>,
     actor_type: &ActorType,
-    snapshot: &Snapshot,
+    snapshot: &mut Snapshot,
 ) -> PyResult<()> {
     let py = actor.py();
     let loaded = snapshot.restore(actor_type.class.bind(py), state.map(|state| [actor, state]));

@@ -1,0 +1,164 @@
+//! The arguments of one call of an event function. The function always gets them as a load would.
+
+use numpy::PyUntypedArrayMethods;
+use pyo3::exceptions::{PyTypeError, PyValueError};
+use pyo3::intern;
+use pyo3::prelude::*;
+use pyo3::types::{PyBool, PyFloat, PyInt, PyString, PyTuple};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use super::memory::{ArrayType, Memory};
+use crate::array::{cast_plain_array, encode_scalar, read_contiguous};
+use crate::errors::StateError;
+use crate::format::Format;
+
+/// Its `postcard` encoding is part of the saved state.
+#[derive(Serialize, Deserialize)]
+pub struct Event<B> {
+    /// Whether the function takes the value with a leading axis.
+    pub is_stacked: bool,
+    arguments: SmallVec<[Argument<B>; 4]>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Argument<B> {
+    Array(ArrayType, B),
+    /// The result of `encode_scalar`.
+    Scalar(B),
+    Pickle(B),
+}
+
+/// Serializes in one copy.
+type EventBytes<'a> = &'a serde_bytes::Bytes;
+
+impl Event<Vec<u8>> {
+    /// With `row_count`, each array has one row for each value of a stack.
+    pub fn copy_arguments(
+        arguments: &Bound<'_, PyTuple>,
+        row_count: Option<usize>,
+    ) -> PyResult<Self> {
+        let copy_argument = |(index, argument)| {
+            let copy = Argument::copy_object(&argument)?;
+            row_count.map_or(Ok(()), |row_count| copy.check_rows(&argument, index, row_count))?;
+            Ok(copy)
+        };
+        let arguments = arguments.iter().enumerate().map(copy_argument).collect::<PyResult<_>>()?;
+        Ok(Self { is_stacked: row_count.is_some(), arguments })
+    }
+
+    /// Replaces `output` with the event of one value: for a stack, that of the row `index`.
+    pub fn encode_row(&self, index: usize, output: &mut Vec<u8>) {
+        let arguments = self.arguments.iter().map(|argument| match argument {
+            Argument::Array(array_type, bytes) => {
+                let (mut array_type, mut bytes) = (array_type.clone(), &bytes[..]);
+                if let Some(row_count) = array_type.shape.first_mut().filter(|_| self.is_stacked) {
+                    let row_bytes = bytes.len() / std::mem::replace(row_count, 1);
+                    bytes = &bytes[index * row_bytes..][..row_bytes];
+                }
+                Argument::Array(array_type, bytes.into())
+            }
+            Argument::Scalar(bytes) => Argument::Scalar(bytes[..].into()),
+            Argument::Pickle(bytes) => Argument::Pickle(bytes[..].into()),
+        });
+        let event =
+            Event::<EventBytes> { is_stacked: self.is_stacked, arguments: arguments.collect() };
+        output.clear();
+        postcard::to_io(&event, output).expect("a Vec accepts every write");
+    }
+}
+
+impl<'a> Event<&'a [u8]> {
+    pub fn decode(bytes: &'a [u8]) -> PyResult<Self> {
+        postcard::from_bytes(bytes)
+            .map_err(|error| StateError::new_err(format!("invalid event: {error}")))
+    }
+}
+
+impl<B: AsRef<[u8]>> Event<B> {
+    /// Calls `function` with a writeable view of `memory`, and then the arguments.
+    pub fn call_function(
+        &self,
+        function: &Bound<'_, PyAny>,
+        memory: &Bound<'_, Memory>,
+        array_type: &ArrayType,
+    ) -> PyResult<()> {
+        let (py, value) = (function.py(), Memory::create_view(memory, array_type, true)?);
+        let arguments = self.arguments.iter().map(|argument| argument.create_object(py));
+        let arguments: SmallVec<[_; 5]> =
+            [Ok(value.clone())].into_iter().chain(arguments).collect::<PyResult<_>>()?;
+        let result = function.call1(PyTuple::new(py, arguments)?)?;
+        if result.is_none() || result.is(&value) {
+            return Ok(());
+        }
+        Err(PyTypeError::new_err(format!(
+            "the event function {} must change its first argument in place and return None, but \
+             returned a {}",
+            function.getattr("__qualname__")?,
+            result.get_type().name()?
+        )))
+    }
+}
+
+impl Argument<Vec<u8>> {
+    fn copy_object(object: &Bound<'_, PyAny>) -> PyResult<Self> {
+        if let Some(array) = cast_plain_array(object)
+            && let Some(array_type) = ArrayType::of_array(array)
+        {
+            let array = match array.is_c_contiguous() {
+                true => array.clone(),
+                false => array.call_method0(intern!(object.py(), "copy"))?.cast_into()?,
+            };
+            return Ok(Self::Array(array_type, read_contiguous(&array, <[u8]>::to_vec)));
+        }
+        Ok(match encode_scalar(object) {
+            Some(bytes) => Self::Scalar(bytes.as_bytes().to_vec()),
+            None => Self::Pickle(Format::Pickle.encode(object)?.read(<[u8]>::to_vec)),
+        })
+    }
+
+    fn check_rows(
+        &self,
+        object: &Bound<'_, PyAny>,
+        index: usize,
+        row_count: usize,
+    ) -> PyResult<()> {
+        let is_shared = object.is_none()
+            || object.is_exact_instance_of::<PyFloat>()
+            || object.is_exact_instance_of::<PyInt>()
+            || object.is_exact_instance_of::<PyBool>()
+            || object.is_exact_instance_of::<PyString>();
+        match self {
+            Self::Array(ArrayType { shape, .. }, _)
+                if shape.first().is_some_and(|it| *it != row_count) =>
+            {
+                Err(PyValueError::new_err(format!(
+                    "argument {index} of a stack's apply has the shape {shape:?}, but needs one row \
+                     for each of its {row_count} actors"
+                )))
+            }
+            Self::Pickle(_) if !is_shared => Err(PyTypeError::new_err(format!(
+                "argument {index} of a stack's apply must be a numeric NumPy array with one row for \
+                 each actor, a number, a string or None, not a {}",
+                object.get_type().name()?
+            ))),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl<B: AsRef<[u8]>> Argument<B> {
+    fn create_object<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        let create_array = |array_type: &ArrayType, bytes: &[u8]| {
+            Memory::create_view(&Bound::new(py, Memory::concatenate([bytes]))?, array_type, true)
+        };
+        match self {
+            Self::Array(array_type, bytes) => create_array(array_type, bytes.as_ref()),
+            Self::Scalar(bytes) => {
+                let (&type_code, bytes) = bytes.as_ref().split_first().unwrap_or((&0, &[]));
+                create_array(&ArrayType { type_code, shape: SmallVec::new() }, bytes)?.get_item(())
+            }
+            Self::Pickle(bytes) => Format::Pickle.decode(py, bytes.as_ref()),
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! Memory that Python sees only through views, which cannot resize it or make themselves writeable.
+
+#![allow(unsafe_code)]
+
+use std::alloc::{self, Layout};
+use std::ops::Range;
+use std::ptr::{self, NonNull};
+
+use numpy::npyffi::{self, NpyTypes, PY_ARRAY_API};
+use numpy::{PyArrayDescr, PyArrayDescrMethods, PyUntypedArrayMethods};
+use pyo3::prelude::*;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::array::{Array, get_memory};
+use crate::errors::StateError;
+use crate::state::snapshot::ALIGNMENT_BYTES;
+
+/// Without `longdouble`, whose padding bytes are arbitrary.
+const NUMERIC_TYPE_CODES: &[u8] = b"?bBhHiIlLqQefdFD";
+
+/// The dtype and the shape of a C-contiguous array.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArrayType {
+    pub type_code: u8,
+    pub shape: SmallVec<[usize; 4]>,
+}
+
+/// Always aligned, because the address can select a library's order of summation.
+#[pyclass(module = "seqmail._native", frozen)]
+pub struct Memory {
+    start: NonNull<u8>,
+    length: usize,
+}
+
+// SAFETY: it owns its allocation, which it shares as any NumPy array does.
+unsafe impl Send for Memory {}
+// SAFETY: as above.
+unsafe impl Sync for Memory {}
+
+impl ArrayType {
+    /// Returns `None` unless the elements are numbers in the host's byte order.
+    #[inline]
+    pub fn of_array(array: &Array<'_>) -> Option<Self> {
+        let dtype = array.dtype();
+        (NUMERIC_TYPE_CODES.contains(&dtype.char()) && dtype.is_native_byteorder() != Some(false))
+            .then(|| Self { type_code: dtype.char(), shape: array.shape().into() })
+    }
+
+    pub fn stack_rows(&self, row_count: usize) -> Self {
+        let shape = [row_count].into_iter().chain(self.shape.iter().copied()).collect();
+        Self { shape, ..*self }
+    }
+
+    /// Returns `None` unless an array of this type has exactly `byte_count` bytes.
+    #[inline]
+    fn find_dtype<'py>(
+        &self,
+        py: Python<'py>,
+        byte_count: usize,
+    ) -> Option<Bound<'py, PyArrayDescr>> {
+        NUMERIC_TYPE_CODES.contains(&self.type_code).then_some(())?;
+        // SAFETY: the code is that of a built-in type, and the call returns a new reference.
+        let dtype: Bound<'py, PyArrayDescr> = unsafe {
+            let pointer = PY_ARRAY_API.PyArray_DescrFromType(py, self.type_code.into());
+            Bound::from_owned_ptr(py, pointer.cast()).cast_into_unchecked()
+        };
+        let product =
+            self.shape.iter().try_fold(dtype.itemsize(), |it, length| it.checked_mul(*length));
+        (product == Some(byte_count)).then_some(dtype)
+    }
+}
+
+impl Memory {
+    #[inline]
+    pub fn concatenate<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> Self {
+        let parts: SmallVec<[_; 16]> = parts.into_iter().collect();
+        let length = parts.iter().map(|part| part.len()).sum();
+        let layout = get_layout(length);
+        // SAFETY: the layout has a size, and the copies fill the first `length` bytes.
+        unsafe {
+            let start = NonNull::new(alloc::alloc(layout))
+                .unwrap_or_else(|| alloc::handle_alloc_error(layout));
+            parts.iter().fold(start, |end, part| {
+                ptr::copy_nonoverlapping(part.as_ptr(), end.as_ptr(), part.len());
+                end.add(part.len())
+            });
+            Self { start, length }
+        }
+    }
+
+    #[inline]
+    pub fn get_extent(&self) -> Range<usize> {
+        let address = self.start.as_ptr().expose_provenance();
+        address..address + self.length
+    }
+
+    /// This thread must run no Python code while the result is in use.
+    #[inline]
+    pub fn get_bytes(&self) -> &[u8] {
+        // SAFETY: `self` keeps the extent alive, and only Python code writes to it meanwhile.
+        unsafe { get_memory(self.get_extent()) }
+    }
+
+    /// `bytes` must be another allocation's, and no result of `get_bytes` may be in use.
+    pub fn assign_bytes(&self, bytes: &[u8]) {
+        assert_eq!(bytes.len(), self.length);
+        // SAFETY: both have that length.
+        unsafe { ptr::copy(bytes.as_ptr(), self.start.as_ptr(), self.length) }
+    }
+
+    #[inline]
+    pub fn create_view<'py>(
+        memory: &Bound<'py, Self>,
+        array_type: &ArrayType,
+        is_writeable: bool,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        let (py, Self { start, length }) = (memory.py(), memory.get());
+        let dtype = array_type.find_dtype(py, *length).ok_or_else(|| {
+            let shape = &array_type.shape;
+            StateError::new_err(format!("{length} bytes are not an array of the shape {shape:?}"))
+        })?;
+        // SAFETY: NumPy takes the references to the dtype and to the base, which keeps the memory
+        // alive. It only reads the shape, and the view has exactly `length` bytes.
+        unsafe {
+            let pointer = PY_ARRAY_API.PyArray_NewFromDescr(
+                py,
+                npyffi::get_type_object(py, NpyTypes::PyArray_Type),
+                dtype.into_dtype_ptr(),
+                array_type.shape.len() as i32,
+                array_type.shape.as_ptr().cast_mut().cast(),
+                ptr::null_mut(),
+                start.as_ptr().cast(),
+                if is_writeable { npyffi::NPY_ARRAY_WRITEABLE } else { 0 },
+                ptr::null_mut(),
+            );
+            let view = Bound::from_owned_ptr_or_err(py, pointer)?;
+            match PY_ARRAY_API.PyArray_SetBaseObject(py, pointer.cast(), memory.clone().into_ptr())
+            {
+                0 => Ok(view),
+                _ => Err(PyErr::fetch(py)),
+            }
+        }
+    }
+}
+
+impl Drop for Memory {
+    fn drop(&mut self) {
+        // SAFETY: `concatenate` has allocated it with this layout, and every view holds `self`.
+        unsafe { alloc::dealloc(self.start.as_ptr(), get_layout(self.length)) }
+    }
+}
+
+fn get_layout(length: usize) -> Layout {
+    Layout::from_size_align(length.max(1), ALIGNMENT_BYTES).expect("slices fit the address space")
+}

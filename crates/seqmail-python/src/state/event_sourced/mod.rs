@@ -1,0 +1,255 @@
+//! `seqmail.EventSourced`: a NumPy array with a `seqmail::EventLog`.
+//!
+//! A read-only flag does not stop PyTorch or a C extension, so the array is compared with its
+//! checksum before each event and at each save. `seqmail/_event_functions.py` is the other half.
+
+mod event;
+mod memory;
+mod stack;
+
+use std::ops::Range;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Instant;
+
+use numpy::PyUntypedArrayMethods;
+use pyo3::exceptions::PyTypeError;
+use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+use pyo3::types::PyTuple;
+use seqmail::{CallKind, EventLog, SavedValue};
+use serde::ser::Error as _;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
+
+use self::event::Event;
+use self::memory::{ArrayType, Memory};
+pub use self::stack::EventSourcedStack;
+use crate::array::{Array, read_contiguous};
+use crate::errors::StateError;
+use crate::interpreter::import_cached;
+
+/// A copy of the numeric array `value`, which only `function(value, *event)` changes, in place. A
+/// commit records each event instead of the changed bytes, and a load applies it again. So
+/// `function` must depend only on its arguments, and be defined at the top level of a module.
+#[pyclass(module = "seqmail", frozen)]
+pub struct EventSourced {
+    /// The module and the qualified name.
+    function_name: String,
+    /// It is looked up at the first event, so a plain value loads without it.
+    function: PyOnceLock<Py<PyAny>>,
+    array_type: ArrayType,
+    memory: Py<Memory>,
+    /// No Python code may run while it is locked.
+    log: Mutex<EventLog>,
+}
+
+/// One of the values of a `Snapshot`.
+pub enum ValueSlot {
+    Live(Py<EventSourced>),
+    /// The function's name, the value's type, and the value before its replay.
+    Saved(Box<(String, ArrayType, SavedValue)>),
+}
+
+#[pymethods]
+impl EventSourced {
+    #[new]
+    fn new(value: &Bound<'_, PyAny>, function: &Bound<'_, PyAny>) -> PyResult<Self> {
+        let py = value.py();
+        let get_name = import_cached!(py, "seqmail._event_functions", "get_function_name")?;
+        let convert = import_cached!(py, "seqmail._event_functions", "convert_initial_value")?;
+        let array: Array<'_> = convert.call1((value,))?.cast_into()?;
+        let array_type = ArrayType::of_array(&array).ok_or_else(|| {
+            PyTypeError::new_err(format!(
+                "value must have a numeric dtype in the host's byte order, not {}",
+                array.dtype()
+            ))
+        })?;
+        let function_name = get_name.call1((function,))?.extract()?;
+        let memory = read_contiguous(&array, |bytes| Memory::concatenate([bytes]));
+        Self::from_memory(py, function_name, array_type, memory)
+    }
+
+    /// A read-only view, which follows later events. An actor must not keep it in its state.
+    #[getter]
+    fn value<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        Memory::create_view(self.memory.bind(py), &self.array_type, false)
+    }
+
+    #[getter]
+    fn function<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        let find_function = || {
+            let find = import_cached!(py, "seqmail._event_functions", "find_function")?;
+            find.call1((&self.function_name,)).map(Bound::unbind)
+        };
+        Ok(self.function.get_or_try_init(py, find_function)?.bind(py).clone())
+    }
+
+    /// Calls the function with the writeable value and copies of `event`, and records those.
+    #[pyo3(signature = (*event))]
+    fn apply(&self, event: &Bound<'_, PyTuple>) -> PyResult<()> {
+        let memory = self.memory.bind(event.py());
+        apply_event(&[self], memory, &Event::copy_arguments(event, None)?)
+    }
+
+    fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<impl IntoPyObject<'py> + use<'py>> {
+        let value = self.value(py)?.call_method0("copy")?;
+        Ok((py.get_type::<Self>(), (value, self.function(py)?)))
+    }
+
+    fn __repr__(&self, py: Python<'_>) -> PyResult<String> {
+        Ok(format!("EventSourced({}, {})", self.value(py)?.repr()?, self.function_name))
+    }
+}
+
+impl EventSourced {
+    pub fn get_byte_count(&self) -> usize {
+        self.get_extent().len()
+    }
+
+    pub fn get_extent(&self) -> Range<usize> {
+        self.memory.get().get_extent()
+    }
+
+    pub fn is_stackable_with(&self, other: &Self) -> bool {
+        self.function_name == other.function_name && self.array_type == other.array_type
+    }
+
+    /// Fails after a change outside an event.
+    pub fn check_value(&self) -> PyResult<()> {
+        self.check_bytes(self.memory.get().get_bytes())
+    }
+
+    /// `bytes` is the value, or its copy in a stack.
+    fn check_bytes(&self, bytes: &[u8]) -> PyResult<()> {
+        let (log, name) = (self.lock_log(), &self.function_name);
+        if log.is_in_event() {
+            return Err(StateError::new_err(format!(
+                "an event of {name} is already changing this value"
+            )));
+        }
+        log.check_value(name, bytes).map_err(|error| StateError::new_err(error.to_string()))
+    }
+
+    fn from_memory(
+        py: Python<'_>,
+        function_name: String,
+        array_type: ArrayType,
+        memory: Memory,
+    ) -> PyResult<Self> {
+        let mut log = EventLog::default();
+        log.update_checksum(memory.get_bytes());
+        let (memory, log) = (Py::new(py, memory)?, Mutex::new(log));
+        Ok(Self { function_name, function: PyOnceLock::new(), array_type, memory, log })
+    }
+
+    fn load(
+        py: Python<'_>,
+        (name, array_type, saved): &(String, ArrayType, SavedValue),
+    ) -> PyResult<Self> {
+        let memory = Memory::concatenate(saved.get_snapshot());
+        let mut value = Self::from_memory(py, name.clone(), array_type.clone(), memory)?;
+        let stack_type = array_type.stack_rows(1);
+        let replay_event = |value: &mut Self, bytes: &[u8]| {
+            let call_function = |event: Event<&[u8]>| {
+                let array_type = if event.is_stacked { &stack_type } else { array_type };
+                event.call_function(&value.function(py)?, value.memory.bind(py), array_type)
+            };
+            Event::decode(bytes).and_then(call_function).map_err(|error| error.to_string())
+        };
+        let log =
+            saved.replay_events(name, &mut value, |it| it.memory.get().get_bytes(), replay_event);
+        value.log = Mutex::new(log.map_err(|error| StateError::new_err(error.to_string()))?);
+        Ok(value)
+    }
+
+    fn lock_log(&self) -> MutexGuard<'_, EventLog> {
+        self.log.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl ValueSlot {
+    /// Replays a saved value's events, and makes the result the live value. Returns a copy of a
+    /// value that was live already, since that belongs to another object.
+    pub fn restore_value(&mut self, py: Python<'_>) -> PyResult<Py<EventSourced>> {
+        match self {
+            Self::Saved(saved) => {
+                let value = Py::new(py, EventSourced::load(py, saved)?)?;
+                *self = Self::Live(value.clone_ref(py));
+                Ok(value)
+            }
+            Self::Live(value) => {
+                let EventSourced { function_name, array_type, memory, .. } = value.get();
+                let memory = Memory::concatenate([memory.get().get_bytes()]);
+                Py::new(
+                    py,
+                    EventSourced::from_memory(
+                        py,
+                        function_name.clone(),
+                        array_type.clone(),
+                        memory,
+                    )?,
+                )
+            }
+        }
+    }
+}
+
+/// It does not need the interpreter.
+impl Serialize for ValueSlot {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        struct Changes<'a>(&'a EventSourced);
+        impl Serialize for Changes<'_> {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                let (name, bytes) = (&self.0.function_name, self.0.memory.get().get_bytes());
+                self.0.lock_log().serialize_value(name, bytes, serializer)
+            }
+        }
+        let Self::Live(value) = self else {
+            return Err(S::Error::custom("an event-sourced value is saved before its replay"));
+        };
+        let value = value.get();
+        (&value.function_name, &value.array_type, Changes(value)).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for ValueSlot {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Box::deserialize(deserializer).map(Self::Saved)
+    }
+}
+
+/// Calls the function of `values` once, on `memory`, which has one row for each, and records each
+/// row's event.
+fn apply_event(
+    values: &[&EventSourced],
+    memory: &Bound<'_, Memory>,
+    event: &Event<Vec<u8>>,
+) -> PyResult<()> {
+    let (first, row_bytes) = (values[0], values[0].get_byte_count());
+    let (kind, array_type) = match (event.is_stacked, values.len()) {
+        (false, _) => (CallKind::Single, &first.array_type),
+        (true, 1) => (CallKind::StackOfOne, &first.array_type.stack_rows(1)),
+        (true, row_count) => (CallKind::Stack, &first.array_type.stack_rows(row_count)),
+    };
+    let function = first.function(memory.py())?;
+    let get_row = |index: usize| &memory.get().get_bytes()[index * row_bytes..][..row_bytes];
+    // The first rows to begin may become samples. A function that mixes rows often spares row 0.
+    let rows = || values.iter().enumerate().rev();
+    rows().try_for_each(|(index, value)| value.check_bytes(get_row(index)))?;
+    let start_time = Instant::now();
+    let starts =
+        rows().map(|(index, value)| value.lock_log().begin_event(get_row(index), kind, start_time));
+    let starts: SmallVec<[_; 16]> = starts.collect();
+    let result = event.call_function(&function, memory, array_type);
+    let (duration, mut bytes) = (start_time.elapsed() / values.len() as u32, Vec::new());
+    for ((index, value), start) in rows().zip(starts) {
+        let mut log = value.lock_log();
+        log.update_checksum(get_row(index));
+        // A handler may catch the error. Its save then has the value as the function has left it.
+        if result.is_ok() {
+            event.encode_row(index, &mut bytes);
+            log.end_event(start, &bytes, row_bytes, duration);
+        }
+    }
+    result
+}

@@ -1,0 +1,247 @@
+"""What the saves of an `EventSourced` value record, load and refuse."""
+
+import copy
+import ctypes
+import functools
+import itertools
+import json
+import pickle
+import sys
+from typing import Any
+
+import numpy as np
+import pytest
+from numpy.typing import NDArray
+
+import seqmail
+from seqmail import EventSourced, StateError
+from seqmail._render import render_actor
+from seqmail.testing import StateRecorder
+
+SHAPE = (50, 320)
+VALUE_BYTES = 4 * SHAPE[0] * SHAPE[1]
+# The samples that must pass, the save before them, and the one that reserves room for events
+WARMUP_SAVE_COUNT = 5
+CALL_COUNTER = itertools.count()
+
+app = seqmail.App("event-sourced")
+
+
+@app.actor(1)
+class Holder:
+    def __init__(self, key: int) -> None:
+        self.weights: Any = None
+        self.other: Any = None
+
+    def handle(self, context: seqmail.Context, sender: seqmail.Address, message: None) -> None:
+        pass
+
+    @staticmethod
+    def add_one(value: NDArray[Any]) -> None:
+        value += 1
+
+
+def add_outer(value: NDArray[Any], column: NDArray[Any], row: NDArray[Any]) -> None:
+    value += column[:, None] * row
+
+
+def add_number(value: NDArray[Any], number: float, *, sign: int = 1) -> None:
+    value += sign * number
+
+
+def add_call_count(value: NDArray[Any]) -> None:
+    value += next(CALL_COUNTER)
+
+
+def add_then_divide(value: NDArray[Any], divisor: int) -> None:
+    value += 1
+    value *= 1 // divisor
+
+
+def add_argument_digest(value: NDArray[Any], *arguments: Any) -> None:
+    value += sum(pickle.dumps([(type(argument), repr(argument)) for argument in arguments]))
+    for argument in arguments:
+        if isinstance(argument, np.ndarray) and argument.dtype.kind == "f":
+            argument += 1
+
+
+def return_sum(value: NDArray[Any]) -> NDArray[Any]:
+    return np.asarray(value + 1)
+
+
+def create_recorder(function: Any, *warmup_event: Any) -> StateRecorder[Holder]:
+    """Its next save records events, if the function is pure."""
+    recorder = StateRecorder(app, Holder(0))
+    recorder.actor.weights = EventSourced(np.zeros(SHAPE, np.float32), function)
+    for _ in range(WARMUP_SAVE_COUNT):
+        recorder.actor.weights.apply(*warmup_event)
+        assert recorder.save() >= VALUE_BYTES
+    return recorder
+
+
+def record_event(recorder: StateRecorder[Holder], *event: Any) -> None:
+    """Repeats `event` until a save has it in place of a snapshot."""
+    for _ in range(100):
+        recorder.actor.weights.apply(*event)
+        if recorder.save() < VALUE_BYTES // 10:
+            return
+    pytest.fail("every save has recorded the value's bytes")
+
+
+def assert_same_after_reload(recorder: StateRecorder[Holder]) -> None:
+    expected = recorder.actor.weights.value.tobytes()
+    assert recorder.reload().weights.value.tobytes() == expected
+
+
+def write_through_alias(array: NDArray[Any]) -> None:
+    """Ignores the read-only flag, as `torch.from_numpy` does."""
+    ctypes.c_float.from_address(array.ctypes.data + 400).value += 1
+
+
+def test_saves_record_events_and_loads_reproduce_the_bits() -> None:
+    generator, expected = np.random.default_rng(0), np.zeros(SHAPE, np.float32)
+    recorder = create_recorder(add_outer, *(np.zeros(length, np.float32) for length in SHAPE))
+    byte_counts = []
+    for step in range(300):
+        event = [generator.standard_normal(length, np.float32) for length in SHAPE]
+        add_outer(expected, *event)
+        recorder.actor.weights.apply(*event)
+        byte_counts.append(recorder.save())
+        if step % 7 == 0:
+            assert recorder.reload().weights.value.tobytes() == expected.tobytes()
+    assert np.median(byte_counts) < 4 * sum(SHAPE) + 100
+    assert sum(count >= VALUE_BYTES for count in byte_counts) >= 3
+    assert recorder.save() < 20
+
+
+def test_an_impure_function_gets_its_bytes_recorded() -> None:
+    recorder = create_recorder(add_call_count)
+    for _ in range(20):
+        recorder.actor.weights.apply()
+        assert recorder.save() >= VALUE_BYTES
+        assert_same_after_reload(recorder)
+
+
+def test_an_edited_function_fails_the_load_until_it_is_restored(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    recorder = create_recorder(add_number, 1)
+    record_event(recorder, 2)
+    module = sys.modules[__name__]
+    for replacement, cause in [
+        (functools.partial(add_number, sign=-1), "its checksum is"),
+        (lambda value: None, "TypeError"),
+    ]:
+        with monkeypatch.context() as patch:
+            patch.setattr(module, "add_number", replacement)
+            with pytest.raises(StateError, match=f"add_number do not .*{cause}.*are intact"):
+                recorder.reload()
+    with monkeypatch.context() as patch:
+        patch.delattr(module, "add_number")
+        with pytest.raises(StateError, match="add_number is not defined"):
+            recorder.reload()
+    assert_same_after_reload(recorder)
+
+
+def test_the_value_is_read_only() -> None:
+    initial = np.zeros(4)
+    weights = EventSourced(initial, Holder.add_one)
+    initial += 5
+    view = weights.value
+    with pytest.raises(ValueError, match="read-only"):
+        view += 1
+    with pytest.raises(ValueError, match="WRITEABLE"):
+        view.flags.writeable = True
+    with pytest.raises(AttributeError):
+        weights.value = initial  # type: ignore[misc]
+    weights.apply()
+    assert view.tolist() == weights.value.tolist() == [1] * 4
+
+
+@pytest.mark.parametrize("has_earlier_event", [False, True])
+def test_a_change_through_an_alias_fails_the_next_event_and_the_save(
+    has_earlier_event: bool,
+) -> None:
+    recorder = create_recorder(add_number, 1)
+    record_event(recorder, 1)
+    expected = recorder.actor.weights.value.copy()
+    if has_earlier_event:
+        recorder.actor.weights.apply(1)
+    write_through_alias(recorder.actor.weights.value)
+    with pytest.raises(StateError, match="add_number was changed outside an event"):
+        recorder.actor.weights.apply(1)
+    with pytest.raises(StateError, match="add_number was changed outside an event"):
+        recorder.save()
+    assert np.array_equal(recorder.reload().weights.value, expected)
+
+
+def test_a_view_in_the_state_fails_the_save() -> None:
+    recorder = create_recorder(add_number, 1)
+    recorder.actor.other = {"row": recorder.actor.weights.value[3]}
+    with pytest.raises(StateError, match="shares memory with an EventSourced value"):
+        recorder.save()
+
+
+def test_a_caught_exception_of_the_function_keeps_its_partial_change() -> None:
+    recorder = create_recorder(add_then_divide, 1)
+    record_event(recorder, 1)
+    expected = recorder.actor.weights.value + 2
+    with pytest.raises(ZeroDivisionError):
+        recorder.actor.weights.apply(0)
+    recorder.actor.weights.apply(1)
+    recorder.save()
+    assert np.array_equal(recorder.reload().weights.value, expected)
+
+
+def test_the_function_gets_the_same_copies_of_its_arguments_in_a_load() -> None:
+    matrix = np.arange(12.0).reshape(3, 4)
+    event = (matrix.T, matrix[0, 0], np.array(2.5), np.float16(1), [1, "a"], None, np.array(["x"]))
+    recorder = create_recorder(add_argument_digest, *event)
+    record_event(recorder, *event, np.empty((0, 3)), matrix.astype(">f4"))
+    assert_same_after_reload(recorder)
+    assert matrix.ravel().tolist() == list(range(12))
+
+
+def test_values_keep_their_identity_and_their_events_anywhere_in_the_state() -> None:
+    recorder = create_recorder(add_number, 1)
+    actor = recorder.actor
+    actor.other = [actor.weights, {"empty": EventSourced([], add_number)}, np.arange(1000)]
+    actor.other.append(EventSourced(np.float64(3), add_number))
+    record_event(recorder, 1)
+    actor.other[3].apply(4)
+    actor.other.reverse()
+    record_event(recorder, 1)
+    assert_same_after_reload(recorder)
+    loaded = recorder.actor
+    assert loaded.other[3] is loaded.weights
+    assert loaded.other[0].value == 7
+    assert loaded.other[2]["empty"].value.shape == (0,)
+
+
+def test_copies_and_renderings_have_the_plain_value() -> None:
+    actor = Holder(0)
+    actor.weights = EventSourced(np.arange(3, dtype=np.int16), add_number)
+    for other in copy.deepcopy(actor.weights), pickle.loads(pickle.dumps(actor.weights)):
+        other.apply(1)
+        assert other.value.tolist() == [1, 2, 3]
+    rendered = json.loads(render_actor(actor))["weights"]
+    assert rendered == {"$dtype": "int16", "$shape": [3], "$data": [0, 1, 2]}
+
+
+@pytest.mark.parametrize(
+    "function", [lambda value: None, functools.partial(add_number, number=1), Holder(0).handle, 3]
+)
+def test_a_function_without_a_name_is_refused(function: Any) -> None:
+    with pytest.raises(TypeError, match="function must be defined at the top level"):
+        EventSourced([1.0], function)
+
+
+@pytest.mark.parametrize("dtype", [object, str, ">f4", np.longdouble])
+def test_a_value_that_is_not_numeric_is_refused(dtype: Any) -> None:
+    with pytest.raises(TypeError, match="value must have a numeric dtype"):
+        EventSourced(np.ones(3, dtype), add_number)
+
+
+def test_a_function_that_returns_a_new_value_is_an_error() -> None:
+    with pytest.raises(TypeError, match="return_sum must change its first argument in place"):
+        EventSourced([1.0], return_sum).apply()
