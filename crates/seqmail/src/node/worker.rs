@@ -26,6 +26,8 @@ pub(super) fn run_worker(runtime: &Arc<Runtime>, index: usize) -> Result<(), Sto
     let _signal_scope = SignalScope::enter(marker);
     let worker = Worker { runtime, index, monitor: &runtime.monitors[index], marker };
     worker.monitor.attach_current_thread();
+    // It outlives each task, so that the buffers of a long batch are allocated once.
+    let mut batch = TurnBatch::default();
     let mut state = runtime.lock_state()?;
     loop {
         let Some(task) = state.scheduler.take_task(index) else {
@@ -34,8 +36,8 @@ pub(super) fn run_worker(runtime: &Arc<Runtime>, index: usize) -> Result<(), Sto
         };
         runtime.wake_workers(&mut state);
         state = match task {
-            Task::Loop => worker.run_loop(state)?,
-            Task::Loans => worker.run_loans(state)?,
+            Task::Loop => worker.run_loop(state, &mut batch)?,
+            Task::Loans => worker.run_loans(state, &mut batch)?,
             Task::SlowTurn(batch, _) | Task::OffloadedTurn(batch) => {
                 worker.run_slow_turn(state, batch)?
             }
@@ -63,11 +65,14 @@ struct Slice {
 
 impl<'a> Worker<'a> {
     /// Alternates I/O passes and slices of turns, until another thread can do that alone.
-    fn run_loop(&self, mut state: StateGuard<'a>) -> Result<StateGuard<'a>, Stopped> {
+    fn run_loop(
+        &self,
+        mut state: StateGuard<'a>,
+        batch: &mut TurnBatch,
+    ) -> Result<StateGuard<'a>, Stopped> {
         if state.scheduler.has_global_lock() {
-            return self.run_turns(state);
+            return self.run_turns(state, batch);
         }
-        let mut batch = TurnBatch::default();
         loop {
             match self.runtime.io.try_lock() {
                 Ok(mut io) => state = io.as_mut().ok_or(Stopped)?.run_pass(self.runtime, state)?,
@@ -78,7 +83,7 @@ impl<'a> Worker<'a> {
                 Err(TryLockError::Poisoned(_)) => return Err(Stopped),
             }
             if state.can_start_turn() && !state.is_lending() {
-                match self.run_slice(state, &mut batch)? {
+                match self.run_slice(state, batch)? {
                     ControlFlow::Continue(guard) => state = guard,
                     ControlFlow::Break(guard) => return Ok(guard),
                 }
@@ -87,14 +92,18 @@ impl<'a> Worker<'a> {
     }
 
     /// Runs slices while turns are ready, beside the thread that does the I/O.
-    fn run_turns(&self, mut state: StateGuard<'a>) -> Result<StateGuard<'a>, Stopped> {
-        let (mut batch, mut woken_at) = (TurnBatch::default(), Instant::now());
+    fn run_turns(
+        &self,
+        mut state: StateGuard<'a>,
+        batch: &mut TurnBatch,
+    ) -> Result<StateGuard<'a>, Stopped> {
+        let mut woken_at = Instant::now();
         while state.can_start_turn() {
             if woken_at.elapsed() >= IO_WAKE_INTERVAL {
                 self.runtime.interrupt_poll(&mut state);
                 woken_at = Instant::now();
             }
-            match self.run_slice(state, &mut batch)? {
+            match self.run_slice(state, batch)? {
                 ControlFlow::Continue(guard) => state = guard,
                 ControlFlow::Break(guard) => return Ok(guard),
             }
@@ -132,14 +141,17 @@ impl<'a> Worker<'a> {
     }
 
     /// Runs a slice of one lent shard after another, while the node lends any.
-    fn run_loans(&self, mut state: StateGuard<'a>) -> Result<StateGuard<'a>, Stopped> {
-        let mut batch = TurnBatch::default();
+    fn run_loans(
+        &self,
+        mut state: StateGuard<'a>,
+        batch: &mut TurnBatch,
+    ) -> Result<StateGuard<'a>, Stopped> {
         while let Some(loan) = state.borrow_shard(self.runtime) {
             let start_time = Instant::now();
             let mut source = LoanSource::new(self.runtime, loan, state.scheduler.get_slow_actors());
             self.monitor.begin_slice(self.runtime, &mut state);
             drop(state);
-            let slice = self.run_source(&mut source, &mut batch)?;
+            let slice = self.run_source(&mut source, batch)?;
             let duration = start_time.elapsed();
             state = self.runtime.lock_state()?;
             self.monitor.end_slice(self.runtime, &mut state);
