@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 use crate::address::Address;
 use crate::array::{Array, cast_plain_array, concatenate_bytes, read_contiguous};
 use crate::interpreter::import_cached;
+use crate::number::{Number, NumberType};
 
 const PICKLE_PROTOCOL: u8 = 5;
 /// A larger message takes much longer to pickle than the check of its classes takes to start.
@@ -30,12 +31,15 @@ pub struct ArrayFormat {
     row_shape: Vec<usize>,
     /// Never 0.
     row_bytes: usize,
+    /// Present if a value is one number.
+    number_type: Option<NumberType>,
 }
 
 pub enum Encoded<'py> {
     Bytes(Bound<'py, PyBytes>),
     /// C-contiguous.
     Array(Array<'py>),
+    Number(Number),
 }
 
 /// One value for each actor of a stack. `None` and `true` stand for an empty one.
@@ -60,6 +64,7 @@ impl Format {
             declaration: declaration.clone().unbind(),
             is_variable: row_shape.len() < shape.len(),
             row_bytes: row_shape.iter().product::<usize>() * dtype.itemsize(),
+            number_type: NumberType::of_dtype(&dtype).filter(|_| shape.is_empty()),
             dtype: dtype.unbind(),
             row_shape,
         }))
@@ -79,7 +84,10 @@ impl Format {
             Self::Bytes => value.cast().cloned().map(Encoded::Bytes).map_err(|_| {
                 PyTypeError::new_err(format!("expected bytes, not {}", value.get_type()))
             }),
-            Self::Array(format) => format.convert_value(value).map(Encoded::Array),
+            Self::Array(format) => match format.number_type.and_then(|it| it.encode(value)) {
+                Some(number) => Ok(Encoded::Number(number)),
+                None => format.convert_value(value).map(Encoded::Array),
+            },
         }
     }
 
@@ -206,6 +214,7 @@ impl Encoded<'_> {
         match self {
             Self::Bytes(bytes) => read(bytes.as_bytes()),
             Self::Array(array) => read_contiguous(array, read),
+            Self::Number(number) => read(number),
         }
     }
 }

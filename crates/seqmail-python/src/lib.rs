@@ -17,6 +17,7 @@ mod globals;
 mod interpreter;
 mod local_cluster;
 mod message;
+mod number;
 mod pause_hook;
 mod pending;
 mod process_local;
