@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from seqmail._native import Context, StackContext
+from seqmail._native import Context, EventSourcedStack, StackContext
 from seqmail._stacks import StackDeclaration, StackedVotes
 
 # A library may round differently for another number of rows.
@@ -58,7 +58,11 @@ class _CheckedCall:
     ) -> None:
         self._declaration, self._context = declaration, context
         all_rows = list(range(len(context)))
-        self._old_state = {name: getattr(state, name).copy() for name in declaration.names}
+        values = {name: getattr(state, name) for name in declaration.names}
+        self._old_state = {name: _read_stack(value).copy() for name, value in values.items()}
+        self._event_functions = {
+            name: it.function for name, it in values.items() if type(it) is EventSourcedStack
+        }
         self._old_votes = _select_votes(votes, all_rows)
         self._old_generators: dict[int, Any] = {}
         self._outputs: Outputs = {}
@@ -91,7 +95,10 @@ class _CheckedCall:
     def _repeat_rows(self, rows: list[int]) -> Outputs:
         state = self._declaration.state_class()
         for name, values in self._old_state.items():
-            setattr(state, name, values[rows])
+            function = self._event_functions.get(name)
+            setattr(
+                state, name, _EventSourcedCopy(values[rows], function) if function else values[rows]
+            )
         context = _RepeatingContext(self._context, self._old_generators, rows)
         try:
             self._declaration.handler(context, state, _select_votes(self._old_votes, rows))
@@ -104,10 +111,20 @@ class _CheckedCall:
         """Replaces the arrays with copies, since the handler may reuse them in its next call."""
         outputs = {}
         for name in self._old_state:
-            if type(value := getattr(state, name, None)) is np.ndarray:
-                outputs[f"state.{name}"] = value = value.copy()
-                setattr(state, name, value)
+            stack = getattr(state, name, None)
+            if type(value := _read_stack(stack)) is np.ndarray:
+                outputs[f"state.{name}"] = value.copy()
+                if value is stack:
+                    setattr(state, name, outputs[f"state.{name}"])
         return outputs
+
+
+class _EventSourcedCopy:
+    def __init__(self, value: NDArray[Any], function: Any) -> None:
+        self.value, self.function = value, function
+
+    def apply(self, *event: Any) -> None:
+        self.function(self.value, *(it.copy() if type(it) is np.ndarray else it for it in event))
 
 
 class _ContextProxy:
@@ -192,6 +209,10 @@ class _RepeatingActorContext:
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._context, name) if name in self._READ_NAMES else lambda *_, **__: None
+
+
+def _read_stack(stack: Any) -> Any:
+    return stack.value if type(stack) in (EventSourcedStack, _EventSourcedCopy) else stack
 
 
 def _select_votes(votes: StackedVotes, rows: list[int]) -> StackedVotes:

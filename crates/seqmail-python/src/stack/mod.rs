@@ -178,9 +178,9 @@ fn call_handler<'py>(
     let first_actor = ActorId { group, key: members[0].key };
     let state = stack.create_state(py)?;
     let states: Vec<_> = members.iter_mut().map(|member| &mut *member.state).collect();
-    for (index, name) in stack.names.iter().enumerate() {
-        state.setattr(name, ActorState::gather_stack(py, &states, index)?)?;
-    }
+    let gathered = (0..stack.names.len()).map(|index| ActorState::gather_stack(py, &states, index));
+    let gathered: Vec<_> = gathered.collect::<PyResult<_>>()?;
+    stack.names.iter().zip(&gathered).try_for_each(|(name, value)| state.setattr(name, value))?;
     let mut streams = None;
     let result = lend_streams(py, registry.seed, first_actor, &mut streams, || {
         StackContext::lend(py, (registry, group, step), members, |context| {
@@ -198,7 +198,12 @@ fn call_handler<'py>(
     }
     let mut states: Vec<_> = members.iter_mut().map(|member| &mut *member.state).collect();
     for (index, name) in stack.names.iter().map(|name| name.bind(py)).enumerate() {
-        ActorState::scatter_stack(&mut states, index, name, &state.getattr(name)?)?;
+        ActorState::scatter_stack(
+            &mut states,
+            index,
+            name,
+            [&gathered[index], &state.getattr(name)?],
+        )?;
     }
     states.iter_mut().for_each(|state| state.count_step());
     Ok(())

@@ -7,12 +7,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use numpy::{PyArrayDescr, PyArrayDescrMethods, PyUntypedArrayMethods};
-use pyo3::exceptions::PyAttributeError;
+use pyo3::exceptions::{PyAttributeError, PyTypeError};
 use pyo3::prelude::*;
 use seqmail_core::turn::prefetch_range;
 use smallvec::SmallVec;
 
-use super::ActorState;
+use super::{ActorState, EventSourced, EventSourcedStack};
 use crate::application::ActorType;
 use crate::array::{self, Array};
 use crate::errors::StateError;
@@ -30,14 +30,22 @@ pub struct StackedValues {
 }
 
 struct StackedValue {
-    /// A C-contiguous array that only the attribute refers to. `None` until the attribute is set.
+    /// An `EventSourced`, or a C-contiguous array that only the attribute refers to. `None` until
+    /// the attribute is set.
     object: Option<Py<PyAny>>,
     extent: Range<usize>,
+    /// Only for an array.
     segment_index: usize,
 }
 
 /// Actors share a stack only if all of these are equal.
-struct RowLayout {
+enum RowLayout {
+    Array(ArrayLayout),
+    /// The value of any one of the actors.
+    EventSourced(Py<EventSourced>),
+}
+
+struct ArrayLayout {
     dtype: Py<PyArrayDescr>,
     shape: Vec<usize>,
 }
@@ -81,8 +89,15 @@ impl ActorState {
         if Arc::ptr_eq(layouts, other) {
             return true;
         }
-        let is_equal = layouts.iter().zip(other.iter()).all(|(layout, other)| {
-            layout.shape == other.shape && layout.dtype.bind(py).is_equiv_to(other.dtype.bind(py))
+        let is_equal = layouts.iter().zip(other.iter()).all(|pair| match pair {
+            (RowLayout::Array(layout), RowLayout::Array(other)) => {
+                layout.shape == other.shape
+                    && layout.dtype.bind(py).is_equiv_to(other.dtype.bind(py))
+            }
+            (RowLayout::EventSourced(value), RowLayout::EventSourced(other)) => {
+                value.get().is_stackable_with(other.get())
+            }
+            _ => false,
         });
         if is_equal {
             *layouts = other.clone();
@@ -100,13 +115,17 @@ impl ActorState {
         }
     }
 
-    /// Returns a new array with the attribute `index` of each of `states`, whose layouts are equal.
+    /// Returns a new stack with the attribute `index` of each of `states`, whose layouts are equal.
     pub fn gather_stack<'py>(
         py: Python<'py>,
         states: &[&mut Self],
         index: usize,
     ) -> PyResult<Bound<'py, PyAny>> {
-        let layout = &states[0].get_stacked().layouts[index];
+        let RowLayout::Array(layout) = &states[0].get_stacked().layouts[index] else {
+            let values = states.iter().flat_map(|state| &state.get_stacked().values[index].object);
+            let values = values.map(|value| Ok(value.bind(py).cast_exact()?.clone().unbind()));
+            return Ok(EventSourcedStack::gather(py, values.collect::<PyResult<_>>()?)?.into_any());
+        };
         #[allow(unsafe_code)]
         // SAFETY: each value holds its array, and the copy runs no Python code.
         let rows = states.iter().map(|state| unsafe {
@@ -117,13 +136,21 @@ impl ActorState {
     }
 
     /// Copies each row of `stack`, which the handler has left in the attribute `name`, to its actor.
+    /// `gathered` is the result of `gather_stack`.
     pub fn scatter_stack(
         states: &mut [&mut Self],
         index: usize,
         name: &Bound<'_, PyAny>,
-        stack: &Bound<'_, PyAny>,
+        [gathered, stack]: [&Bound<'_, PyAny>; 2],
     ) -> PyResult<()> {
-        let layout = &states[0].get_stacked().layouts[index];
+        let RowLayout::Array(layout) = &states[0].get_stacked().layouts[index] else {
+            if !stack.is(gathered) {
+                return Err(PyTypeError::new_err(format!(
+                    "state.{name} is event-sourced, so change it with apply, and do not assign it"
+                )));
+            }
+            return gathered.cast_exact::<EventSourcedStack>()?.get().finish();
+        };
         let (dtype, shape) = (layout.dtype.bind(stack.py()), layout.get_stack_shape(states.len()));
         let is_valid = |array: &&Array<'_>| {
             array.shape() == &shape[..]
@@ -171,7 +198,10 @@ impl ActorState {
             }
         }
         stacked.is_captured = !stack.has_own_getstate;
-        for value in stacked.values.iter_mut().filter(|value| !value.extent.is_empty()) {
+        let is_array = |value: &&mut StackedValue| {
+            value.object.as_ref().is_some_and(|it| array::cast_plain_array(it.bind(py)).is_some())
+        };
+        for value in stacked.values.iter_mut().filter(is_array).filter(|it| !it.extent.is_empty()) {
             match find_segment(&value.extent) {
                 Some(index) => value.segment_index = index,
                 None => stacked.is_captured = false,
@@ -232,13 +262,24 @@ impl StackedValues {
                 values.push(StackedValue { object: None, extent: 0..0, segment_index: 0 });
                 continue;
             };
+            if let Ok(value) = object.cast_exact::<EventSourced>() {
+                let extent = value.get().get_extent();
+                layouts.push(RowLayout::EventSourced(value.clone().unbind()));
+                values.push(StackedValue {
+                    object: Some(object.unbind()),
+                    extent,
+                    segment_index: 0,
+                });
+                continue;
+            }
             if !is_private_array(&object) {
                 let copy = import_cached!(py, "seqmail._stacks", "copy_attribute")?;
                 let copy = copy.call1((actor, name, &object))?;
                 replaced_arrays.push((index, std::mem::replace(&mut object, copy).unbind()));
             }
             let array: &Array<'_> = object.cast()?;
-            layouts.push(RowLayout { dtype: array.dtype().unbind(), shape: array.shape().into() });
+            let layout = ArrayLayout { dtype: array.dtype().unbind(), shape: array.shape().into() };
+            layouts.push(RowLayout::Array(layout));
             let extent = array::get_extent(array);
             values.push(StackedValue { object: Some(object.unbind()), extent, segment_index: 0 });
         }
@@ -246,7 +287,7 @@ impl StackedValues {
     }
 }
 
-impl RowLayout {
+impl ArrayLayout {
     fn get_stack_shape(&self, row_count: usize) -> SmallVec<[usize; 4]> {
         std::iter::once(row_count).chain(self.shape.iter().copied()).collect()
     }
