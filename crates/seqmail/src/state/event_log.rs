@@ -71,6 +71,7 @@ pub struct SavedValue {
 /// What the state's encoding holds.
 #[derive(Serialize, Deserialize)]
 struct Reference {
+    /// Of the value's region. An empty value has none.
     index: usize,
     value_bytes: usize,
     /// Little-endian. A variable-length integer would shift the rest of the encoding.
@@ -142,6 +143,7 @@ impl EventLog {
             return Err(S::Error::custom("an event log is serialized outside its actor's save"));
         }
         let index = collector::with_collector(|collector| match collector.purpose {
+            _ if value.is_empty() => Ok(0),
             Purpose::Save => {
                 let result = self.save_changes(function_name, value, collector);
                 result.inspect_err(|error| collector.failure = Some(error.clone()))
@@ -277,7 +279,10 @@ impl SavedValue {
 impl<'de> Deserialize<'de> for SavedValue {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let reference = Reference::deserialize(deserializer)?;
-        let (bytes, origin) = source::load_buffer(reference.index).map_err(D::Error::custom)?;
+        let (bytes, origin) = match reference.value_bytes {
+            0 => (Elements::Present(Vec::new()), None),
+            _ => source::load_buffer(reference.index).map_err(D::Error::custom)?,
+        };
         if bytes.get_count() < reference.value_bytes {
             return Err(D::Error::custom("an event-sourced value exceeds its region"));
         }
