@@ -207,6 +207,7 @@ impl Cluster {
     fn handle_output(&mut self, index: usize, output: Output) {
         let Process { node, disk, .. } = &mut self.nodes[index];
         match output {
+            Output::Convert(_) => unreachable!("the node has no state filter"),
             Output::Network(command) => self.execute(index, command),
             Output::Ping { .. } => {}
             Output::Write(write) => {

@@ -228,6 +228,7 @@ impl NodeProcess {
                     let file = file.ok_or_else(|| std::io::Error::other("a simulated I/O error"));
                     run.node.handle_finished_file_job(job.run(file));
                 }
+                Output::Convert(_) => unreachable!("the node has no state filter"),
                 Output::Query { connection, request_id, body } => {
                     run.node.answer_query(connection, request_id, body);
                 }

@@ -12,6 +12,7 @@ mod compatibility;
 mod creations;
 mod cycle_allowances;
 mod distant_client;
+mod event_sourced;
 mod export;
 mod flow_control;
 mod growth_bounds;

@@ -18,6 +18,10 @@ use crate::turn::MAX_VOTE_HEADER_BYTES;
 pub(crate) struct ShardSnapshot {
     content: SnapshotContent,
     records: VecDeque<Record>,
+    /// The actors that join `records` once their states are converted.
+    unconverted: VecDeque<ActorRecord>,
+    /// Whether some of those are with the driver.
+    is_converting: bool,
     /// Present until every actor has been added to `records`.
     copy: Option<CopyHandle>,
     /// Each with whether it is an outbox chunk. They are decoded once `records` is empty.
@@ -29,7 +33,8 @@ impl ShardSnapshot {
     pub fn start(log: &mut ShardLog, content: SnapshotContent) -> Self {
         let copy = Some(log.image.start_actor_copy(content));
         let chunks = log.image.iter_chunks().map(|(id, bytes)| (id.is_outbox(), bytes.clone()));
-        Self { content, records: VecDeque::new(), copy, chunks: chunks.collect() }
+        let (records, unconverted) = Default::default();
+        Self { content, records, unconverted, is_converting: false, copy, chunks: chunks.collect() }
     }
 
     pub fn is_copying(&self) -> bool {
@@ -45,12 +50,50 @@ impl ShardSnapshot {
         self.records.len() - previous_count
     }
 
+    /// Withholds each of the last `count` copied actors for which `needs_conversion` holds.
+    pub fn withhold_actors(
+        &mut self,
+        count: usize,
+        needs_conversion: impl Fn(&ActorRecord) -> bool,
+    ) {
+        for record in self.records.split_off(self.records.len() - count) {
+            match record {
+                Record::Actor(actor) if needs_conversion(&actor) => {
+                    self.unconverted.push_back(actor)
+                }
+                record => self.records.push_back(record),
+            }
+        }
+    }
+
+    /// Removes withheld actors with about `max_bytes` of state, if nothing else can be read now.
+    /// `add_converted` must follow.
+    pub fn take_unconverted(&mut self, max_bytes: usize) -> Option<Vec<ActorRecord>> {
+        if self.has_record() || self.is_converting || self.unconverted.is_empty() {
+            return None;
+        }
+        let (mut records, mut byte_count) = (Vec::new(), 0);
+        while byte_count < max_bytes
+            && let Some(record) = self.unconverted.pop_front()
+        {
+            byte_count += record.state.as_ref().map_or(0, Bytes::len);
+            records.push(record);
+        }
+        self.is_converting = true;
+        Some(records)
+    }
+
+    pub fn add_converted(&mut self, records: Vec<ActorRecord>) {
+        self.records.extend(records.into_iter().map(Record::Actor));
+        self.is_converting = false;
+    }
+
     pub fn has_record(&self) -> bool {
         !self.records.is_empty()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.records.is_empty() && self.chunks.is_empty() && !self.is_copying()
+        self.records.is_empty() && self.chunks.is_empty() && !self.has_pending_actor()
     }
 
     /// Removes and encodes the next records.
@@ -79,8 +122,12 @@ impl ShardSnapshot {
         records.into_iter().rev().for_each(|record| self.records.push_front(record));
     }
 
+    fn has_pending_actor(&self) -> bool {
+        self.is_copying() || self.is_converting || !self.unconverted.is_empty()
+    }
+
     fn pop_record(&mut self) -> Option<Record> {
-        while self.records.is_empty() && !self.is_copying() {
+        while self.records.is_empty() && !self.has_pending_actor() {
             let (is_outbox, chunk) = self.chunks.pop_front()?;
             self.decode_chunk(is_outbox, &chunk);
         }

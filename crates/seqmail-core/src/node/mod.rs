@@ -27,6 +27,7 @@ mod shard_activity;
 mod shards;
 mod snapshots;
 mod speed;
+mod state_conversions;
 mod table;
 mod turn_summary;
 mod voter_groups;
@@ -52,6 +53,7 @@ use self::metrics::Meter;
 use self::schedule::Schedule;
 use self::shards::Shards;
 use self::snapshots::ClientSnapshots;
+pub use self::state_conversions::{ConversionJob, StateFilter};
 use self::turn_summary::TurnSummary;
 use self::voter_groups::VoterGroupRegistration;
 use crate::checkpoint::RunDescription;
@@ -87,6 +89,8 @@ pub enum Output {
     Write(JournalWrite),
     /// Run it on another thread, then call [`Node::handle_finished_file_job`].
     File(Box<FileJob>),
+    /// Run it on another thread, then call [`Node::handle_finished_conversion`].
+    Convert(Box<ConversionJob>),
     /// Ask the node at `address` whether it runs as `incarnation`. It must answer without waiting for
     /// its `Node`. Report an answer with [`Node::handle_pong`]. Either may be lost.
     Ping {
@@ -157,6 +161,7 @@ pub struct Node {
     limits_version: u64,
     run_changed_at: Instant,
     description: RunDescription,
+    state_filter: StateFilter,
     client_queues: client_pacing::ClientQueues,
     snapshots: BTreeMap<ConnectionId, ClientSnapshots>,
     imports: BTreeMap<ShardId, ShardImport>,
@@ -243,6 +248,7 @@ impl Node {
             limits_version: 0,
             run_changed_at: now.monotonic,
             description: RunDescription::default(),
+            state_filter: |_| false,
             client_queues: BTreeMap::new(),
             snapshots: BTreeMap::new(),
             imports: BTreeMap::new(),

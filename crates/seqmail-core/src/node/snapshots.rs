@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::Node;
 use super::file_jobs::FileTask;
 use super::shards::{LocalShard, Shards};
+use super::state_conversions::{ConversionJob, StateFilter};
+use super::{Node, Output};
 use crate::checkpoint::{
-    Extent, ExtentContent, PART_BYTES, Record, RunDescription, SharedFile, validate_extent,
+    ActorRecord, Extent, ExtentContent, PART_BYTES, Record, RunDescription, SharedFile,
+    validate_extent,
 };
 use crate::format::client::{
     HOLD_TIMEOUT, RequestId, Response, SnapshotContent, SnapshotReply, SnapshotRequest,
@@ -15,6 +17,7 @@ use crate::format::client::{
 use crate::id::{ConnectionId, Epoch, ShardId};
 use crate::image::ShardSnapshot;
 use crate::time::Instant;
+use crate::turn::Application;
 
 /// A client probes a quiet connection several times a second, so this one has lost its client.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -58,10 +61,17 @@ impl PrimarySnapshot {
         shard: ShardId,
         max_count: usize,
         shards: &mut Shards,
+        (application, filter): (&Application, StateFilter),
     ) -> Option<usize> {
         let (_, log) =
             shards.get_host(shard).filter(|(host, _)| host.primary_epoch == self.primary_epoch)?;
-        Some(self.content.copy_actors(max_count, log))
+        let count = self.content.copy_actors(max_count, log);
+        self.content.withhold_actors(count, |record: &ActorRecord| {
+            let group = application.groups.get(&record.id.group);
+            group.is_some_and(|group| !group.is_reduction)
+                && record.state.as_deref().is_some_and(filter)
+        });
+        Some(count)
     }
 }
 
@@ -69,6 +79,19 @@ impl Node {
     /// Sets what checkpoints say about the run.
     pub fn set_description(&mut self, description: RunDescription) {
         self.description = description;
+    }
+
+    /// Makes snapshots convert the states that `filter` selects, through [`Output::Convert`].
+    pub fn set_state_filter(&mut self, filter: StateFilter) {
+        self.state_filter = filter;
+    }
+
+    pub fn handle_finished_conversion(&mut self, job: ConversionJob) {
+        let ConversionJob { connection, key, request, records } = job;
+        if let Some(snapshot) = self.find_snapshot(connection, key) {
+            snapshot.content.add_converted(records);
+        }
+        self.handle_snapshot_request(connection, key.0, key.1, request);
     }
 
     pub(super) fn handle_snapshot_request(
@@ -79,6 +102,13 @@ impl Node {
         request: SnapshotRequest,
     ) {
         let key = (snapshot_id, shard);
+        if matches!(request, SnapshotRequest::Read | SnapshotRequest::Prepare(_))
+            && let Some(snapshot) = self.fill_snapshot(connection, key)
+            && let Some(records) = snapshot.content.take_unconverted(EXTENT_PART_COUNT * PART_BYTES)
+        {
+            let job = ConversionJob { connection, key, request, records };
+            return self.outputs.push_back(Output::Convert(Box::new(job)));
+        }
         let reply = match request {
             // The client learns of a conflict only from the table.
             SnapshotRequest::Take { min_table_version, .. }
@@ -152,10 +182,12 @@ impl Node {
 
     /// Call once for each tick.
     pub(super) fn continue_snapshots(&mut self) {
-        let mut max_count = MAX_PASS_ACTOR_COUNT;
+        let (mut max_count, filter) =
+            (MAX_PASS_ACTOR_COUNT, (&*self.application, self.state_filter));
         let snapshots = self.snapshots.values_mut().flat_map(|client| &mut client.snapshots);
         for ((_, shard), snapshot) in snapshots.filter(|(_, it)| it.content.is_copying()) {
-            max_count -= snapshot.copy_actors(*shard, max_count, &mut self.shards).unwrap_or(0);
+            max_count -=
+                snapshot.copy_actors(*shard, max_count, &mut self.shards, filter).unwrap_or(0);
         }
     }
 
@@ -177,18 +209,17 @@ impl Node {
         host.hold_output(connection, snapshot_id, now + HOLD_TIMEOUT, log);
         let client = self.snapshots.entry(connection).or_default();
         client.last_request_at = now;
-        let (primary_epoch, mut content) = (host.primary_epoch, ShardSnapshot::start(log, content));
-        let byte_count = content.copy_actors(MAX_PASS_ACTOR_COUNT, log) * ACTOR_RECORD_BYTES;
-        client.snapshots.insert(
-            (snapshot_id, shard),
-            PrimarySnapshot {
-                primary_epoch,
-                content,
-                prepared_extent: None,
-                is_file_probed: false,
-            },
-        );
-        self.count_copied_bytes(connection, byte_count);
+        let (primary_epoch, content) = (host.primary_epoch, ShardSnapshot::start(log, content));
+        let mut snapshot = PrimarySnapshot {
+            primary_epoch,
+            content,
+            prepared_extent: None,
+            is_file_probed: false,
+        };
+        let filter = (&*self.application, self.state_filter);
+        let count = snapshot.copy_actors(shard, MAX_PASS_ACTOR_COUNT, &mut self.shards, filter)?;
+        client.snapshots.insert((snapshot_id, shard), snapshot);
+        self.count_copied_bytes(connection, count * ACTOR_RECORD_BYTES);
         let description = (shard == ShardId(0)).then(|| Box::new(self.description.clone()));
         let (table_version, voter_groups) =
             (self.tables.get_version(), self.collect_voter_groups());
@@ -251,7 +282,8 @@ impl Node {
     ) -> Option<&mut PrimarySnapshot> {
         let snapshot = self.snapshots.get_mut(&connection)?.snapshots.get_mut(&key)?;
         if snapshot.content.is_copying() && !snapshot.content.has_record() {
-            snapshot.copy_actors(key.1, MAX_PASS_ACTOR_COUNT, &mut self.shards)?;
+            let filter = (&*self.application, self.state_filter);
+            snapshot.copy_actors(key.1, MAX_PASS_ACTOR_COUNT, &mut self.shards, filter)?;
         }
         snapshot.prepared_extent.is_none().then_some(snapshot)
     }

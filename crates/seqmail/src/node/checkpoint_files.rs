@@ -14,7 +14,7 @@ use seqmail_core::checkpoint::{Extent, SharedFile, read_extent};
 use seqmail_core::format::client::{RequestId, SnapshotContent};
 use seqmail_core::format::encode_value;
 use seqmail_core::id::{ConnectionId, GroupId};
-use seqmail_core::node::FileJob;
+use seqmail_core::node::{ConversionJob, FileJob};
 use seqmail_core::turn::Application;
 
 use super::replay_checks::load_sample;
@@ -25,6 +25,7 @@ const WRITE_BUFFER_BYTES: usize = 256 << 10;
 
 pub(super) enum FileWork {
     Job(Box<FileJob>),
+    Convert(Box<ConversionJob>),
     Check {
         connection: ConnectionId,
         request_id: RequestId,
@@ -56,6 +57,12 @@ pub(super) fn serve_files(
                 let finished = job.run(file.map(DurableFile));
                 let mut state = runtime.lock_state()?;
                 state.core.handle_finished_file_job(finished);
+                state
+            }
+            FileWork::Convert(mut job) => {
+                job.run(application);
+                let mut state = runtime.lock_state()?;
+                state.core.handle_finished_conversion(*job);
                 state
             }
             FileWork::Check { connection, request_id, file, extents } => {

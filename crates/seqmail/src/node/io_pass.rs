@@ -149,6 +149,7 @@ impl Io {
                 Output::Write(write) => self.disk.submit(write),
                 // The thread ends only when the node stops.
                 Output::File(job) => drop(self.queries.files.send(FileWork::Job(job))),
+                Output::Convert(job) => drop(self.queries.files.send(FileWork::Convert(job))),
                 Output::Query { connection, request_id, body } => {
                     self.handle_query(connection, request_id, &body);
                 }

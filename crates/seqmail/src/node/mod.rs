@@ -50,6 +50,7 @@ use crate::code::add_parameters;
 use crate::data_directory::{DataDirectory, DataDirectoryError, check_file_system};
 use crate::disk::Disk;
 use crate::events::{Location, Recorder};
+use crate::state::has_event_log;
 use crate::transport::{Pinger, Transport};
 use crate::{App, ClusterFile, CodeUpgrade, CreationConflict, OtherCreation};
 
@@ -175,6 +176,7 @@ impl Node {
             (directory.get_placements(), directory.get_voter_groups());
         core.set_code(NodeCode { version: code, replaced_id, is_graph_placed, voter_groups });
         core.add_own_crashes(crashes);
+        core.set_state_filter(has_event_log);
 
         let path = options.data_directory.clone();
         let (recorder, table_feed) =

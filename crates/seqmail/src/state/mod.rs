@@ -134,4 +134,6 @@ fn verify_encoding<S: State>(
 }
 
 #[cfg(test)]
+mod event_tests;
+#[cfg(test)]
 mod tests;

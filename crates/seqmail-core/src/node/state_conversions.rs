@@ -1,0 +1,58 @@
+//! Loads and saves states before they leave in a snapshot, where their saved form depends on more
+//! than the data: that of an event-sourced value depends on its function. The driver runs the
+//! application's code outside the event loop.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use bytes::Bytes;
+
+use super::snapshots::SnapshotKey;
+use crate::checkpoint::ActorRecord;
+use crate::format::client::SnapshotRequest;
+use crate::format::codec::Reader;
+use crate::format::patch::apply_patches;
+use crate::id::{ActorId, ConnectionId};
+use crate::status::summarize_error;
+use crate::turn::{Application, SaveFormat, get_panic_message};
+
+/// Selects the saved states that a snapshot converts.
+pub type StateFilter = fn(&[u8]) -> bool;
+
+#[derive(Debug)]
+pub struct ConversionJob {
+    pub(super) connection: ConnectionId,
+    pub(super) key: SnapshotKey,
+    /// It is handled after the job.
+    pub(super) request: SnapshotRequest,
+    pub(super) records: Vec<ActorRecord>,
+}
+
+impl ConversionJob {
+    /// A state that does not load stays as it is, so the snapshot loses nothing.
+    pub fn run(&mut self, application: &Application) {
+        let mut failures = Vec::new();
+        for ActorRecord { id, state, .. } in &mut self.records {
+            let Some(state) = state else { continue };
+            let result = catch_unwind(AssertUnwindSafe(|| convert_state(application, *id, state)));
+            match result.unwrap_or_else(|panic| Err(get_panic_message(&*panic).to_owned())) {
+                Ok(converted) => *state = converted,
+                Err(error) => failures.push((*id, error)),
+            }
+        }
+        if let Some((actor, error)) = failures.first() {
+            let (count, error) = (failures.len(), summarize_error(error));
+            tracing::warn!(%actor, count, error, "states that do not load keep their events in a snapshot");
+        }
+    }
+}
+
+fn convert_state(application: &Application, actor: ActorId, state: &[u8]) -> Result<Bytes, String> {
+    let group = application.groups.get(&actor.group).ok_or("the application has no such group")?;
+    let mut output = Vec::new();
+    if (group.load)(actor.key, Some(state))?.save_state(&mut output)? == SaveFormat::Whole {
+        return Ok(output.into());
+    }
+    let mut converted = state.to_vec();
+    apply_patches(&mut converted, &mut Reader::new(&output)).map_err(|error| error.to_string())?;
+    Ok(converted.into())
+}

@@ -1,0 +1,180 @@
+//! Event-sourced values through failures, checkpoints and changed functions, on in-process nodes.
+
+use seqmail::testing::{TIMEOUT, TestCluster, read_faults, wait_until};
+use seqmail::{
+    Actor, ActorFault, ActorId, Address, App, Client, Context, EventFunction, EventSourced, Limits,
+};
+use serde::{Deserialize, Serialize};
+use tempfile::TempDir;
+
+const ACTOR_COUNT: u64 = 24;
+const LENGTH: usize = 4096;
+
+/// `VERSION` stands for an edit of the function, or for another machine's library.
+struct Mix<const VERSION: u32>;
+
+impl<const VERSION: u32> EventFunction for Mix<VERSION> {
+    type Element = u32;
+    type Event = u32;
+
+    fn apply_event(value: &mut [u32], event: &u32) {
+        for (index, element) in (VERSION..).zip(value) {
+            *element = element.wrapping_mul(31).wrapping_add(event ^ index);
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Model<const VERSION: u32> {
+    weights: EventSourced<Mix<VERSION>>,
+    /// The handler draws them, so no replay of the handler would give the same.
+    events: Vec<u32>,
+}
+
+impl<const VERSION: u32> Actor for Model<VERSION> {
+    const GROUP: u16 = 1;
+    const NAME: Option<&str> = Some("Model");
+    /// Whether the turn panics after its event.
+    type Message = bool;
+
+    fn create(_: u64) -> Self {
+        Self { weights: EventSourced::new(vec![0; LENGTH]), events: Vec::new() }
+    }
+
+    fn handle(&mut self, context: &mut Context, sender: ActorId, may_panic: &bool) {
+        let event = fastrand::u32(..);
+        self.weights.apply(&event);
+        self.events.push(event);
+        if *may_panic && self.events.len().is_multiple_of(2) && should_panic(context.get_key()) {
+            std::panic::resume_unwind(Box::new("an injected panic"));
+        }
+        context.send_to(sender, &()).unwrap();
+    }
+}
+
+/// True once for each key.
+fn should_panic(key: u64) -> bool {
+    static KEY_BITS: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
+    KEY_BITS.fetch_or(1 << key, std::sync::atomic::Ordering::Relaxed) & 1 << key == 0
+}
+
+fn build_app<const VERSION: u32>() -> App {
+    App::new("event-sourced", 1).register::<Model<VERSION>>()
+}
+
+fn list_addresses<const VERSION: u32>() -> Vec<Address<Model<VERSION>>> {
+    (0..ACTOR_COUNT).map(Address::new).collect()
+}
+
+/// Gives every actor one event, and waits for the commits.
+fn run_round(client: &Client, may_panic: bool) {
+    for address in list_addresses::<0>() {
+        client.send(address, &may_panic).unwrap();
+    }
+    for _ in 0..ACTOR_COUNT {
+        client.acknowledge(client.receive().unwrap().number).unwrap();
+    }
+}
+
+/// Counts the actors whose saved states another version of the function does not load.
+fn count_logging_actors(client: &Client) -> usize {
+    let states = client.read_saved_states(list_addresses::<0>().into_iter().map(ActorId::from));
+    let states = states.unwrap().into_iter().flatten();
+    states.filter(|state| seqmail::load_state::<Model<9>>(state).is_err()).count()
+}
+
+/// Returns the number of rounds.
+fn run_until_most_actors_log(client: &Client) -> usize {
+    let mut round_count = 0;
+    wait_until("most actors have logged events", || {
+        run_round(client, false);
+        round_count += 1;
+        (count_logging_actors(client) > ACTOR_COUNT as usize * 3 / 4).then_some(round_count)
+    })
+}
+
+#[track_caller]
+fn assert_values_follow_events<const VERSION: u32>(client: &Client, event_count: usize) {
+    for model in client.read_many(&list_addresses::<VERSION>()).unwrap() {
+        let (model, mut expected) = (model.unwrap(), vec![0; LENGTH]);
+        model.events.iter().for_each(|event| Mix::<0>::apply_event(&mut expected, event));
+        assert_eq!(model.events.len(), event_count);
+        assert!(*model.weights == expected);
+    }
+}
+
+#[test]
+fn values_survive_a_rollback_a_crash_a_wipe_and_a_restart_of_all_nodes() {
+    let mut cluster = TestCluster::start(build_app::<0>());
+    let client = cluster.connect("test");
+    let mut event_count = run_until_most_actors_log(&client) + 2;
+    (0..2).for_each(|_| run_round(&client, true));
+    for is_wiped in [false, true] {
+        cluster.stop_node(0);
+        if is_wiped {
+            cluster.wipe_node(0);
+        }
+        event_count += run_until_most_actors_log(&client);
+        cluster.start_node(0);
+        client.wait_until_redundant().unwrap();
+        event_count += run_until_most_actors_log(&client);
+    }
+    cluster.stop_all();
+    cluster.start_all();
+    event_count += run_until_most_actors_log(&client);
+    assert_values_follow_events::<0>(&client, event_count);
+}
+
+#[test]
+fn a_replica_with_other_results_makes_every_node_record_bytes() {
+    let mut cluster = TestCluster::prepare(build_app::<0>(), Limits::default());
+    (0..2).for_each(|index| cluster.start_node(index));
+    cluster.app = build_app::<1>();
+    cluster.start_node(2);
+    Client::create_cluster(&cluster.file, TIMEOUT).unwrap();
+    let client = cluster.connect("test");
+    client.wait_until_redundant().unwrap();
+    for _ in 0..30 {
+        run_round(&client, false);
+        assert_eq!(count_logging_actors(&client), 0);
+    }
+    cluster.stop_node(0);
+    run_round(&client, false);
+}
+
+#[test]
+fn an_edited_function_suspends_logging_actors_but_loads_a_checkpoint() {
+    let mut cluster = TestCluster::start(build_app::<0>());
+    let (client, directory) = (cluster.connect("test"), TempDir::new().unwrap());
+    let event_count = run_until_most_actors_log(&client);
+    let checkpoint = client.write_checkpoint(directory.path()).unwrap();
+    let restored = TestCluster::restore(build_app::<1>(), &checkpoint, 4);
+    assert_values_follow_events::<1>(&restored.connect("test"), event_count);
+    drop(restored);
+
+    let is_logging = |address: &Address<Model<1>>| client.read(*address).is_err();
+    let actor = list_addresses::<1>().into_iter().find(is_logging).unwrap();
+    cluster.stop_all();
+    cluster.app = build_app::<1>();
+    cluster.start_all();
+    client.send(actor, &false).unwrap();
+    let error = wait_until("the actor is suspended", || {
+        read_faults(&client).find_map(|fault| match fault {
+            ActorFault::Suspended { error, .. } => Some(error),
+            _ => None,
+        })
+    });
+    assert!(error.contains("The snapshot and the events are intact"), "{error}");
+
+    // A checkpoint keeps the events that its nodes cannot replay.
+    let checkpoint = client.write_checkpoint(directory.path()).unwrap();
+    let restored = TestCluster::restore(build_app::<0>(), &checkpoint, 3);
+    let (client, actor) =
+        (restored.connect("test"), Address::<Model<0>>::new(ActorId::from(actor).key));
+    let model = wait_until("the actor has handled its message", || {
+        client.read(actor).unwrap().filter(|model| model.events.len() == event_count + 1)
+    });
+    let mut expected = vec![0; LENGTH];
+    model.events.iter().for_each(|event| Mix::<0>::apply_event(&mut expected, event));
+    assert!(*model.weights == expected);
+}
