@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use super::shards::LocalShard;
+use super::schedule::ShardList;
+use super::shards::{LocalShard, Shards};
 use super::{Node, Output};
 use crate::format::peer::{LaneMessage, PeerMessage};
 use crate::format::waits::WaitMessage;
@@ -19,10 +20,9 @@ impl Node {
 
     /// Queues the actors that have arrivals, due timers, a due step or the room that they waited for.
     pub(super) fn wake_actors(&mut self) {
-        let is_congested = self.iter_active_hosts().any(ShardHost::is_congested);
-        self.release_arrivals(is_congested);
+        self.release_arrivals();
         self.wake_timers();
-        self.release_steps(is_congested);
+        self.release_steps();
         self.wake_late_timers();
         self.start_probes();
     }
@@ -30,7 +30,7 @@ impl Node {
     /// Call before the records are sealed. A shard that cannot run its turns is not awaited.
     pub(super) fn end_round_if_finished(&mut self) {
         let Self { now, shards, admission, deadline, .. } = self;
-        self.schedule.poll_round_end(*now, |&shard| {
+        let is_finished = self.schedule.poll_turns_finished(|&mut shard| {
             if shards.is_lent(shard) {
                 return true;
             }
@@ -42,6 +42,19 @@ impl Node {
             }
             end > *now
         });
+        if !is_finished {
+            return;
+        }
+        self.subtract_early_votes();
+        if self.schedule.should_extend_round(self.now, self.received_count) {
+            self.release_arrivals();
+            self.release_steps();
+            // Turns of the next step are ready, or the shards have yet to find its ready actors.
+            if self.is_busy() {
+                return;
+            }
+        }
+        self.schedule.end_round(self.now);
     }
 
     /// Passes `message` and its successors to this node's shards, until one is for another node.
@@ -84,12 +97,7 @@ impl Node {
     pub(super) fn transmit_data(&mut self) -> bool {
         let Self { now, links, config, .. } = self;
         let has_data = self.outbox.can_transmit(|peer| links.sender.get_backlog(peer));
-        let commit_starts = (self.shards.iter_active().filter_map(LocalShard::get_commit_start))
-            .chain(
-                self.shards
-                    .iter_idle()
-                    .filter_map(|it| it.uncommitted_since.filter(|_| it.is_committing)),
-            );
+        let commit_starts = self.shards.iter_commit_starts();
         let round_end = self.schedule.poll_transmit_deadline(*now, has_data, commit_starts);
         if self.schedule.has_unsent_step_round() {
             links.sender.pacer.allow_sweep(*now);
@@ -126,7 +134,11 @@ impl Node {
         let is_complete = !self.iter_active_hosts().any(ShardHost::has_uncommitted_acks)
             && !self.shards.iter_idle().any(|summary| summary.has_uncommitted_acks)
             && !self.outbox.can_transmit(|peer| self.links.sender.get_backlog(peer));
-        while let Some((peer, acks)) = self.outbox.get_pending_acks().poll_urgent_acks(self.now) {
+        // A vote delay keeps lanes half full. Their acks leave with the round's frames.
+        let may_wait = self.schedule.has_uncommitted_step_round() && !self.has_blocked_sender();
+        while !may_wait
+            && let Some((peer, acks)) = self.outbox.get_pending_acks().poll_urgent_acks(self.now)
+        {
             acks.into_iter()
                 .for_each(|it| self.links.sender.send_with_next_frame(peer, PeerMessage::Lane(it)));
             self.links.sender.request_paced_frame(peer);
@@ -189,12 +201,16 @@ impl Node {
         probes.into_iter().for_each(|probe| self.route_wait_message(probe));
     }
 
-    fn release_arrivals(&mut self, is_congested: bool) {
+    fn release_arrivals(&mut self) {
         self.subtract_early_votes();
         let has_ordinary_message = self.iter_active_hosts().any(ShardHost::has_ordinary_arrival);
         let deadline =
             self.schedule.get_arrival_deadline(self.received_count, has_ordinary_message);
-        if is_congested || self.is_due(deadline) {
+        let is_urgent = match has_ordinary_message {
+            true => self.iter_active_hosts().any(ShardHost::is_congested),
+            false => self.has_blocked_sender(),
+        };
+        if is_urgent || self.is_due(deadline) {
             self.schedule.handle_arrivals_released();
             self.shards.activate(|summary| summary.has_arrivals);
             self.shards.update_active_hosts(ShardHost::release_arrivals);
@@ -211,10 +227,11 @@ impl Node {
         self.shards.activate(|summary| may_fire && summary.next_timer <= now.wall);
         let idle_timers = self.shards.iter_idle().map(|summary| summary.next_timer);
         let (mut next_timer, mut timer_count) = (idle_timers.min().unwrap_or(WallTime::MAX), 0);
+        let mut shards = ShardList::new();
         for (host, log) in self.shards.iter_active_hosts_mut() {
-            if may_fire {
-                timer_count += host.wake_due_timers(now.wall);
-            }
+            let fired_count = if may_fire { host.wake_due_timers(now.wall) } else { 0 };
+            timer_count += fired_count;
+            shards.extend((fired_count > 0).then_some(host.shard));
             next_timer = next_timer.min(host.get_next_timer().unwrap_or(WallTime::MAX));
             if let Some(admission) = &self.admission {
                 let credit = SendCredit::new(admission, &self.config.limits, host.shard, log);
@@ -222,7 +239,7 @@ impl Node {
             }
         }
         if timer_count > 0 {
-            self.schedule.start_timer_round(now, timer_count, self.shards.iter_active_ids());
+            self.schedule.start_timer_round(now, timer_count, &shards);
         }
         let timer_due = now.monotonic + Duration::from_micros(next_timer.saturating_sub(now.wall));
         let next_timer_at = timer_due.max(timer_start);
@@ -230,7 +247,7 @@ impl Node {
         self.deadline = self.deadline.min(next_timer_at);
     }
 
-    fn release_steps(&mut self, is_congested: bool) {
+    fn release_steps(&mut self) {
         let Now { monotonic: now, wall } = self.get_now();
         self.shards.activate(|summary| summary.next_step <= wall);
         let idle_ends = self.shards.iter_idle().map(|summary| summary.next_step);
@@ -246,13 +263,13 @@ impl Node {
         let mut previous = None;
         while let Some(id) = self.schedule.find_next_cohort(previous) {
             previous = Some(id);
-            let mut state = self.get_cohort_state(id);
+            let mut state = get_cohort_state(&self.shards, id);
             if self.shards.has_loan() {
                 (state.held_rank, state.missing_rank) = (0, 0);
             }
             let start = self.schedule.poll_cohort_start(self.get_now(), id, state);
             // Held votes occupy their lanes, and the missing ones may be behind them.
-            if self.is_due(start) || is_congested || !state.has_held_actor() {
+            if self.is_due(start) || !state.has_held_actor() || self.has_blocked_sender() {
                 self.release_cohort(id, start <= now);
             }
         }
@@ -261,43 +278,33 @@ impl Node {
     fn release_cohort(&mut self, id: CohortId, is_due: bool) {
         self.shards.iter_hosts_mut().for_each(drop);
         self.subtract_early_votes();
-        let (state, mut threshold) = (self.get_cohort_state(id), self.received_count);
-        let rank = state.held_rank;
-        let is_late = is_due && state.has_held_actor() && !state.is_complete();
-        self.schedule.counts[Work::StepTimeout] += u64::from(is_late);
-        let mut staged_count = 0;
+        let state = get_cohort_state(&self.shards, id);
+        if !state.has_held_actor() {
+            return self.schedule.remove_cohort(id, |id| get_cohort_state(&self.shards, id));
+        }
+        let (rank, is_timeout) = (state.held_rank, is_due && !state.is_complete());
+        let next_rank = self.schedule.record_cohort(self.now, id, rank, is_timeout);
+        let (mut threshold, mut staged_count, mut shards) =
+            (self.received_count, 0, ShardList::new());
         for (host, log) in self.shards.iter_hosts_mut() {
-            if is_late {
+            if is_timeout {
                 host.cohorts.demote_missing(id, rank);
             }
-            threshold += host.release_cohort(id, rank, log) as u64;
+            shards.extend(host.cohorts.get_state(id).has_held_actor().then_some(host.shard));
+            threshold += host.release_cohort(id, next_rank, log) as u64;
             staged_count += host.count_arrivals() as u64;
         }
-        self.schedule.remove_cohort(id, self.get_cohort_state(id));
-        if state.has_held_actor() {
-            let threshold = threshold.saturating_sub(staged_count);
-            self.schedule.start_step_round(
-                self.now,
-                id,
-                state,
-                threshold,
-                self.shards.iter_active_ids(),
-            );
-            let step = self.schedule.get_last_awaited_step();
-            self.shards.iter_active_hosts_mut().for_each(|(host, _)| host.set_awaited_step(step));
-        }
+        self.schedule.remove_cohort(id, |id| get_cohort_state(&self.shards, id));
+        let threshold = threshold.saturating_sub(staged_count);
+        self.schedule.start_step_round(self.now, id, next_rank, threshold, &shards);
+        let step = self.schedule.get_last_awaited_step();
+        self.shards.iter_active_hosts_mut().for_each(|(host, _)| host.set_awaited_step(step));
     }
 
     fn subtract_early_votes(&mut self) {
         for (host, _) in self.shards.iter_active_hosts_mut() {
             self.received_count -= host.take_early_count();
         }
-    }
-
-    /// Skips the lent shards.
-    fn get_cohort_state(&self, id: CohortId) -> CohortState {
-        let states = self.shards.iter_present_hosts().map(|host| host.cohorts.get_state(id));
-        states.fold(CohortState::EMPTY, CohortState::merge)
     }
 
     fn wake_late_timers(&mut self) {
@@ -330,7 +337,17 @@ impl Node {
         time <= self.now
     }
 
+    fn has_blocked_sender(&self) -> bool {
+        self.iter_active_hosts().any(ShardHost::has_blocked_sender)
+    }
+
     fn iter_active_hosts(&self) -> impl Iterator<Item = &ShardHost> {
         self.shards.iter_active().filter_map(|local| local.host.as_deref())
     }
+}
+
+/// Skips the lent shards.
+fn get_cohort_state(shards: &Shards, id: CohortId) -> CohortState {
+    let states = shards.iter_present_hosts().map(|host| host.cohorts.get_state(id));
+    states.fold(CohortState::EMPTY, CohortState::merge)
 }

@@ -157,9 +157,15 @@ impl Shards {
         self.entries.iter().map(|entry| entry.id)
     }
 
-    /// Includes the lent shards.
-    pub fn iter_active_ids(&self) -> impl Iterator<Item = ShardId> {
-        self.iter_active_entries().map(|entry| entry.id)
+    /// Like `LocalShard::get_commit_start` for each shard that has one. Skips the lent shards.
+    pub fn iter_commit_starts(&self) -> impl Iterator<Item = (ShardId, Instant)> + Clone {
+        self.entries.iter().enumerate().filter_map(|(index, entry)| {
+            let start = match self.find_summary(index) {
+                Some(summary) => summary.uncommitted_since.filter(|_| summary.is_committing),
+                None => entry.local.peek()?.get_commit_start(),
+            };
+            Some((entry.id, start?))
+        })
     }
 
     /// Skips the lent shards.

@@ -17,9 +17,6 @@ use crate::id::{GroupId, Slot, StepNumber};
 use crate::image::{ActorImage, ShardLog};
 use crate::time::WallTime;
 
-/// All ranks return to 0 once in this many steps.
-const RANK_LIFETIME: u64 = 32;
-
 pub(crate) type Rank = u64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -80,11 +77,6 @@ impl CohortId {
 
     pub fn get_next(self) -> Self {
         Self { step: self.step.add_count(1_u32), ..self }
-    }
-
-    /// Returns the rank in the next cohort of the members that run this one's step with `rank`.
-    pub fn get_next_rank(self, rank: Rank) -> Rank {
-        if self.get_next().step.0.is_multiple_of(RANK_LIFETIME) { 0 } else { rank }
     }
 }
 
@@ -219,8 +211,8 @@ impl Cohorts {
         member.state == MemberState::Held
     }
 
-    /// Moves the held actors of cohort `id` to the next one, and returns them in slot order. The
-    /// others do not wait for one that `is_slow`.
+    /// Moves the held actors of cohort `id` to the next one with `rank`, and returns them in slot order.
+    /// The others do not wait for one that `is_slow`.
     fn release_held(
         &mut self,
         id: CohortId,
@@ -236,7 +228,7 @@ impl Cohorts {
         if slots.is_empty() {
             return slots;
         }
-        let (rank, id) = (id.get_next_rank(rank), id.get_next());
+        let id = id.get_next();
         let next = self.cohorts.entry(id).or_default();
         for &slot in &slots {
             let rank = rank.max(is_slow(slot).into());
@@ -283,8 +275,8 @@ impl ShardHost {
         }
     }
 
-    /// Makes the held actors of cohort `id` a part of the round. Returns the least number of
-    /// deliveries that the awaited ones must yet accept for the step after it.
+    /// Makes the held actors of cohort `id` a part of the round, and gives them `rank` in the step after
+    /// it. Returns the least number of deliveries that the awaited ones must yet accept for that step.
     pub fn release_cohort(&mut self, id: CohortId, rank: Rank, log: &ShardLog) -> usize {
         let mut missing_count = 0;
         let slots =
@@ -399,12 +391,19 @@ mod tests {
     #[test]
     fn members_that_stay_late_cost_one_timeout_until_the_ranks_expire() {
         let (mut cohorts, mut id) = (build_split_cohort(), FIRST);
-        for _ in 2..RANK_LIFETIME {
+        for _ in 0..5 {
             id = id.get_next();
             assert_eq!(hold_actors(&mut cohorts, id, &[0]), [true]);
             run_held_actors(&mut cohorts, id);
             assert_eq!(hold_actors(&mut cohorts, id, &[2, 1]), [false, true]);
             run_held_actors(&mut cohorts, id);
+        }
+        id = id.get_next();
+        for slots in [&[0][..], &[1, 2]] {
+            hold_actors(&mut cohorts, id, slots);
+            for slot in cohorts.release_held(id, 0, |_| false) {
+                cohorts.update_member(slot, Some(id.get_next()), true);
+            }
         }
         assert_eq!(hold_actors(&mut cohorts, id.get_next(), &[0, 1, 2]), [false, false, true]);
     }

@@ -30,11 +30,20 @@ pub(crate) struct InboundLane {
     /// The window that the sender was last given.
     window_bytes: u64,
     acked_at: Instant,
-    is_congested: bool,
+    pressure: LanePressure,
     is_ack_due: bool,
     /// The sections that have committed before an earlier one, by their starts.
     early_sections: BTreeMap<u64, SectionSpan>,
     pub routes: InstalledRoutes,
+}
+
+/// The state of one lane, or the number of lanes in each.
+#[derive(Clone, Copy, Default)]
+pub(super) struct LanePressure<T = bool> {
+    /// It has used half of its window, or is blocked.
+    pub congested: T,
+    /// Its sender has no room.
+    pub blocked: T,
 }
 
 /// A section's share of its lane's bytes.
@@ -68,7 +77,7 @@ impl InboundLane {
             requested_bytes: 0,
             window_bytes: window_bytes as u64,
             acked_at: Instant(0),
-            is_congested: false,
+            pressure: LanePressure::default(),
             is_ack_due: true,
             early_sections: BTreeMap::new(),
             routes: InstalledRoutes::default(),
@@ -99,22 +108,28 @@ impl InboundLane {
         self.received_bytes - self.acked_bytes >= self.window_bytes
     }
 
-    pub fn is_congested(&self) -> bool {
-        self.is_congested
-    }
-
     pub fn record_ack_request(&mut self) {
         self.requested_bytes = self.received_bytes;
     }
 
-    /// Returns whether the lane has used half of its window, or its sender has no room.
+    /// Returns whether the lane is congested.
     #[inline(always)]
-    pub fn update_congestion(&mut self, congested_count: &mut usize) -> bool {
-        let is_congested = (self.received_bytes - self.acked_bytes) * 2 >= self.window_bytes
-            || self.acked_bytes < self.requested_bytes;
-        *congested_count += usize::from(is_congested);
-        *congested_count -= usize::from(mem::replace(&mut self.is_congested, is_congested));
-        is_congested
+    pub(super) fn update_pressure(&mut self, totals: &mut LanePressure<usize>) -> bool {
+        let blocked = self.is_window_full() || self.acked_bytes < self.requested_bytes;
+        let congested =
+            blocked || (self.received_bytes - self.acked_bytes) * 2 >= self.window_bytes;
+        self.remove_pressure(totals);
+        totals.congested += usize::from(congested);
+        totals.blocked += usize::from(blocked);
+        self.pressure = LanePressure { congested, blocked };
+        congested
+    }
+
+    #[inline(always)]
+    pub(super) fn remove_pressure(&mut self, totals: &mut LanePressure<usize>) {
+        let LanePressure { congested, blocked } = mem::take(&mut self.pressure);
+        totals.congested -= usize::from(congested);
+        totals.blocked -= usize::from(blocked);
     }
 
     /// Returns true if no call of `poll_ack` was due.
@@ -163,7 +178,7 @@ impl InboundLane {
         if is_overdue(self.flushed_bytes) && has_sent_since(self.peer, self.acked_at) {
             self.flushed_bytes = self.acked_bytes;
         }
-        let is_urgent = self.is_congested || is_overdue(self.flushed_bytes);
+        let is_urgent = self.pressure.congested || is_overdue(self.flushed_bytes);
         if is_urgent {
             self.flushed_bytes = byte_count;
         }

@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use super::ShardHost;
-use super::inbound_lane::{InboundLane, SectionSpan};
+use super::inbound_lane::{InboundLane, LanePressure, SectionSpan};
 use super::mailbox::SectionKey;
 use super::routes::InstalledRoutes;
 use super::window::{RecentBytes, WindowBudget};
@@ -40,8 +40,7 @@ pub(super) struct Inbox {
     last_lane_ids: FxHashMap<(NodeId, Incarnation), LaneId>,
     /// The lanes that may owe an ack.
     ack_due: VecDeque<LaneKey>,
-    /// The number of lanes that have used half of their window, or whose sender has no room.
-    congested_count: usize,
+    pressure: LanePressure<usize>,
     /// A lane's sender has had to stop since `take_blocked_flag`.
     has_blocked_sender: bool,
     window_budget: WindowBudget,
@@ -84,7 +83,7 @@ impl Inbox {
     /// Whether a sender is about to stall, so that receipts should be recorded without delay.
     #[inline]
     pub fn is_congested(&self) -> bool {
-        self.congested_count > 0
+        self.pressure.congested > 0
     }
 
     #[inline(always)]
@@ -120,7 +119,7 @@ impl Inbox {
         let span = lane.add_section(section.message_number, cost, self.tick);
         self.recent_bytes.add(self.tick, cost as usize);
         self.has_blocked_sender |= lane.is_window_full();
-        if lane.update_congestion(&mut self.congested_count) && lane.schedule_ack() {
+        if lane.update_pressure(&mut self.pressure) && lane.schedule_ack() {
             self.ack_due.push_back(key);
         }
         Some(LaneSection { peer, lane: key, opening: lane.opening, span })
@@ -174,7 +173,7 @@ impl Inbox {
             );
             if let Some((ack, is_urgent)) = lane.poll_ack(now, shard, window_bytes, &has_sent_since)
             {
-                lane.update_congestion(&mut self.congested_count);
+                lane.update_pressure(&mut self.pressure);
                 return Some((lane.peer, ack, is_urgent));
             }
         }
@@ -236,22 +235,27 @@ impl ShardHost {
     /// whether the lane is open.
     pub fn handle_ack_request(&mut self, peer: NodeId, id: LaneId) -> bool {
         let Some(key) = self.inbox.find_open_lane(peer, id) else { return false };
-        let Inbox { lanes, congested_count, has_blocked_sender, .. } = &mut self.inbox;
+        let Inbox { lanes, pressure, has_blocked_sender, .. } = &mut self.inbox;
         lanes[key as usize].record_ack_request();
-        *has_blocked_sender |= lanes[key as usize].update_congestion(congested_count);
+        *has_blocked_sender |= lanes[key as usize].update_pressure(pressure);
         true
     }
 
     /// The lane's messages stay in their mailboxes, and arrive again as duplicates.
     pub(super) fn close_lane(&mut self, peer: NodeId) -> Option<LaneId> {
-        let lane = self.inbox.lanes.remove(self.inbox.lane_keys.remove(&peer)? as usize);
-        self.inbox.congested_count -= usize::from(lane.is_congested());
+        let mut lane = self.inbox.lanes.remove(self.inbox.lane_keys.remove(&peer)? as usize);
+        lane.remove_pressure(&mut self.inbox.pressure);
         self.inbox.closed_lanes.insert(peer, lane.recent_bytes);
         Some(lane.id)
     }
 
     pub fn is_congested(&self) -> bool {
         self.inbox.is_congested()
+    }
+
+    /// Whether a lane's sender has no room until this shard acknowledges something.
+    pub fn has_blocked_sender(&self) -> bool {
+        self.inbox.pressure.blocked > 0
     }
 
     /// Stores a section under the slab's vacant key.

@@ -18,6 +18,7 @@ mod metrics;
 mod moves;
 mod overload;
 mod ownership;
+mod pipelining;
 #[cfg(feature = "planted-bugs")]
 mod planted_bugs;
 mod racks;

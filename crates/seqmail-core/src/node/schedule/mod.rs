@@ -4,7 +4,8 @@
 //! A *round* is the turns of a cohort of step actors, or of the due timers. Each stage starts when it
 //! has its whole input of the round, or after the timeout for a late peer. A round therefore costs one
 //! record for each shard and one frame for each link. Other work is committed in one group when no turn
-//! is ready, and waits for nothing else.
+//! is ready, and waits for nothing else. With a vote delay, a short round also takes the next step if
+//! that is ready, so a node that is behind does less work for each step.
 
 mod barrier;
 mod step_records;
@@ -13,18 +14,21 @@ mod timer_credit;
 mod timer_slack;
 
 use std::collections::VecDeque;
+use std::mem;
 use std::time::Duration;
+
+use smallvec::SmallVec;
 
 use self::barrier::Barrier;
 use self::step_records::{StepKey, StepRecords};
-use self::steps::StepWaits;
+use self::steps::{StepWaits, TimeoutRange};
 use self::timer_credit::TimerCredit;
 use self::timer_slack::TimerSlack;
 use crate::config::Limits;
 use crate::id::{NodeId, ShardId, StepNumber};
 use crate::metrics::{STEP_TRACE, Work, WorkCounts};
 use crate::node::turn_summary::TurnSummary;
-use crate::shard::{CohortId, CohortState};
+use crate::shard::{CohortId, CohortState, Rank};
 use crate::storage::Priority;
 use crate::time::{Instant, Now};
 
@@ -32,10 +36,8 @@ use crate::time::{Instant, Now};
 const TIMEOUT_COMMIT_COUNT: u32 = 4;
 const TIMEOUT_PER_PEER: Duration = Duration::from_micros(500);
 const MIN_TIMEOUT: Duration = Duration::from_millis(2);
-/// A step also waits for the slowest peer's turns: for up to two rounds, but no longer than a split
-/// would cost, which is a second frame on every link.
-const STEP_TIMEOUT_ROUND_COUNT: u32 = 2;
-const MAX_STEP_TIMEOUT_PER_PEER: Duration = Duration::from_millis(8);
+/// A step waits no longer than a split would cost, which is a second frame on every link.
+const MAX_STEP_TIMEOUT_PER_PEER: Duration = Duration::from_millis(25);
 /// Timers fire whether or not their last messages have arrived, so a wait in their round saves work and
 /// costs latency. It lasts at most this long, or this long for each peer if that is more.
 const MAX_TIMER_TIMEOUT: Duration = Duration::from_millis(16);
@@ -63,6 +65,8 @@ const MANY_FRAME_COUNT: usize = 16;
 /// Nothing of an older round is remembered.
 const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(2);
 
+pub(super) type ShardList = SmallVec<[ShardId; 16]>;
+
 pub(super) struct Schedule {
     max_timeout: Duration,
     commit_latency: Duration,
@@ -70,8 +74,11 @@ pub(super) struct Schedule {
     timer_slack: TimerSlack,
     pub timer_credit: TimerCredit,
     next_timer_at: Instant,
-    /// The shards that have turns of the running round left. Empty between rounds.
-    round_shards: Vec<ShardId>,
+    /// The shards of the running round, and those that have turns of it left. Empty between rounds.
+    round_shards: ShardList,
+    unfinished_shards: ShardList,
+    /// When the running round got its first turns, and its last.
+    round_opened_at: Instant,
     round_started_at: Instant,
     is_step_round: bool,
     /// In deliveries: of the last round, and the one before.
@@ -85,8 +92,8 @@ pub(super) struct Schedule {
     arrival_pending_since: Option<Instant>,
     /// A round has ended since the last journal write.
     has_unwritten_round: bool,
-    /// When each round ended whose records have not all committed.
-    uncommitted_rounds: VecDeque<Instant>,
+    /// The end and the shards of each round whose records have not all committed.
+    uncommitted_rounds: VecDeque<(Instant, ShardList)>,
     /// A round has committed since the last transmission.
     has_unsent_round: bool,
     transmit_pending_since: Option<Instant>,
@@ -102,7 +109,9 @@ impl Schedule {
             timer_slack: TimerSlack::default(),
             timer_credit: TimerCredit::new(limits),
             next_timer_at: Instant::NEVER,
-            round_shards: Vec::new(),
+            round_shards: ShardList::new(),
+            unfinished_shards: ShardList::new(),
+            round_opened_at: Instant(0),
             round_started_at: Instant(0),
             is_step_round: false,
             round_sizes: [0; 2],
@@ -167,7 +176,7 @@ impl Schedule {
     pub fn get_arrival_deadline(&self, received_count: u64, has_ordinary_message: bool) -> Instant {
         let Some(since) = self.arrival_pending_since else { return Instant::NEVER };
         if !has_ordinary_message && self.steps.are_votes_missing(received_count) {
-            since + self.get_step_timeout()
+            since + self.steps.get_arrival_timeout(self.get_step_timeouts())
         } else if self.is_step_round {
             since
         } else {
@@ -204,12 +213,7 @@ impl Schedule {
         self.next_timer_at = next_timer_at;
     }
 
-    pub fn start_timer_round(
-        &mut self,
-        now: Now,
-        timer_count: usize,
-        shards: impl Iterator<Item = ShardId>,
-    ) {
+    pub fn start_timer_round(&mut self, now: Now, timer_count: usize, shards: &[ShardId]) {
         self.counts[Work::TimerRound] += 1;
         self.timer_slack.start_round(now, timer_count);
         let now = now.monotonic;
@@ -233,28 +237,40 @@ impl Schedule {
 
     /// Returns when cohort `id` runs, if it stays in `state`.
     pub fn poll_cohort_start(&mut self, now: Now, id: CohortId, state: CohortState) -> Instant {
-        self.steps.poll_start(now, id, state, self.get_step_timeout())
+        self.steps.poll_start(now, id, state, self.get_step_timeouts())
+    }
+
+    /// Call before the held actors of cohort `id` run. Returns their rank in the next cohort.
+    pub fn record_cohort(
+        &mut self,
+        now: Instant,
+        id: CohortId,
+        rank: Rank,
+        is_timeout: bool,
+    ) -> Rank {
+        self.counts[Work::StepTimeout] += u64::from(is_timeout);
+        self.steps.record_round(now, id, rank, is_timeout)
     }
 
     /// Call when the held actors of cohort `id` run, or it has none.
-    pub fn remove_cohort(&mut self, id: CohortId, state: CohortState) {
-        self.steps.remove_cohort(id, state);
+    pub fn remove_cohort(&mut self, id: CohortId, get_state: impl Fn(CohortId) -> CohortState) {
+        self.steps.remove_cohort(id, get_state(id));
+        self.steps.retain_histories(|id| get_state(id) != CohortState::EMPTY);
     }
 
-    /// The step after cohort `id` cannot be complete before the node has received `threshold`
-    /// deliveries in total.
+    /// The actors of the round have `next_rank` in the step after cohort `id`. They cannot all be ready
+    /// for it before the node has received `threshold` deliveries in total.
     pub fn start_step_round(
         &mut self,
         now: Instant,
         id: CohortId,
-        state: CohortState,
+        next_rank: Rank,
         threshold: u64,
-        shards: impl Iterator<Item = ShardId>,
+        shards: &[ShardId],
     ) {
-        self.counts[Work::StepRound] += 1;
+        self.counts[Work::StepRound] += u64::from(self.round_shards.is_empty());
         tracing::trace!(target: STEP_TRACE, now = now.0, step = id.step.0, "round");
-        self.steps.record_round(now, state.is_complete());
-        self.steps.add_threshold(now, id.get_next(), id.get_next_rank(state.held_rank), threshold);
+        self.steps.add_threshold(now, id.get_next(), next_rank, threshold);
         self.is_step_round = true;
         self.step_records.start_round(now, (id.group, id.get_next().step), self.get_write_wait());
         self.start_round(now, shards);
@@ -264,15 +280,24 @@ impl Schedule {
         self.steps.get_last_awaited_step()
     }
 
-    /// Ends the running round once none of its shards `has_turns` of it.
-    pub fn poll_round_end(&mut self, now: Instant, has_turns: impl FnMut(&ShardId) -> bool) {
-        let was_running = !self.round_shards.is_empty();
-        self.round_shards.retain(has_turns);
-        if was_running && self.round_shards.is_empty() {
-            self.has_unwritten_round = true;
-            self.step_records.end_round(now, self.get_write_wait());
-            self.uncommitted_rounds.push_back(now);
-        }
+    /// Returns true if a round is running, and none of its shards `has_turns` of it.
+    pub fn poll_turns_finished(&mut self, has_turns: impl FnMut(&mut ShardId) -> bool) -> bool {
+        self.unfinished_shards.retain(has_turns);
+        self.unfinished_shards.is_empty() && !self.round_shards.is_empty()
+    }
+
+    /// Whether the round should also take the next step, which may be ready. That delays its frames by
+    /// about the round's duration, and saves a commit and a frame on each link.
+    pub fn should_extend_round(&self, now: Instant, received_count: u64) -> bool {
+        self.is_step_round
+            && now - self.round_opened_at < TIMEOUT_PER_PEER * self.get_peer_count() as u32
+            && self.steps.may_have_all_votes(received_count)
+    }
+
+    pub fn end_round(&mut self, now: Instant) {
+        self.has_unwritten_round = true;
+        self.step_records.end_round(now, self.get_write_wait());
+        self.uncommitted_rounds.push_back((now, mem::take(&mut self.round_shards)));
     }
 
     /// Returns how long the open record of `shard` waits for more turns. `is_awaited` is false while it
@@ -286,11 +311,11 @@ impl Schedule {
     ) -> Duration {
         if !is_awaited {
             CLEANUP_SEAL_DELAY
-        } else if self.round_shards.contains(&shard) {
+        } else if self.unfinished_shards.contains(&shard) {
             MAX_ROUND_SEAL_DELAY.max(self.get_timeout())
         } else if !self.round_shards.is_empty() {
             GROUP_COMMIT_DELAY.max(self.get_timeout())
-        } else if has_ready_turn && self.uncommitted_rounds.back() != Some(&now) {
+        } else if has_ready_turn && self.uncommitted_rounds.back().is_none_or(|it| it.0 != now) {
             GROUP_COMMIT_DELAY
         } else {
             Duration::ZERO
@@ -326,13 +351,15 @@ impl Schedule {
         &mut self,
         now: Instant,
         has_data: bool,
-        commit_starts: impl Iterator<Item = Instant> + Clone,
+        commit_starts: impl Iterator<Item = (ShardId, Instant)> + Clone,
     ) -> Instant {
         // A round of timers has a shorter timeout, which a usual commit can exceed.
         let (timeout, commit_timeout) = (self.get_timeout(), self.get_peer_timeout());
         let mut commit_deadline = None;
-        while let Some(&ended_at) = self.uncommitted_rounds.front() {
-            let oldest_starts = commit_starts.clone().filter(|start| *start <= ended_at);
+        while let Some((ended_at, shards)) = self.uncommitted_rounds.front() {
+            let oldest_starts = (commit_starts.clone())
+                .filter(|(shard, start)| start <= ended_at && shards.contains(shard))
+                .map(|(_, start)| start);
             commit_deadline =
                 oldest_starts.max().map(|it| it + commit_timeout).filter(|it| *it > now);
             if commit_deadline.is_some() {
@@ -359,6 +386,11 @@ impl Schedule {
         self.has_unsent_round && self.is_step_round
     }
 
+    /// Whether a round of steps is about to send a frame on each link.
+    pub fn has_uncommitted_step_round(&self) -> bool {
+        self.is_step_round && !self.uncommitted_rounds.is_empty()
+    }
+
     /// Call after a transmission. What it has left waits for no further round.
     pub fn handle_transmitted(&mut self, has_more_data: bool) {
         if !has_more_data {
@@ -366,13 +398,15 @@ impl Schedule {
         }
     }
 
-    fn start_round(&mut self, now: Instant, shards: impl Iterator<Item = ShardId>) {
+    fn start_round(&mut self, now: Instant, shards: &[ShardId]) {
         if self.round_shards.is_empty() {
-            self.round_sizes = [0, self.round_sizes[0]];
+            (self.round_sizes, self.round_opened_at) = ([0, self.round_sizes[0]], now);
         }
         self.round_started_at = now;
-        self.round_shards.clear();
-        self.round_shards.extend(shards);
+        for list in [&mut self.round_shards, &mut self.unfinished_shards] {
+            list.retain(|shard| !shards.contains(shard));
+            list.extend_from_slice(shards);
+        }
     }
 
     /// Returns how long a stage of the last round waits for a late peer.
@@ -390,11 +424,9 @@ impl Schedule {
         (MIN_TIMEOUT + self.commit_latency * TIMEOUT_COMMIT_COUNT + peer_time).min(self.max_timeout)
     }
 
-    fn get_step_timeout(&self) -> Duration {
+    fn get_step_timeouts(&self) -> TimeoutRange {
         let split_cost = MAX_STEP_TIMEOUT_PER_PEER * self.get_peer_count() as u32;
-        (self.steps.get_round_interval() * STEP_TIMEOUT_ROUND_COUNT)
-            .min(split_cost)
-            .clamp(self.get_peer_timeout(), self.max_timeout)
+        TimeoutRange { min: self.get_peer_timeout(), max: split_cost.min(self.max_timeout) }
     }
 
     /// Like `get_timeout`, for an input that may never come. It is zero after a small round.

@@ -1,8 +1,11 @@
 //! Decides when a cohort of step actors runs: once it is complete, or one timeout after its first
 //! actor was ready. `shard/cohorts.rs` says what is complete.
+//!
+//! A split gains nothing if the early actors depend on the late ones, and costs every peer a second
+//! frame. So the timeout covers the jitter that the cohort's steps have shown, and a split lasts only
+//! as long as the graph keeps causing it.
 
 use std::collections::BTreeMap;
-use std::mem;
 use std::time::Duration;
 
 use super::MAX_ROUND_INTERVAL;
@@ -10,8 +13,19 @@ use crate::id::StepNumber;
 use crate::shard::{CohortId, CohortState, Rank};
 use crate::time::{Instant, Now};
 
-/// The share of `StepWaits::round_interval` that is forgotten in each round.
-const INTERVAL_DECAY_DIVISOR: u32 = 16;
+/// The timeout is this multiple of `History::step_interval`.
+const TIMEOUT_INTERVAL_COUNT: u32 = 3;
+/// The share of `History::step_interval` that is forgotten in each step.
+const INTERVAL_DECAY_DIVISOR: u32 = 32;
+/// The times of this many steps after a timeout include timeouts, so they must not lengthen the next.
+const UNMEASURED_STEP_COUNT: u64 = 2;
+/// A timeout that recurs when the ranks expire multiplies their lifetime by this, up to the maximum.
+const RANK_LIFETIME_FACTOR: u64 = 4;
+const MAX_RANK_LIFETIME: u64 = 1024;
+/// One step in this many has the least timeout on every node. Actors that do not depend on the late
+/// ones then get ahead, into a cohort of their own. No long lifetime of ranks ends in that step.
+const PROBE_PERIOD: u64 = 64;
+const PROBE_PHASE: u64 = 33;
 
 #[derive(Default)]
 pub(super) struct StepWaits {
@@ -20,9 +34,58 @@ pub(super) struct StepWaits {
     /// For the members that have run their last step together, the node's count of received
     /// deliveries before which they cannot all be ready, and when that was known.
     thresholds: BTreeMap<(CohortId, Rank), (u64, Instant)>,
-    /// The longest recent time between two rounds, of which neither has followed a timeout.
-    round_interval: Duration,
-    complete_round_at: Option<Instant>,
+    histories: BTreeMap<CohortId, History>,
+    /// Of the last round. It is also that of a cohort without a history, such as a new shard's.
+    step_interval: Duration,
+}
+
+/// The range of a cohort's timeout.
+#[derive(Clone, Copy)]
+pub(super) struct TimeoutRange {
+    pub min: Duration,
+    pub max: Duration,
+}
+
+/// What a cohort inherits from the first round of the step before.
+#[derive(Clone, Copy)]
+struct History {
+    /// When that round started. `None` once the cohort has run a round of its own.
+    started_at: Option<Instant>,
+    /// The longest recent time between two steps.
+    step_interval: Duration,
+    /// Ranks return to 0 at each multiple of this many steps.
+    rank_lifetime: u64,
+    timeout_step: Option<StepNumber>,
+}
+
+impl TimeoutRange {
+    fn clamp(self, timeout: Duration) -> Duration {
+        timeout.min(self.max).max(self.min)
+    }
+}
+
+impl History {
+    fn record_round(&mut self, now: Instant, step: StepNumber, is_timeout: bool) {
+        let timeout_age = self.timeout_step.map(|it| step.0.saturating_sub(it.0));
+        let is_within = |step_count| timeout_age.is_some_and(|age| age <= step_count);
+        if let Some(started_at) = self.started_at.take()
+            && !is_timeout
+            && !is_within(UNMEASURED_STEP_COUNT)
+        {
+            let decayed = self.step_interval - self.step_interval / INTERVAL_DECAY_DIVISOR;
+            self.step_interval = decayed.max((now - started_at).min(MAX_ROUND_INTERVAL));
+        }
+        if !is_within(self.rank_lifetime) {
+            self.rank_lifetime = 1;
+        }
+        if is_timeout && !is_probe(step) && !is_within(0) {
+            if is_within(self.rank_lifetime) {
+                self.rank_lifetime =
+                    (self.rank_lifetime * RANK_LIFETIME_FACTOR).min(MAX_RANK_LIFETIME);
+            }
+            self.timeout_step = Some(step);
+        }
+    }
 }
 
 impl StepWaits {
@@ -42,7 +105,7 @@ impl StepWaits {
         now: Now,
         id: CohortId,
         state: CohortState,
-        timeout: Duration,
+        range: TimeoutRange,
     ) -> Instant {
         // A round that has run across the end of a period must not be split in the next one. A
         // clock that steps back also leaves the period.
@@ -53,7 +116,17 @@ impl StepWaits {
             return *since;
         }
         *since = now.monotonic.min(*since);
-        if state.is_complete() { now.monotonic } else { *since + timeout }
+        if state.is_complete() {
+            now.monotonic
+        } else {
+            *since + range.clamp(self.get_expected_wait(id) * TIMEOUT_INTERVAL_COUNT)
+        }
+    }
+
+    /// Returns how long votes wait for the rest of their step before a pass finds the ready actors.
+    pub fn get_arrival_timeout(&self, range: TimeoutRange) -> Duration {
+        let waits = self.thresholds.keys().map(|(id, _)| self.get_expected_wait(*id));
+        range.clamp(waits.min().unwrap_or_default())
     }
 
     /// Call when the held actors of cohort `id` run, or it has none.
@@ -65,16 +138,28 @@ impl StepWaits {
         }
     }
 
-    pub fn get_round_interval(&self) -> Duration {
-        self.round_interval
-    }
-
-    pub fn record_round(&mut self, now: Instant, is_complete: bool) {
-        let previous = mem::replace(&mut self.complete_round_at, is_complete.then_some(now));
-        if let Some(previous) = previous.filter(|_| is_complete) {
-            let decayed = self.round_interval - self.round_interval / INTERVAL_DECAY_DIVISOR;
-            self.round_interval = decayed.max((now - previous).min(MAX_ROUND_INTERVAL));
+    /// Call before the held actors of cohort `id` run. Returns their rank in the next cohort.
+    pub fn record_round(
+        &mut self,
+        now: Instant,
+        id: CohortId,
+        rank: Rank,
+        is_timeout: bool,
+    ) -> Rank {
+        let history = self.histories.entry(id).or_insert(History {
+            started_at: None,
+            step_interval: self.step_interval,
+            rank_lifetime: 1,
+            timeout_step: None,
+        });
+        history.record_round(now, id.step, is_timeout);
+        let (history, next_id) = (History { started_at: Some(now), ..*history }, id.get_next());
+        self.step_interval = history.step_interval;
+        let next = self.histories.entry(next_id).or_insert(history);
+        if history.timeout_step > next.timeout_step {
+            (next.rank_lifetime, next.timeout_step) = (history.rank_lifetime, history.timeout_step);
         }
+        if next_id.step.0.is_multiple_of(history.rank_lifetime) { 0 } else { rank }
     }
 
     pub fn add_threshold(&mut self, now: Instant, id: CohortId, rank: Rank, received_count: u64) {
@@ -87,6 +172,11 @@ impl StepWaits {
             && self.thresholds.values().all(|(threshold, _)| received_count < *threshold)
     }
 
+    /// Whether `received_count` deliveries may be enough for a step that the node awaits.
+    pub fn may_have_all_votes(&self, received_count: u64) -> bool {
+        self.thresholds.values().any(|(threshold, _)| received_count >= *threshold)
+    }
+
     pub fn get_last_awaited_step(&self) -> StepNumber {
         self.thresholds.keys().map(|(id, _)| id.step).max().unwrap_or(StepNumber::FIRST)
     }
@@ -94,4 +184,19 @@ impl StepWaits {
     pub fn remove_old_thresholds(&mut self, now: Instant) {
         self.thresholds.retain(|_, (_, added_at)| now - *added_at < MAX_ROUND_INTERVAL);
     }
+
+    pub fn retain_histories(&mut self, has_members: impl Fn(CohortId) -> bool) {
+        self.histories.retain(|id, _| has_members(*id));
+    }
+
+    fn get_expected_wait(&self, id: CohortId) -> Duration {
+        match is_probe(id.step) {
+            true => Duration::ZERO,
+            false => self.histories.get(&id).map_or(self.step_interval, |it| it.step_interval),
+        }
+    }
+}
+
+fn is_probe(step: StepNumber) -> bool {
+    step.0 % PROBE_PERIOD == PROBE_PHASE
 }

@@ -1,6 +1,6 @@
 //! The stages of a whole round. Times are in milliseconds.
 
-use std::iter;
+use std::ops::Range;
 
 use super::*;
 use crate::id::StepNumber;
@@ -37,7 +37,7 @@ fn receive_frames(schedule: &mut Schedule, time: u64, peers: impl Iterator<Item 
 }
 
 fn run_timers(schedule: &mut Schedule, time: u64, sent_count: usize) {
-    schedule.start_timer_round(to_now(time), 1, iter::once(SHARD));
+    schedule.start_timer_round(to_now(time), 1, &[SHARD]);
     schedule.record_turn(&TurnSummary {
         owner: TurnOwner::default(),
         has_failed: false,
@@ -51,15 +51,28 @@ fn run_timers(schedule: &mut Schedule, time: u64, sent_count: usize) {
 }
 
 fn start_step(schedule: &mut Schedule, time: u64, threshold: u64) {
-    schedule.start_step_round(to_instant(time), COHORT, COMPLETE, threshold, iter::once(SHARD));
+    schedule.start_step_round(to_instant(time), COHORT, 0, threshold, &[SHARD]);
+}
+
+fn get_cohort(step: u64) -> CohortId {
+    CohortId { step: StepNumber(step), ..COHORT }
+}
+
+/// Runs `steps` without a timeout, `interval` apart, and returns the cohort of the next one.
+fn run_steps(schedule: &mut Schedule, steps: Range<u64>, interval: u64) -> CohortId {
+    for step in steps.clone() {
+        schedule.record_cohort(to_instant(1000 + step * interval), get_cohort(step), 0, false);
+    }
+    get_cohort(steps.end)
 }
 
 fn end_round(schedule: &mut Schedule, time: u64) {
-    schedule.poll_round_end(to_instant(time), |_| false);
+    assert!(schedule.poll_turns_finished(|_| false));
+    schedule.end_round(to_instant(time));
 }
 
 fn poll_transmit_time(schedule: &mut Schedule, time: u64, commit_starts: &[u64]) -> u64 {
-    let commit_starts = commit_starts.iter().copied().map(to_instant);
+    let commit_starts = commit_starts.iter().map(|time| (SHARD, to_instant(*time)));
     (schedule.poll_transmit_deadline(to_instant(time), true, commit_starts).0 / 1000).max(time)
 }
 
@@ -135,24 +148,65 @@ fn cohort_runs_when_it_is_complete_or_after_one_timeout() {
 }
 
 #[test]
-fn step_timeout_follows_the_rounds_up_to_the_cost_of_a_split() {
-    for (interval, expected) in [(10, TIMEOUT), (25, 50), (500, 64)] {
+fn step_timeout_follows_the_steps_up_to_the_cost_of_a_split() {
+    for (interval, expected) in [(5, TIMEOUT), (25, 75), (500, 200)] {
         let mut schedule = build_schedule();
-        [1000, 1000 + interval].into_iter().for_each(|time| start_step(&mut schedule, time, 0));
-        assert_eq!(poll_cohort_time(&mut schedule, 2000, COHORT, INCOMPLETE), 2000 + expected);
+        let id = run_steps(&mut schedule, 1..3, interval);
+        assert_eq!(poll_cohort_time(&mut schedule, 3000, id, INCOMPLETE), 3000 + expected);
     }
 }
 
 #[test]
 fn step_timeout_grows_with_the_peers_up_to_the_failure_timeout() {
     // The first three have the lower bound, and the others the upper bound.
-    let cases = [(10, 8, TIMEOUT), (10, 40, 46), (10, 199, 125), (500, 40, 320), (500, 199, 800)];
+    let cases = [(5, 8, TIMEOUT), (10, 40, 46), (10, 199, 125), (500, 20, 500), (500, 199, 800)];
     for (interval, peer_count, expected) in cases {
         let mut schedule = build_schedule();
         receive_frames(&mut schedule, 900, 0..peer_count);
-        [1000, 1000 + interval].into_iter().for_each(|time| start_step(&mut schedule, time, 0));
-        assert_eq!(poll_cohort_time(&mut schedule, 2000, COHORT, INCOMPLETE), 2000 + expected);
+        let id = run_steps(&mut schedule, 1..3, interval);
+        assert_eq!(poll_cohort_time(&mut schedule, 3000, id, INCOMPLETE), 3000 + expected);
     }
+}
+
+#[test]
+fn one_step_in_64_has_the_least_timeout() {
+    let get_timeout = |step: u64| {
+        let mut schedule = build_schedule();
+        let id = run_steps(&mut schedule, step - 2..step, 50);
+        poll_cohort_time(&mut schedule, 9000, id, INCOMPLETE) - 9000
+    };
+    assert_eq!([32, 33, 34, 97].map(get_timeout), [150, TIMEOUT, 150, TIMEOUT]);
+}
+
+#[test]
+fn timeouts_do_not_lengthen_the_next_one() {
+    let mut schedule = build_schedule();
+    run_steps(&mut schedule, 1..3, 20);
+    for (step, is_timeout) in [(3, true), (4, false), (5, false)] {
+        schedule.record_cohort(to_instant(step * 1000), get_cohort(step), 0, is_timeout);
+    }
+    assert_eq!(poll_cohort_time(&mut schedule, 9000, get_cohort(6), INCOMPLETE), 9060);
+}
+
+/// Runs steps of two layers, of which the second is late in the steps that `is_split`. Returns the
+/// steps in which the first layer has waited for the timeout.
+fn list_timeouts(step_count: u64, is_split: impl Fn(u64) -> bool) -> Vec<u64> {
+    let (mut schedule, mut late_rank) = (build_schedule(), 0);
+    let run_step = |step: &u64| {
+        let (now, id) = (to_instant(*step), get_cohort(*step));
+        let is_timeout = is_split(*step) && late_rank == 0;
+        schedule.record_cohort(now, id, 0, is_timeout);
+        late_rank = schedule.record_cohort(now, id, late_rank.max(is_timeout.into()), false);
+        is_timeout
+    };
+    (0..step_count).filter(run_step).collect()
+}
+
+#[test]
+fn ranks_last_longer_only_while_their_timeout_recurs() {
+    assert_eq!(list_timeouts(2100, |_| true), [0, 1, 4, 16, 64, 256, 1024, 2048]);
+    assert_eq!(list_timeouts(100, |step| step % 5 == 0), Vec::from_iter((0..100).step_by(5)));
+    assert_eq!(list_timeouts(100, |step| !(10..80).contains(&step)), [0, 1, 4, 80, 81, 84, 96]);
 }
 
 #[test]
@@ -203,6 +257,24 @@ fn data_does_not_wait_for_a_stalled_commit_of_an_earlier_round() {
     start_step(&mut schedule, 1000, 0);
     end_round(&mut schedule, 1002);
     assert_eq!(poll_transmit_time(&mut schedule, 1006, &[905]), 1006);
+}
+
+#[test]
+fn data_does_not_wait_for_a_shard_that_has_no_turn_in_its_round() {
+    let mut schedule = build_schedule();
+    run_timers(&mut schedule, 1000, 10);
+    end_round(&mut schedule, 1001);
+    let commit_starts = [(ShardId(1), to_instant(999))].into_iter();
+    let now = to_instant(1005);
+    assert_eq!(schedule.poll_transmit_deadline(now, true, commit_starts), now);
+}
+
+#[test]
+fn only_a_short_round_takes_the_next_step_and_only_if_its_votes_may_be_complete() {
+    let mut schedule = build_schedule();
+    start_step(&mut schedule, 1000, 500);
+    let should_extend = |(time, count)| schedule.should_extend_round(to_instant(time), count);
+    assert_eq!([(1001, 500), (1001, 499), (1100, 500)].map(should_extend), [true, false, false]);
 }
 
 #[test]

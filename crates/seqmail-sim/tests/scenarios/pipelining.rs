@@ -1,0 +1,127 @@
+//! Steps on machines that jitter: what they cost, and which actors wait.
+
+use std::time::Duration;
+
+use seqmail_core::metrics::Work;
+use seqmail_sim::{Fault, Slowdown, StepGraph, Vertex, World, WorldConfig, run_scenario};
+
+use super::steps::get_vertex;
+use super::support::*;
+
+const MACHINE_COUNT: usize = 8;
+const MESH_SIZE: usize = 96;
+const SLOW_MACHINE: usize = 5;
+const SEED_COUNT: u64 = 3;
+
+/// Each vertex has eight voters, so most of them depend on any one machine, and some do not.
+fn build_mesh(seed: u64, vote_delay: usize, step_count: usize) -> WorldConfig {
+    let mut config = WorldConfig::new(seed, MACHINE_COUNT);
+    let build_vertex = |index: usize| Vertex {
+        voters: [1, 2, 7, 13, 23, 41, 59, 71].map(|offset| (index + offset) % MESH_SIZE).into(),
+        step_time: Duration::ZERO,
+    };
+    let (vertices, vote_delay) = ((0..MESH_SIZE).map(build_vertex).collect(), Some(vote_delay));
+    config.workload.step_graph =
+        StepGraph { vertices, step_count, vote_delay, ..StepGraph::default() };
+    config.timeouts.overload = Duration::MAX;
+    config
+}
+
+fn assert_passes(config: WorldConfig, script: impl FnOnce(&mut World) -> Outcome) {
+    let report = run_scenario(config, script);
+    assert!(report.result.is_ok(), "{report}");
+}
+
+/// Returns how many steps `vertex` has run.
+fn count_steps(world: &World, vertex: usize) -> usize {
+    let voter = world.get_config().workload.step_graph.vertices[vertex].voters[0];
+    world.get_pair_totals(get_vertex(world, voter), get_vertex(world, vertex)).handled_count
+}
+
+/// Returns each node's count of `kind` for each step, from step 40 to step 90.
+fn measure_work<const N: usize>(world: &mut World, kinds: [Work; N]) -> Outcome<Vec<[f64; N]>> {
+    let mut read_totals = |step_count| {
+        world.run_until("the steps have run", |world| count_steps(world, 0) >= step_count)?;
+        let statuses = (0..MACHINE_COUNT).map(|node| world.get_status(node).unwrap());
+        Outcome::Ok(Vec::from_iter(statuses.map(|status| status.metrics.work_counts)))
+    };
+    let (start, end) = (read_totals(40)?, read_totals(90)?);
+    let totals = start.into_iter().zip(end);
+    Ok(totals.map(|(start, end)| kinds.map(|it| (end[it] - start[it]) as f64 / 50.0)).collect())
+}
+
+fn inject_stops(world: &mut World, machine: usize, stopped: u64, period: u64) -> Outcome {
+    let stops = Slowdown::Stops { stopped: millis(stopped), period: millis(period) };
+    world.inject(Fault::SlowMachine(machine, stops))
+}
+
+#[test]
+fn jitter_adds_no_round_and_no_frame_to_a_step() {
+    for (seed, vote_delay) in (0..SEED_COUNT).flat_map(|seed| [(seed, 1), (seed, 2)]) {
+        assert_passes(build_mesh(seed, vote_delay, 96), |world| {
+            world.create_cluster()?;
+            world.start_steps();
+            for (machine, stopped, period) in [(1, 30, 70), (3, 60, 170), (6, 110, 290)] {
+                inject_stops(world, machine, stopped, period)?;
+            }
+            for counts in measure_work(world, [Work::StepRound, Work::SentDataFrame])? {
+                let max_counts = [1.1, 1.3 * (MACHINE_COUNT - 1) as f64];
+                assert!(counts[0] <= max_counts[0] && counts[1] <= max_counts[1], "{counts:?}");
+            }
+            world.check_convergence()
+        });
+    }
+}
+
+#[test]
+fn machine_that_is_behind_runs_two_steps_in_a_round_although_its_lanes_are_half_full() {
+    for seed in 0..SEED_COUNT {
+        let mut config = build_mesh(seed, 2, 96);
+        config.limits.receive_window_bytes = 64 << 10;
+        assert_passes(config, |world| {
+            world.create_cluster()?;
+            world.start_steps();
+            inject_stops(world, SLOW_MACHINE, 40, 50)?;
+            let counts = measure_work(world, [Work::StepRound, Work::SentDataFrame])?;
+            let [round_count, frame_count] = counts[SLOW_MACHINE];
+            assert!(
+                round_count < 0.7 && frame_count < 0.8 * (MACHINE_COUNT - 1) as f64,
+                "{counts:?}"
+            );
+            world.check_convergence()
+        });
+    }
+}
+
+/// The machine slows down so gradually that no step times out.
+#[test]
+fn actor_that_does_not_depend_on_a_late_machine_leaves_its_cohort() {
+    const INDEPENDENT_COUNT: usize = 16;
+    for seed in 0..SEED_COUNT {
+        let mut config = build_mesh(seed, 1, 140);
+        let build_vertex =
+            |index: usize| Vertex { voters: vec![index ^ 1], step_time: Duration::ZERO };
+        let independent = MESH_SIZE..MESH_SIZE + INDEPENDENT_COUNT;
+        config.workload.step_graph.vertices.extend(independent.clone().map(build_vertex));
+        assert_passes(config, |world| {
+            world.create_cluster()?;
+            world.start_steps();
+            for (index, delay) in [8, 16, 32, 64, 120].into_iter().enumerate() {
+                world.run_until("the steps have run", |it| count_steps(it, 0) >= 8 + 3 * index)?;
+                world.lift_all()?;
+                inject_stops(world, SLOW_MACHINE, delay, delay + 2)?;
+            }
+            world.run_until("the steps have run", |world| count_steps(world, 0) >= 70)?;
+            let is_unaffected = |vertex: &usize| {
+                [*vertex, vertex ^ 1].into_iter().all(|vertex| {
+                    let shard = world.get_table().shard_map.get_shard(get_vertex(world, vertex));
+                    !world.get_replicas(shard)[..2].contains(&Some(SLOW_MACHINE))
+                })
+            };
+            let counts = independent.clone().filter(is_unaffected).map(|it| count_steps(world, it));
+            let counts = Vec::from_iter(counts);
+            assert!(counts.iter().min() >= Some(&120), "{counts:?}");
+            world.check_convergence()
+        });
+    }
+}
