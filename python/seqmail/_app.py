@@ -171,6 +171,12 @@ class App:
         self._hooks.on_continue = hook
         return hook
 
+    def on_fork(self, hook: Hook) -> Hook:
+        """Decorates the function that sends the changed parameters after `launch --from-step`."""
+        check_function("on_fork", hook)
+        self._hooks.on_fork = hook
+        return hook
+
     @overload
     def finish_when(self, condition: Hook, *, stop_steps: bool = False) -> Hook: ...
 
@@ -284,6 +290,7 @@ class ActorType:
 class Hooks:
     on_start: Callable[[_native.Run], object] | None = None
     on_continue: Callable[[_native.Run], object] | None = None
+    on_fork: Callable[[_native.Run], object] | None = None
     finish_when: Callable[[_native.Run], object] | None = None
     should_stop_steps: bool = False
     on_finish: Callable[[_native.Run], object] | None = None

@@ -39,6 +39,10 @@ pub(crate) struct ConfigPath {
 }
 
 impl ConfigPath {
+    pub fn is_given(&self) -> bool {
+        self.config_path.is_some()
+    }
+
     pub fn load(&self) -> Result<Config> {
         self.config_path.as_deref().map_or_else(|| Ok(Config::default()), Config::load)
     }

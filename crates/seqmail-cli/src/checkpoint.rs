@@ -68,8 +68,10 @@ impl RestoreArguments {
 }
 
 impl ContinueArguments {
-    pub(crate) fn run(self) -> Result<()> {
-        self.cluster.connect(self.timeout)?.continue_run()?;
+    pub(crate) fn run(self, app: &App) -> Result<()> {
+        let client = self.cluster.connect(self.timeout)?;
+        client.continue_run()?;
+        client.control_steps(app).release_steps()?;
         write_output("The run continues.\n")
     }
 }

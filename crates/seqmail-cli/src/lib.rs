@@ -24,6 +24,7 @@ mod program;
 mod results;
 mod setup;
 mod status;
+mod steps;
 #[cfg(test)]
 mod test_support;
 
@@ -96,7 +97,13 @@ pub enum Command {
     Checkpoint(checkpoint::CheckpointArguments),
     /// Create the cluster from a checkpoint, on any number of empty nodes. Repeat it if interrupted
     Restore(checkpoint::RestoreArguments),
-    /// Let a cluster run again after `checkpoint --stop`
+    /// Pause the steps at the highest one that an actor has reached
+    Pause(steps::PauseArguments),
+    /// Let the steps before a given one run, and pause there
+    RunToStep(steps::RunToStepArguments),
+    /// Let a paused run take one or more further steps
+    Advance(steps::AdvanceArguments),
+    /// Let a cluster run again after `pause` or `checkpoint --stop`
     Continue(checkpoint::ContinueArguments),
     /// Reconcile the accepted and handled messages of every pair. Fails on any mismatch
     Audit(results::AuditArguments),
@@ -142,7 +149,10 @@ impl Command {
             Self::Resume(arguments) => arguments.run(app),
             Self::Checkpoint(arguments) => arguments.run(),
             Self::Restore(arguments) => arguments.run(app),
-            Self::Continue(arguments) => arguments.run(),
+            Self::Pause(arguments) => arguments.run(app),
+            Self::RunToStep(arguments) => arguments.run(app),
+            Self::Advance(arguments) => arguments.run(app),
+            Self::Continue(arguments) => arguments.run(app),
             Self::Audit(arguments) => arguments.run(),
             Self::Export(arguments) => arguments.run(app),
             Self::Journal(command) => command.run(),

@@ -22,6 +22,7 @@ pub struct Program {
     pub(crate) seed: Option<u64>,
     pub(crate) input_hook: Option<Hook<()>>,
     pub(crate) continuation_hook: Option<Hook<()>>,
+    pub(crate) fork_hook: Option<Hook<()>>,
     pub(crate) finish_condition: Option<Hook<bool>>,
     pub(crate) should_stop_steps: bool,
     pub(crate) results_hook: Option<Hook<()>>,
@@ -36,6 +37,7 @@ impl Program {
             seed: None,
             input_hook: None,
             continuation_hook: None,
+            fork_hook: None,
             finish_condition: None,
             should_stop_steps: false,
             results_hook: None,
@@ -59,6 +61,15 @@ impl Program {
         hook: impl Fn(&Run) -> Result<()> + Send + Sync + 'static,
     ) -> Self {
         self.continuation_hook = Some(Arc::new(hook));
+        self
+    }
+
+    /// Sets the hook that sends the changed parameters of a run that `launch --from-step` has
+    /// started. Its messages are handled before that step. The input hook then continues, with the
+    /// new configuration: see [`Run::get_original_config`].
+    #[must_use]
+    pub fn on_fork(mut self, hook: impl Fn(&Run) -> Result<()> + Send + Sync + 'static) -> Self {
+        self.fork_hook = Some(Arc::new(hook));
         self
     }
 

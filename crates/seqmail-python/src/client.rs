@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use pyo3::PyClass;
 use pyo3::prelude::*;
 use pyo3::types::PyType;
-use seqmail::{ActorId, ClientError, ClusterFile, SendMode};
+use seqmail::{ActorId, App, ClientError, ClusterFile, SendMode, StepControl, StepError};
 
 use crate::address::{Address, extract_group, extract_keys};
 use crate::application::{Application, Registry};
@@ -19,6 +19,7 @@ use crate::message::Header;
 use crate::pending::{PendingRequest, PendingSend, Received, check_signals};
 use crate::process_local::ProcessLocal;
 use crate::state::ActorState;
+use crate::step_limit::StepLimit;
 use crate::topology::Graph;
 
 /// A connection to a cluster that follows failovers by itself. Threads can share it.
@@ -32,6 +33,7 @@ pub struct Client {
     /// False for `Run.client`, whose connection the launch keeps using.
     is_owner: bool,
     registry: Arc<Registry>,
+    app: App,
 }
 
 #[pymethods]
@@ -54,7 +56,7 @@ impl Client {
         })?;
         let client = client.map_err(convert_client_error)?;
         client.set_timeout(timeout);
-        Ok(Self { is_owner: true, ..Self::new(Arc::new(client), registry.clone()) })
+        Ok(Self { is_owner: true, ..Self::new(Arc::new(client), registry.clone(), rust_app) })
     }
 
     /// The address that handlers see as the sender, or `None` without a name.
@@ -246,6 +248,36 @@ impl Client {
         ]))
     }
 
+    /// Lets only the steps before `step` run, and returns without waiting for them. `step` is a
+    /// number, or a dictionary with one for each step actor class.
+    fn set_step_limit(&self, py: Python<'_>, step: StepLimit) -> PyResult<()> {
+        self.control_steps(py, |control| control.set_step_limit(step.0))
+    }
+
+    /// Like `set_step_limit`, and waits until the run is paused there. Messages that are sent
+    /// until the next change of the limit are handled before that step.
+    fn run_to_step(&self, py: Python<'_>, step: StepLimit) -> PyResult<()> {
+        self.control_steps(py, |control| control.run_to_step(step.0))
+    }
+
+    /// Pauses the run at the highest step that any actor has reached, or with `each_type` any actor
+    /// of the same class. Returns the highest.
+    #[pyo3(signature = (*, each_type = false))]
+    fn pause_steps(&self, py: Python<'_>, each_type: bool) -> PyResult<u64> {
+        self.control_steps(py, |it| if each_type { it.pause_each_type() } else { it.pause_steps() })
+    }
+
+    /// Runs to the limit plus `count`, and returns the highest step.
+    #[pyo3(signature = (count = StepLimit(1.into())), text_signature = "($self, count=1)")]
+    fn advance_steps(&self, py: Python<'_>, count: StepLimit) -> PyResult<u64> {
+        self.control_steps(py, |control| control.advance_steps(count.0))
+    }
+
+    /// Removes the clients' step limit. In a pause, it first waits until the messages are handled.
+    fn release_steps(&self, py: Python<'_>) -> PyResult<()> {
+        self.control_steps(py, |control| control.release_steps())
+    }
+
     /// Adds a consistent checkpoint to `directory`, and returns its path. With `stop`, nothing is
     /// accepted, handled or emitted after it, until `continue_run`.
     #[pyo3(signature = (directory, *, stop = false))]
@@ -308,13 +340,27 @@ impl Client {
 }
 
 impl Client {
-    pub fn new(client: Arc<seqmail::Client>, registry: Arc<Registry>) -> Self {
-        Self { client: ProcessLocal::new(Mutex::new(Some(client))), is_owner: false, registry }
+    pub fn new(client: Arc<seqmail::Client>, registry: Arc<Registry>, app: &App) -> Self {
+        Self {
+            client: ProcessLocal::new(Mutex::new(Some(client))),
+            is_owner: false,
+            registry,
+            app: app.clone(),
+        }
     }
 
     fn get_client(&self) -> PyResult<Arc<seqmail::Client>> {
         let client = self.client.get()?.lock().unwrap_or_else(PoisonError::into_inner).clone();
         client.ok_or(ClientError::Closed).map_err(convert_client_error)
+    }
+
+    fn control_steps<R: Send>(
+        &self,
+        py: Python<'_>,
+        call: impl FnOnce(StepControl<'_>) -> Result<R, StepError> + Send,
+    ) -> PyResult<R> {
+        let client = self.get_client()?;
+        run_blocking(py, move || call(client.control_steps(&self.app)))?.map_err(convert_error)
     }
 
     fn call<R: Send>(

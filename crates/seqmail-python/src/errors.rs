@@ -2,7 +2,7 @@
 
 use pyo3::exceptions::PyRuntimeWarning;
 use pyo3::prelude::*;
-use seqmail::{ActorId, CheckpointError, ClientError, SendError, SessionError};
+use seqmail::{ActorId, CheckpointError, ClientError, SendError, SessionError, StepError};
 
 use crate::address::Address;
 use crate::interpreter::import_cached;
@@ -38,6 +38,10 @@ pub fn convert_client_error(error: ClientError) -> PyErr {
 pub fn convert_error(error: impl Into<anyhow::Error>) -> PyErr {
     let error = error.into();
     if let Some(CheckpointError::Client(error)) = error.downcast_ref() {
+        return convert_client_error(error.clone());
+    } else if let Some(StepError::Client(error) | StepError::Cut(CheckpointError::Client(error))) =
+        error.downcast_ref()
+    {
         return convert_client_error(error.clone());
     }
     error.downcast().unwrap_or_else(|error| SeqmailError::new_err(format!("{error:#}")))

@@ -7,6 +7,7 @@ mod array;
 mod batch;
 mod budget;
 mod change_detector;
+mod checkpoint;
 mod client;
 mod context;
 mod errors;
@@ -26,6 +27,7 @@ mod run;
 mod settings;
 mod stack;
 mod state;
+mod step_limit;
 mod streams;
 mod topology;
 mod turn_lock;
@@ -43,6 +45,8 @@ mod _native {
     use crate::batch::Batch;
     #[pymodule_export]
     use crate::change_detector::ChangeDetector;
+    #[pymodule_export]
+    use crate::checkpoint::Checkpoint;
     #[pymodule_export]
     use crate::client::Client;
     #[pymodule_export]

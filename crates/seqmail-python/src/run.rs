@@ -23,6 +23,7 @@ use crate::interpreter::{check_call_result, import_cached, run_blocking};
 use crate::message::Header;
 use crate::pending::{Received, check_signals};
 use crate::state::ActorState;
+use crate::step_limit::StepLimit;
 
 /// Replaces `~` and `$VARIABLE` in a path of the configuration.
 #[pyfunction]
@@ -137,14 +138,14 @@ impl Run {
     /// `read`, `request` or `live_client`.
     #[getter]
     fn client(&self) -> Client {
-        Client::new(self.run.get_client().clone(), self.registry.clone())
+        Client::new(self.run.get_client().clone(), self.registry.clone(), self.run.get_app())
     }
 
     /// Like `client`, for the start hook's progress reports. Its calls are never recorded, so no
     /// input or result may depend on them, and its requests must change nothing.
     #[getter]
     fn live_client(&self) -> Client {
-        Client::new(self.run.get_live_client().clone(), self.registry.clone())
+        Client::new(self.run.get_live_client().clone(), self.registry.clone(), self.run.get_app())
     }
 
     /// This driver's directory, which starts with the files of the previous driver and becomes
@@ -163,13 +164,23 @@ impl Run {
         parse_parameters(self.run.get_config(), parameter_type)
     }
 
-    /// For `on_continue`: like `parse_parameters`, for the run that this one continues.
+    /// Like `parse_parameters`, for the configuration with which the hook has first run. After
+    /// `--from-step`, the messages before that step must be the same as then.
+    fn parse_original_parameters<'py>(
+        &self,
+        parameter_type: &Bound<'py, PyAny>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        parse_parameters(self.run.get_original_config(), parameter_type)
+    }
+
+    /// For `on_continue` and `on_fork`: like `parse_parameters`, for the run that this one starts from.
     fn parse_previous_parameters<'py>(
         &self,
         parameter_type: &Bound<'py, PyAny>,
     ) -> PyResult<Bound<'py, PyAny>> {
-        let config = (self.run.get_previous_config())
-            .ok_or_else(|| PyValueError::new_err("only on_continue has previous parameters"))?;
+        let config = (self.run.get_previous_config()).ok_or_else(|| {
+            PyValueError::new_err("only on_continue and on_fork have previous parameters")
+        })?;
         parse_parameters(config, parameter_type)
     }
 
@@ -215,8 +226,34 @@ impl Run {
         run_blocking(reduction.py(), || self.run.start_reduction(&plan))?.map_err(convert_error)
     }
 
-    /// For `on_continue`: waits until its messages so far are handled, and lets the steps run. A
-    /// wait, a request and the end of the hook do the same. Anywhere else, it has no effect.
+    /// For the start hook: lets only the steps before `step` run, and returns without waiting for
+    /// them. `step` is a number, or a dictionary with one for each step actor class.
+    fn set_step_limit(&self, py: Python<'_>, step: StepLimit) -> PyResult<()> {
+        run_blocking(py, || self.run.set_step_limit(step.0))?.map_err(convert_error)
+    }
+
+    /// Like `set_step_limit`, and waits until the run is paused there. The messages that the hook
+    /// sends until its next change of the limit are handled before that step.
+    fn run_to_step(&self, py: Python<'_>, step: StepLimit) -> PyResult<()> {
+        run_blocking(py, || self.run.run_to_step(step.0))?.map_err(convert_error)
+    }
+
+    /// Pauses the run at the highest step that any actor has reached, or with `each_type` any actor
+    /// of the same class. Returns the highest.
+    #[pyo3(signature = (*, each_type = false))]
+    fn pause_steps(&self, py: Python<'_>, each_type: bool) -> PyResult<u64> {
+        let pause = || if each_type { self.run.pause_each_type() } else { self.run.pause_steps() };
+        run_blocking(py, pause)?.map_err(convert_error)
+    }
+
+    /// Runs to the limit plus `count`, and returns the highest step.
+    #[pyo3(signature = (count = StepLimit(1.into())), text_signature = "($self, count=1)")]
+    fn advance_steps(&self, py: Python<'_>, count: StepLimit) -> PyResult<u64> {
+        run_blocking(py, || self.run.advance_steps(count.0))?.map_err(convert_error)
+    }
+
+    /// Removes the hook's step limit, and ends the hold of `on_continue`. In a pause or a hold, it
+    /// first waits until the messages so far are handled.
     fn release_steps(&self, py: Python<'_>) -> PyResult<()> {
         run_blocking(py, || self.run.release_steps())?.map_err(convert_error)
     }
@@ -365,6 +402,7 @@ fn dump_input<'py>(message: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyBytes>>
 pub struct Hooks {
     on_start: Option<Py<PyAny>>,
     on_continue: Option<Py<PyAny>>,
+    on_fork: Option<Py<PyAny>>,
     finish_when: Option<Py<PyAny>>,
     should_stop_steps: bool,
     on_finish: Option<Py<PyAny>>,
@@ -377,6 +415,9 @@ impl Hooks {
         }
         if let Some(hook) = self.on_continue {
             program = program.on_continue(wrap_hook(hook, registry.clone(), |_| Ok(())));
+        }
+        if let Some(hook) = self.on_fork {
+            program = program.on_fork(wrap_hook(hook, registry.clone(), |_| Ok(())));
         }
         if let Some(hook) = self.finish_when {
             program = program.finish_when(wrap_hook(hook, registry.clone(), |end| end.is_truthy()));

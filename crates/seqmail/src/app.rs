@@ -33,6 +33,7 @@ pub struct App {
     groups: BTreeMap<GroupId, Registration>,
     /// For each group of step actors, the voter groups whose votes have a format of their own.
     typed_voter_groups: BTreeMap<GroupId, BTreeSet<GroupId>>,
+    reduction_groups: BTreeSet<GroupId>,
     pub(crate) query_handler: QueryHandlers,
     pub(crate) output_types: OutputTypes,
     pub(crate) has_global_lock: bool,
@@ -60,6 +61,7 @@ impl App {
             code: Code::default(),
             groups: BTreeMap::new(),
             typed_voter_groups: BTreeMap::new(),
+            reduction_groups: BTreeSet::new(),
             query_handler: QueryHandlers::default(),
             output_types: OutputTypes::default(),
             has_global_lock: false,
@@ -183,11 +185,12 @@ impl App {
         combine: Arc<CombineFunction>,
     ) -> Result<Self, RegistrationError> {
         let (id, voter_groups) = (groups.reducers, vec![groups.contributors, groups.reducers]);
-        let app = self.add_group(Registration {
+        let mut app = self.add_group(Registration {
             info: GroupInfo { id, name, placement: Placement::Hash, voter_groups },
             render_state: Arc::new(|_, bytes| ReducerSetup::load(bytes)?.render()),
             build_group: Arc::new(move |_, _| build_reducer_group(groups, combine.clone())),
         })?;
+        app.reduction_groups.insert(id);
         app.register_dynamic_voter(groups.reducers, groups.recipients)
     }
 
@@ -271,6 +274,10 @@ impl App {
             CodecError::new(format!("application {} has no group {}", self.name, actor.group))
         })?;
         (entry.render_state)(actor.key, saved_state)
+    }
+
+    pub(crate) fn is_reduction(&self, group: GroupId) -> bool {
+        self.reduction_groups.contains(&group)
     }
 
     /// Returns the type-erased form that the core runs, for a driver such as a simulator.

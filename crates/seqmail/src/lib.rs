@@ -48,8 +48,8 @@ pub use seqmail_core::journal::{Damage, JournalError, JournalSummary};
 pub use seqmail_core::metrics;
 pub use seqmail_core::node::RecoveryError;
 pub use seqmail_core::placement::{
-    Assignment, FailureTolerance, MAX_FORK_COUNT, Member, RunLimits, RunPhase, RunState,
-    ShardHealth, Table,
+    Assignment, FailureTolerance, LimitOwner, MAX_FORK_COUNT, Member, RunLimits, RunPhase,
+    RunState, ShardHealth, StepCounts, Table,
 };
 pub use seqmail_core::reduction::{
     BLOCK_LENGTH as REDUCTION_BLOCK_LENGTH, CombineFunction, ReductionError, ReductionGroups,
@@ -62,8 +62,9 @@ pub use address::Address;
 pub use app::{App, RegistrationError};
 pub use checkpoint::{Checkpoint, CheckpointError};
 pub use client::{
-    CallGuard, Client, ClientError, ClusterStatus, GraphError, NodeReport, PendingRequest,
-    PendingSend, Received, RequestError, SendFailure, SendMode, run_interruptibly,
+    BlockedWork, CallGuard, Client, ClientError, ClusterStatus, GraphError, NodeReport, PauseWait,
+    PendingRequest, PendingSend, Received, RequestError, SendFailure, SendMode, StepControl,
+    StepError, StepLimit, WaitGoal, run_interruptibly,
 };
 pub use cluster_file::{ClusterFile, ClusterFileError};
 pub use code::{Code, CodeUpgrade};

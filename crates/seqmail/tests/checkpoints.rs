@@ -9,8 +9,8 @@ use std::time::{Duration, SystemTime};
 
 use seqmail::testing::{TIMEOUT, TestCluster, wait_until};
 use seqmail::{
-    Actor, ActorId, Address, App, Checkpoint, CheckpointError, Client, Context, Limits, Placement,
-    RunLimits, RunPhase, SendFailure, Timer, TrackedBuffer,
+    Actor, ActorId, Address, App, Checkpoint, CheckpointError, Client, Context, LimitOwner, Limits,
+    Placement, RunLimits, RunPhase, SendFailure, Timer, TrackedBuffer,
 };
 use seqmail_core::checkpoint::{CheckpointReader, CheckpointWriter, Entry, Extent, Record};
 use seqmail_core::format::encode_value;
@@ -441,9 +441,9 @@ fn restore_reports_a_message_that_the_checkpoint_lacks() {
 fn run_limits_outlast_a_stop_and_a_continuation() {
     let (cluster, directory) = (TestCluster::start(build_app()), TempDir::new().unwrap());
     let client = cluster.connect("operator");
-    let get_limits = || client.get_status().unwrap().table.unwrap().limits.value.clone();
+    let get_limits = || client.get_status().unwrap().table.unwrap().limits.combine_limits();
     let expected = RunLimits { step_limits: Some([(1, 7)].into()), are_timers_held: true };
-    client.set_run_limits(&expected).unwrap();
+    client.set_run_limits(LimitOwner::Launch, &expected).unwrap();
     client.continue_run().unwrap();
     assert_eq!(get_limits(), expected);
     for _ in 0..2 {
@@ -452,7 +452,7 @@ fn run_limits_outlast_a_stop_and_a_continuation() {
     client.continue_run().unwrap();
     assert_eq!((get_phase(&client), get_limits()), (RunPhase::Running, expected));
     client.write_checkpoint_and_stop(directory.path()).unwrap();
-    client.set_run_limits(&RunLimits::NONE).unwrap();
+    client.set_run_limits(LimitOwner::Launch, &RunLimits::NONE).unwrap();
     assert_eq!((get_phase(&client), get_limits()), (RunPhase::Stopped, RunLimits::NONE));
 }
 

@@ -1,5 +1,6 @@
 //! The configuration file: limits, timeouts, launch settings and the application's parameters.
 
+mod overrides;
 mod parameters;
 #[cfg(test)]
 mod tests;

@@ -10,6 +10,7 @@ mod backlog_poller;
 mod finishing;
 mod foreign_stop;
 mod step_hold;
+mod step_schedule;
 mod stored_outputs;
 
 use std::any::Any;
@@ -20,7 +21,8 @@ use std::thread;
 
 use anyhow::{Context, Result, anyhow};
 use seqmail::{
-    App, Checkpoint, CheckpointError, Client, ClientError, ClusterFile, CreationError, RunLimits,
+    App, Checkpoint, CheckpointError, Client, ClientError, ClusterFile, CreationError, LimitOwner,
+    RunLimits,
 };
 
 use self::fence::{acquire_files, fence_earlier_clients, install_client_fence};
@@ -33,18 +35,19 @@ use super::events::EventCopier;
 use super::latest_checkpoint::get_checkpoint_name;
 use super::lease::Terms;
 use super::monitor::{Monitor, spawn_final_task, start_checkpoints};
-use super::origin::supply_input;
+use super::origin::{supply_fork_input, supply_input};
 use super::outage::{
     exit_after_outage, is_storage_error, retry_storage_errors, start_outage_reporter,
 };
 use super::output_log::Gaps;
 use super::parameters::{record_parameters, write_labels};
 use super::records::{
-    CLUSTER_FILE_NAME, Created, LaunchDirectory, Outcome, Status, StopRequest, Stopped,
+    CLUSTER_FILE_NAME, Created, LaunchDirectory, Outcome, Status, StopRequest, StopStep, Stopped,
 };
 use super::run::{Run, poll_until};
 use super::saved_run::SavedRun;
 use super::shared_file::{create_directory, link_file};
+use super::snapshots::StepArguments;
 use super::stalls::HookActivity;
 use crate::process::detach_stdin;
 use crate::{Config, Program};
@@ -60,6 +63,8 @@ pub struct DriveArguments {
     /// Each machine that the launcher's command lists
     #[arg(long = "machine")]
     machines: Vec<String>,
+    #[command(flatten)]
+    steps: StepArguments,
 }
 
 impl DriveArguments {
@@ -102,6 +107,7 @@ impl DriveArguments {
             terms,
             term: self.term,
             machines: self.machines.clone(),
+            steps: self.steps.clone(),
             hook_activity: Arc::default(),
             ending: Mutex::default(),
         })))
@@ -114,6 +120,7 @@ pub struct Driver {
     pub cluster: ClusterFile,
     pub client: Client,
     pub machines: Vec<String>,
+    steps: StepArguments,
     results: ResultsDirectory,
     pub events: EventCopier,
     pub hook_activity: Arc<HookActivity>,
@@ -166,8 +173,13 @@ impl Driver {
         if !directory.has_ended()? {
             let checkpoint = self.write_final_checkpoint()?;
             let path = checkpoint.get_path().display();
-            let message =
-                format!("{reason}\nThe same command resumes the run from {path}, on any hosts.");
+            if let Some(StopStep { step }) = directory.read()? {
+                self.link_snapshot(&checkpoint, step)?;
+            }
+            let change = if status == Status::Paused { " without --stop-at-step" } else { "" };
+            let message = format!(
+                "{reason}\nThe same command{change} resumes the run from {path}, on any hosts."
+            );
             let checkpoint = Some(get_checkpoint_name(&checkpoint));
             let outcome = Outcome { status, message, is_cluster_needed: false, checkpoint };
             directory.publish(&Stopped(outcome))?;
@@ -211,10 +223,12 @@ impl Driver {
         spawn_final_task("seqmail-events", self.clone(), |driver| driver.events.copy_forever())?;
         // An earlier driver may have stopped the cluster, and died before it published the outcome.
         // Ending that stop also voids a request of that driver to end it later.
-        let is_held = needs_step_hold && self.client.get_run_limits()? == RunLimits::FROZEN;
+        self.client.fence_run_limits()?;
+        let is_held =
+            needs_step_hold && self.client.get_run_limits(LimitOwner::Launch)? == RunLimits::FROZEN;
         if self.wait_for_foreign_stop()? {
             if !is_held {
-                self.client.set_run_limits(&RunLimits::NONE)?;
+                self.client.set_run_limits(LimitOwner::Launch, &RunLimits::NONE)?;
             }
             self.client.continue_run()?;
             self.clear_own_stop()?;
@@ -234,13 +248,23 @@ impl Driver {
             return self.stop(directory.publish(&request)?);
         }
         self.take_over_results()?;
+        if let Some(request) = self.set_scheduled_limits()? {
+            return self.stop(directory.publish(&request)?);
+        }
+        // A message of `on_fork` may cause outputs.
+        self.start_storing_outputs()?;
+        supply_fork_input(&directory.run_directory, program, config, |number| {
+            let (path, activity) = (self.results.path.clone(), self.hook_activity.clone());
+            Run::connect_fork(&self.cluster, &self.app, config, path, number, directory, activity)
+        })?;
+        self.start_step_schedule()?;
 
         let run =
             Run::connect(&self.cluster, &self.app, config.clone(), self.results.path.clone())?;
         record_parameters(directory, config, program.seed, run.has_earlier_input())?;
         write_labels(directory, config, program.seed, &self.results.path)?;
         run.open_input_log(directory, self.hook_activity.clone())?;
-        self.start_storing_outputs()?;
+        run.end_initial_freeze()?;
         if needs_step_hold {
             StepHold::start(self.clone(), program, &run, is_held)?;
         }
@@ -289,12 +313,14 @@ impl Driver {
         // The cluster's key is new, so only an earlier driver of this launch can have created it.
         if let Some(name) = &plan.checkpoint {
             let checkpoint = Checkpoint::open(directory.get_checkpoint_directory().join(name))?;
+            self.remove_later_snapshots(Some(&checkpoint))?;
             match self.restore_cluster(&checkpoint, needs_step_hold, timeout) {
                 Err(CheckpointError::ClusterExists(_)) => {}
                 result => result?,
             }
             tracing::info!("restored {} on {node_count} nodes", checkpoint.get_path().display());
         } else {
+            self.remove_later_snapshots(None)?;
             match Client::create_cluster(&self.cluster, timeout) {
                 Err(ClientError::Creation(CreationError::AlreadyExists { .. })) => {}
                 result => result?,

@@ -150,7 +150,7 @@ impl Status {
     pub fn get_health(self) -> Health {
         match self {
             Self::Finished => Health::Finished,
-            Self::Interrupted => Health::Stopped,
+            Self::Paused | Self::Interrupted => Health::Stopped,
             Self::Failed => Health::Failed,
         }
     }
@@ -211,6 +211,7 @@ fn list_launch_rows(directory: &LaunchDirectory) -> Result<Vec<EventRow>> {
         let verb = match status {
             Status::Finished => "finished",
             Status::Interrupted => "was interrupted",
+            Status::Paused => "stopped at its step",
             Status::Failed => "failed",
         };
         let text =

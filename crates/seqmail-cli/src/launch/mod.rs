@@ -29,6 +29,7 @@ mod saved_code;
 mod saved_run;
 mod shared_file;
 pub(crate) mod signals;
+mod snapshots;
 mod stalls;
 mod supervisor;
 
@@ -37,7 +38,7 @@ use std::path::{self, Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use seqmail::{Checkpoint, ClusterFile, CodeVersion};
 
 pub(crate) use self::code::check_own_code;
@@ -53,6 +54,7 @@ use self::rendezvous::{Registration, poll_cluster_file};
 pub use self::run::{PendingReply, RecordFunction, RecordedCall, Run};
 pub(crate) use self::saved_run::{LiveRun, SavedRun};
 use self::signals::StopSignals;
+use self::snapshots::StepArguments;
 use self::supervisor::Supervisor;
 use crate::arguments::ConfigPath;
 use crate::local_cluster::directory::is_shared;
@@ -67,8 +69,17 @@ pub struct LaunchArguments {
     /// Start from the newest checkpoint of the run in that directory, which may have finished
     #[arg(long = "from", value_name = "DIRECTORY")]
     origin_directory: Option<PathBuf>,
+    /// Start from that run's snapshot of this step instead, and call `on_fork` there
+    #[arg(long = "from-step", value_name = "STEP", requires = "origin_directory")]
+    fork_step: Option<u64>,
     #[command(flatten)]
     config: ConfigPath,
+    /// Replace a key of the [application] section. With --from and without --config, the other
+    /// keys are that run's
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    overrides: Vec<String>,
+    #[command(flatten)]
+    steps: StepArguments,
     #[command(flatten)]
     hosts: HostArguments,
     #[command(flatten)]
@@ -96,7 +107,9 @@ impl LaunchArguments {
     pub(crate) fn run(mut self, program: &Program) -> Result<u8> {
         self.run_directory = path::absolute(&self.run_directory).context("invalid --run-dir")?;
         let signals = StopSignals::install().context("cannot install signal handlers")?;
-        let config = self.config.load()?;
+        let config = self.load_config(program)?;
+        self.steps.parse_stop_step(&program.app)?;
+        self.steps.parse_snapshot_interval(&program.app)?;
         let (start_time, timeout) = (Instant::now(), config.get_launch_settings().start_timeout.0);
         // Every step can be repeated, as by a launcher that was restarted.
         loop {
@@ -114,13 +127,38 @@ impl LaunchArguments {
         }
     }
 
+    fn load_config(&self, program: &Program) -> Result<Config> {
+        let is_derived = self.fork_step.is_some() || !self.overrides.is_empty();
+        let Some(source) = self.origin_directory.as_deref().filter(|_| is_derived) else {
+            return self.config.load()?.apply_overrides(&self.overrides);
+        };
+        let previous = origin::read_previous_config(&self.run_directory, source, self.fork_step)?;
+        let config = if self.config.is_given() { self.config.load()? } else { previous.clone() };
+        let config = config.apply_overrides(&self.overrides)?;
+        if self.fork_step.is_some()
+            && program.continuation_hook.is_some()
+            && program.fork_hook.is_none()
+            && let Some(key) = parameters::find_changed_parameter(&previous, &config)
+        {
+            bail!(
+                "application.{key} has changed, and the program has no on_fork hook to send it. \
+                 --from-step does not add a call of on_continue"
+            );
+        }
+        Ok(config)
+    }
+
     fn run_launch(&self, program: &Program, config: Config, signals: &StopSignals) -> Result<u8> {
         let mut hosts = self.hosts.resolve()?;
         history::complete_stopped_launch(&self.run_directory)?;
         hosts.restore_first_names(&self.run_directory, self.get_literal_directory(&config))?;
         let own_code = program.app.get_code().compute_version()?;
         self.check_run(program, &own_code, &config)?;
-        origin::import_origin(&self.run_directory, self.origin_directory.as_deref())?;
+        origin::import_origin(
+            &self.run_directory,
+            self.origin_directory.as_deref(),
+            self.fork_step,
+        )?;
         self.code.end_replaced_launch(&self.run_directory, &own_code)?;
         let (directory, plan) = history::choose_launch(&history::Request {
             run_directory: &self.run_directory,
@@ -155,7 +193,7 @@ impl LaunchArguments {
                         &cluster,
                         hosts.own_rack.clone(),
                     )?;
-                    let supervisor = Supervisor::new(&launch, code, &hosts)?;
+                    let supervisor = Supervisor::new(&launch, code, &hosts, &self.steps)?;
                     start_outage_reporter(cluster)?;
                     supervisor.run(nodes, signals)
                 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use std::{process, thread};
 
 use anyhow::{Result, ensure};
-use seqmail::{ActorFault, ActorId, App, Client, ClusterStatus, NodeReport};
+use seqmail::{ActorFault, ActorId, App, Checkpoint, Client, ClusterStatus, NodeReport};
 
 use super::Launch;
 use super::driver::Driver;
@@ -134,7 +134,7 @@ fn write_checkpoints(driver: &Driver) -> Result<()> {
             return driver.stop(request);
         }
         if checkpoint_time.elapsed() >= config.get_launch_settings().checkpoint_interval.0 {
-            if let Err(error) = replace_checkpoint(driver) {
+            if let Err(error) = write_periodic_checkpoint(driver) {
                 tracing::warn!("a periodic checkpoint failed: {error:#}");
             }
             checkpoint_time = Instant::now();
@@ -143,22 +143,28 @@ fn write_checkpoints(driver: &Driver) -> Result<()> {
     }
 }
 
-/// Replaces the launch's previous periodic checkpoint, whichever driver wrote it.
-fn replace_checkpoint(driver: &Driver) -> Result<()> {
+fn write_periodic_checkpoint(driver: &Driver) -> Result<()> {
     // A cut that started during the final one would take a higher number.
     let _guard = driver.lock_ending();
     if driver.launch.directory.has_ended()? {
         return Ok(());
     }
-    let checkpoint = driver.write_checkpoint(|client, path| client.write_checkpoint(path))?;
+    let checkpoint = replace_checkpoint(driver)?;
     tracing::info!("wrote {}", checkpoint.get_path().display());
+    Ok(())
+}
+
+/// Replaces the launch's previous periodic checkpoint, whichever driver wrote it. Hold `lock_ending`.
+pub fn replace_checkpoint(driver: &Driver) -> Result<Checkpoint> {
+    let checkpoint = driver.write_checkpoint(|client, path| client.write_checkpoint(path))?;
     let (directory, name) = (&driver.launch.directory, get_checkpoint_name(&checkpoint));
     let record_path = directory.get_path().join("periodic-checkpoint");
     let older_name = read_text(&record_path)?.filter(|older_name| name != *older_name);
     directory.writer.replace_bytes(&record_path, name.as_os_str().as_encoded_bytes())?;
-    older_name.map_or(Ok(()), |name| {
-        directory.writer.remove_entry(&directory.get_checkpoint_directory().join(name))
-    })
+    if let Some(name) = older_name {
+        directory.writer.remove_entry(&directory.get_checkpoint_directory().join(name))?;
+    }
+    Ok(checkpoint)
 }
 
 /// Exits the process when `task` returns.

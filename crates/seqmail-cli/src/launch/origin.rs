@@ -1,4 +1,4 @@
-//! Starts a run from the newest checkpoint of another, with that run's input and outputs so far.
+//! Starts a run from the newest checkpoint or a snapshot of another, with that run's input and outputs so far.
 
 use std::fs;
 use std::path::{self, Path, PathBuf};
@@ -16,9 +16,11 @@ use super::saved_code::get_code_directory;
 use super::shared_file::{
     create_directory, create_private_directory, link_file, list_names, publish_record, read_record,
 };
+use super::snapshots::{get_snapshot_path, list_snapshots};
 use crate::{Config, Program};
 
 const FILE_NAME: &str = "origin.json";
+const FIRST_CHECKPOINT_NAME: &str = "checkpoint-000001.seqmail";
 /// For a source that replaces its periodic checkpoint between the choice and the link.
 const MAX_IMPORT_ATTEMPTS: u32 = 10;
 
@@ -32,10 +34,36 @@ pub struct Origin {
     pub seed: Option<u64>,
     /// Oldest first.
     pub code_history: Option<Vec<CodePeriod>>,
+    /// With `--from-step`. The run then replaces its origin's last hook call, and adds none.
+    pub fork_step: Option<u64>,
+    /// Of this run and the earlier ones, oldest first.
+    #[serde(default)]
+    forks: Vec<Fork>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Fork {
+    /// The index of the fork's configuration, in `configs` followed by the run's own.
+    config_index: usize,
+    previous_config: String,
+}
+
+impl Origin {
+    fn get_checkpoint_path(&self) -> PathBuf {
+        let directory = LaunchDirectory::new(&self.run_directory, 1).get_checkpoint_directory();
+        let get_path = |step| get_snapshot_path(&self.run_directory, step);
+        self.fork_step.map_or_else(|| directory.join(&self.checkpoint), get_path)
+    }
 }
 
 pub fn read_origin(run_directory: &Path) -> Result<Option<Origin>> {
     read_record(&run_directory.join(FILE_NAME))
+}
+
+/// Returns the configuration of the run that this one has started from.
+pub fn find_origin_config(origin: Origin) -> Option<String> {
+    let Origin { mut configs, mut forks, fork_step, .. } = origin;
+    if fork_step.is_some() { forks.pop().map(|fork| fork.previous_config) } else { configs.pop() }
 }
 
 /// Whether the run has neither an origin nor a launch, so that `--from` would import one.
@@ -44,21 +72,29 @@ pub fn is_new_run(run_directory: &Path) -> Result<bool> {
 }
 
 /// Does nothing once the run has a launch. Every host does the same, and may repeat it.
-pub fn import_origin(run_directory: &Path, source: Option<&Path>) -> Result<()> {
+pub fn import_origin(
+    run_directory: &Path,
+    source: Option<&Path>,
+    fork_step: Option<u64>,
+) -> Result<()> {
     let mut own_link = None;
     if let Some(source) = source {
         let source = path::absolute(source).context("invalid --from")?;
         if is_new_run(run_directory)? {
-            let origin = link_source_checkpoint(&source, run_directory)?;
+            let origin = link_source_checkpoint(&source, fork_step, run_directory)?;
             own_link = Some(get_link_path(run_directory, &origin));
             publish_record(&run_directory.join(FILE_NAME), &origin)?;
         }
         ensure!(
-            read_origin(run_directory)?.is_some_and(|origin| origin.run_directory == source),
-            "the run in {} has not started from {}; leave out --from to resume it, or pass \
+            read_origin(run_directory)?
+                .is_some_and(
+                    |origin| (&origin.run_directory, origin.fork_step) == (&source, fork_step)
+                ),
+            "the run in {} has not started from {}{}; leave out --from to resume it, or pass \
              another --run-dir",
             run_directory.display(),
-            source.display()
+            source.display(),
+            fork_step.map_or(" without --from-step".to_owned(), |step| format!(" at step {step}"))
         );
     }
     let Some(origin) = read_origin(run_directory)? else { return Ok(()) };
@@ -74,8 +110,8 @@ pub fn import_origin(run_directory: &Path, source: Option<&Path>) -> Result<()> 
         link_tree(&source.get_input_directory(), &target.get_input_directory())?;
         link_tree(&source.get_output_directory(), &target.get_output_directory())?;
         create_directory(&target.get_checkpoint_directory())?;
-        let [source, target] = [source, target]
-            .map(|launch| launch.get_checkpoint_directory().join(&origin.checkpoint));
+        let source = origin.get_checkpoint_path();
+        let target = target.get_checkpoint_directory().join(&origin.checkpoint);
         link_file(&link, &target).or_else(|_| link_file(&source, &target))?;
     }
     for path in own_link.into_iter().chain([link]) {
@@ -85,30 +121,66 @@ pub fn import_origin(run_directory: &Path, source: Option<&Path>) -> Result<()> 
     Ok(())
 }
 
+/// Returns the configuration of `source`, as of the start of the run in `run_directory`.
+pub fn read_previous_config(
+    run_directory: &Path,
+    source: &Path,
+    fork_step: Option<u64>,
+) -> Result<Config> {
+    let origin = read_origin(run_directory)?.map_or_else(|| read_source(source, fork_step), Ok)?;
+    Config::parse(&find_origin_config(origin).context("the run's origin has no configuration")?)
+}
+
 /// Repeats the input of the earlier runs, which `run` skips, and then supplies this run's.
 pub fn supply_input(run_directory: &Path, program: &Program, run: &Run) -> Result<()> {
-    let mut configs = Vec::new();
-    if program.continuation_hook.is_some() {
-        let texts = read_earlier_configs(run_directory)?;
-        configs = texts.iter().map(|text| Config::parse(text)).collect::<Result<_, _>>()?;
-    }
-    configs.push(run.get_config().clone());
-    for (index, config) in configs.iter().enumerate() {
-        let previous_config = configs[..index].last();
+    let (configs, forks) = read_configs(run_directory, run.get_config())?;
+    // Without `on_continue`, `on_start` gets the last one.
+    let first_index = if program.continuation_hook.is_some() { 0 } else { configs.len() - 1 };
+    for (index, config) in configs[first_index..].iter().enumerate() {
         let hook = if index == 0 { &program.input_hook } else { &program.continuation_hook };
         if index > 0 {
             run.start_held_part(index, index + 1 == configs.len())?;
         }
         if let Some(hook) = hook {
-            hook(&run.with_configs(config, previous_config)).context("the input hook failed")?;
+            let original_config = get_original_config(&configs, &forks, index)?;
+            let run = run.with_configs(config, configs[..index].last(), original_config);
+            hook(&run).context("the input hook failed")?;
         }
-        run.release_steps()?;
+        run.end_held_part()?;
     }
     Ok(())
 }
 
-fn read_earlier_configs(run_directory: &Path) -> Result<Vec<String>> {
-    Ok(read_origin(run_directory)?.map(|origin| origin.configs).unwrap_or_default())
+/// Completes the latest `on_fork` of the run's history. `connect` gets the number of that fork.
+pub fn supply_fork_input(
+    run_directory: &Path,
+    program: &Program,
+    config: &Config,
+    connect: impl FnOnce(usize) -> Result<Run>,
+) -> Result<()> {
+    let (configs, forks) = read_configs(run_directory, config)?;
+    let Some(fork) = forks.last() else { return Ok(()) };
+    let run = connect(forks.len())?.with_configs(
+        &configs[fork.config_index],
+        Some(&Config::parse(&fork.previous_config)?),
+        get_original_config(&configs, &forks, fork.config_index)?,
+    );
+    run.supply_fork_input(|| {
+        program.fork_hook.iter().try_for_each(|hook| hook(&run)).context("on_fork failed")
+    })
+}
+
+/// Returns the earlier configurations followed by `config`, and the forks.
+fn read_configs(run_directory: &Path, config: &Config) -> Result<(Vec<Config>, Vec<Fork>)> {
+    let origin = read_origin(run_directory)?;
+    let (texts, forks) = origin.map(|origin| (origin.configs, origin.forks)).unwrap_or_default();
+    let configs = texts.iter().map(|text| Config::parse(text)).chain([Ok(config.clone())]);
+    Ok((configs.collect::<Result<_>>()?, forks))
+}
+
+fn get_original_config(configs: &[Config], forks: &[Fork], index: usize) -> Result<Config> {
+    let fork = forks.iter().find(|fork| fork.config_index == index);
+    fork.map_or_else(|| Ok(configs[index].clone()), |fork| Config::parse(&fork.previous_config))
 }
 
 fn is_started(run_directory: &Path) -> Result<bool> {
@@ -116,13 +188,16 @@ fn is_started(run_directory: &Path) -> Result<bool> {
 }
 
 /// The link keeps the file while the other files are imported.
-fn link_source_checkpoint(source: &Path, run_directory: &Path) -> Result<Origin> {
+fn link_source_checkpoint(
+    source: &Path,
+    fork_step: Option<u64>,
+    run_directory: &Path,
+) -> Result<Origin> {
     let link_checkpoint = || {
-        let origin = read_source(source)?;
+        let origin = read_source(source, fork_step)?;
         create_private_directory(run_directory)?;
         check_unused(run_directory)?;
-        let directory = LaunchDirectory::new(source, 1).get_checkpoint_directory();
-        link_file(&directory.join(&origin.checkpoint), &get_link_path(run_directory, &origin))?;
+        link_file(&origin.get_checkpoint_path(), &get_link_path(run_directory, &origin))?;
         anyhow::Ok(origin)
     };
     (1..MAX_IMPORT_ATTEMPTS)
@@ -133,18 +208,34 @@ fn get_link_path(run_directory: &Path, origin: &Origin) -> PathBuf {
     run_directory.join(format!(".origin-{}", origin.checkpoint.display()))
 }
 
-fn read_source(source: &Path) -> Result<Origin> {
+fn read_source(source: &Path, fork_step: Option<u64>) -> Result<Origin> {
     let describe =
         || format!("--from {} is not a run directory with a checkpoint", source.display());
     let latest = source.exists().then(|| find_latest_launch(source)).transpose()?;
     let (launch, plan) = latest.flatten().with_context(describe)?;
-    let checkpoint = find_latest_checkpoint(&launch, &plan, "")?.with_context(describe)?;
-    let mut configs = read_earlier_configs(source)?;
+    let earlier = read_origin(source)?.map(|origin| (origin.configs, origin.forks));
+    let (mut configs, mut forks) = earlier.unwrap_or_default();
     let config_path = find_input_config(source)?.unwrap_or_else(|| launch.get_config_path());
-    configs.push(Config::load(&config_path)?.get_text().to_owned());
+    let config = Config::load(&config_path)?.get_text().to_owned();
+    let checkpoint = if let Some(step) = fork_step {
+        let steps = list_snapshots(source)?;
+        ensure!(
+            steps.contains(&step),
+            "--from {} has no snapshot of step {step}, only of the steps {steps:?}; see \
+             --snapshot-every and --stop-at-step",
+            source.display()
+        );
+        forks.push(Fork { config_index: configs.len(), previous_config: config });
+        FIRST_CHECKPOINT_NAME.into()
+    } else {
+        configs.push(config);
+        get_checkpoint_name(&find_latest_checkpoint(&launch, &plan, "")?.with_context(describe)?)
+    };
     Ok(Origin {
         run_directory: source.to_owned(),
-        checkpoint: get_checkpoint_name(&checkpoint),
+        checkpoint,
+        fork_step,
+        forks,
         configs,
         seed: read_seed(source)?,
         code_history: Some(read_code_history(&launch, &plan)?),

@@ -59,6 +59,7 @@ pub fn format_outcome(launch: &LaunchDirectory, outcome: &Outcome) -> String {
     let (number, message) = (launch.number, &outcome.message);
     let mut text = match outcome.status {
         Status::Finished => format!("The run has finished. {message}\n"),
+        Status::Paused => format!("Launch {number} has stopped: {message}\n"),
         Status::Interrupted => format!("Launch {number} was interrupted: {message}\n"),
         Status::Failed => format!("error: launch {number} failed: {message}\n"),
     };

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::driver::results_directory::find_results;
 use super::history::find_latest_launch;
 use super::input_log::{RunHistory, has_messages_of_earlier_release};
-use super::origin::read_origin;
+use super::origin::{find_origin_config, read_origin};
 use super::records::{LaunchDirectory, RUN_RECORD_DIRECTORY_NAME};
 use super::shared_file::{create_directory, publish_text, read_record, read_text, replace_text};
 use crate::Config;
@@ -161,7 +161,7 @@ fn is_config_label(launch: &LaunchDirectory, path: &Path) -> Result<bool> {
             return Ok(true);
         }
     }
-    let text = read_origin(&launch.run_directory)?.and_then(|mut origin| origin.configs.pop());
+    let text = read_origin(&launch.run_directory)?.and_then(find_origin_config);
     let earlier = text.as_deref().map(Config::parse).transpose()?;
     Ok(earlier.is_some_and(|earlier| find_changed_parameter(&earlier, &label).is_none()))
 }

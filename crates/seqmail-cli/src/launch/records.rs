@@ -48,6 +48,12 @@ pub struct StopRequest {
     pub reason: String,
 }
 
+/// The run has reached `--stop-at-step`, so its final checkpoint is the snapshot of `step`.
+#[derive(Serialize, Deserialize)]
+pub struct StopStep {
+    pub step: u64,
+}
+
 /// The cluster has stopped for good at the outcome's checkpoint, and only the results are still to be
 /// published. That takes time for each file, and the scheduler may kill the launch meanwhile.
 #[derive(Serialize, Deserialize)]
@@ -68,6 +74,8 @@ pub struct Outcome {
 #[serde(rename_all = "lowercase")]
 pub enum Status {
     Finished,
+    /// At `--stop-at-step`.
+    Paused,
     Interrupted,
     Failed,
 }
@@ -146,7 +154,7 @@ impl LaunchDirectory {
 impl Status {
     pub fn get_exit_status(self) -> u8 {
         match self {
-            Self::Finished => 0,
+            Self::Finished | Self::Paused => 0,
             Self::Failed => 1,
             // `EX_TEMPFAIL` of `sysexits.h`: run the command again later.
             Self::Interrupted => 75,
@@ -172,6 +180,10 @@ impl Record for OutputsChecked {
 
 impl Record for StopRequest {
     const FILE_NAME: &str = "stop.json";
+}
+
+impl Record for StopStep {
+    const FILE_NAME: &str = "stop-step.json";
 }
 
 impl Record for Stopped {

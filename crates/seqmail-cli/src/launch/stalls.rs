@@ -5,7 +5,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use seqmail::metrics::DelayCause;
-use seqmail::{ActorId, App, ClusterStatus, ShardId};
+use seqmail::{ActorId, App, ClusterStatus, LimitOwner, ShardId};
 
 use crate::Run;
 
@@ -67,9 +67,12 @@ impl StallMonitor {
         let turn_count = nodes.clone().map(|node| node.metrics.counters.turn_count).sum();
         let is_running =
             nodes.clone().flat_map(|node| &node.metrics.slow_turns).any(|turn| turn.is_running);
+        let mut timer_holders = status.table.iter().flat_map(|table| &table.limits.timer_holders);
+        let is_paused = timer_holders.any(|owner| *owner != LimitOwner::Launch);
         let votes = nodes.flat_map(|node| &node.metrics.missing_votes);
         if self.turn_count.detect_stall(turn_count, timeout)
             && !is_running
+            && !is_paused
             && let Some(vote) = votes.min_by_key(|vote| vote.sequence)
         {
             tracing::warn!(

@@ -16,6 +16,7 @@ use super::outage::{OUTAGE_EXIT_STATUS, report_outage};
 use super::records::{Outcome, Status, StopRequest};
 use super::saved_code::RunCode;
 use super::signals::{StopSignals, ignore_stop_signals};
+use super::snapshots::StepArguments;
 use crate::process::ChildProcess;
 
 pub struct Supervisor<'a> {
@@ -24,6 +25,7 @@ pub struct Supervisor<'a> {
     lease: Lease,
     /// Of this launcher's command, which may list fewer hosts than the launch's plan.
     machines: Vec<String>,
+    steps: &'a StepArguments,
     /// The term and the process.
     driver: Option<(u32, ChildProcess)>,
     has_requested_stop: bool,
@@ -38,13 +40,19 @@ pub struct Supervisor<'a> {
 }
 
 impl<'a> Supervisor<'a> {
-    pub fn new(launch: &'a Launch, code: RunCode, hosts: &Hosts) -> Result<Self> {
+    pub fn new(
+        launch: &'a Launch,
+        code: RunCode,
+        hosts: &Hosts,
+        steps: &'a StepArguments,
+    ) -> Result<Self> {
         let timeout = launch.config.get_launch_settings().driver_timeout.0;
         Ok(Self {
             launch,
             code,
             lease: Lease::new(Terms::open(&launch.directory)?, hosts.own_name.clone(), timeout),
             machines: hosts.list_machines(),
+            steps,
             driver: None,
             has_requested_stop: false,
             error_time: None,
@@ -222,6 +230,7 @@ impl<'a> Supervisor<'a> {
         command.arg("--run-dir").arg(&directory.run_directory);
         command.args([format!("--launch={}", directory.number), format!("--term={term}")]);
         command.args(self.machines.iter().map(|machine| format!("--machine={machine}")));
+        command.args(self.steps.format_arguments());
         ignore_stop_signals(&mut command);
         ChildProcess::spawn_with_own_output(command)
             .with_context(|| format!("cannot start {}", command_line.executable.display()))

@@ -8,6 +8,7 @@ use seqmail::{ClusterStatus, MAX_FORK_COUNT, NodeFailure, summarize_error};
 use super::report::{
     NodeRow, NodeState, Replica, Report, ShardState, SuspendedActor, describe_unknown_step,
 };
+use super::step_limits::check_step_limits;
 use super::verdict::{Finding, Health, Verdict, format_names};
 use crate::format::format_variant;
 use crate::launch::LaunchState;
@@ -16,8 +17,9 @@ use crate::launch::LaunchState;
 const MIN_SLOW_SECONDS: f64 = 2.0;
 
 /// A cause precedes its effects.
-const CHECKS: [fn(&Report, &ClusterStatus) -> Vec<Finding>; 15] = [
+const CHECKS: [fn(&Report, &ClusterStatus) -> Vec<Finding>; 16] = [
     check_run_phase,
+    check_step_limits,
     check_conflicts,
     check_diverged_nodes,
     check_other_histories,

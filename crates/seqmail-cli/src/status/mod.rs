@@ -9,6 +9,7 @@ mod monitor;
 mod poller;
 mod report;
 mod slow_machines;
+mod step_limits;
 #[cfg(test)]
 mod tests;
 mod text;

@@ -16,6 +16,7 @@ use super::actors::{BlockingVoter, SlowActor, list_blocking_voters, list_slow_ac
 use super::delays::{DelayRow, find_longest_delay, list_delays};
 use super::monitor::{Rates, Totals};
 use super::slow_machines::{SlowMachine, SpeedRow, StepTimeline, list_slow_machines};
+use super::step_limits::{StepLimitRow, list_step_limits};
 use super::timeline::Timeline;
 use super::verdict::{Health, Verdict};
 use crate::format::Timestamp;
@@ -31,6 +32,7 @@ pub(crate) struct Report {
     pub verdict: Verdict,
     /// The name and version that the first reachable node runs.
     pub application: Option<String>,
+    pub step_limits: Vec<StepLimitRow>,
     /// Whether every shard commits.
     pub is_serving: bool,
     /// `running`, or why no actor runs: `paused`, `stopped` or `restoring`.
@@ -177,6 +179,7 @@ impl Report {
             time: None,
             verdict: Verdict::default(),
             application: statuses.clone().next().map(|status| status.application.clone()),
+            step_limits: list_step_limits(cluster, app),
             is_serving: false,
             run_phase: match table.map(|table| table.run.phase).unwrap_or_default() {
                 RunPhase::Running => "running",

@@ -15,6 +15,8 @@ const MAX_DETAIL_COUNT: usize = 20;
 pub(crate) enum Health {
     #[default]
     Healthy,
+    /// The steps are at the limit of a client or a hook.
+    Paused,
     /// All work proceeds, with a node, a replica or the controller missing, or a slow machine.
     Degraded,
     Behind,
@@ -43,14 +45,16 @@ pub(crate) struct Finding {
     pub actor: Option<String>,
     pub machines: Vec<String>,
     pub seconds: Option<f64>,
+    pub step: Option<u64>,
     /// The first of `detail_count` further lines.
     details: Vec<String>,
     detail_count: usize,
 }
 
 impl Health {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Healthy,
+        Self::Paused,
         Self::Degraded,
         Self::Behind,
         Self::Unknown,
@@ -63,7 +67,7 @@ impl Health {
     /// 2 is the status of invalid arguments.
     pub fn get_exit_status(self) -> u8 {
         match self {
-            Self::Healthy | Self::Finished => 0,
+            Self::Healthy | Self::Paused | Self::Finished => 0,
             Self::Unknown | Self::Stalled | Self::Stopped | Self::Failed => 1,
             Self::Behind => 3,
             Self::Degraded => 4,
@@ -125,9 +129,14 @@ impl Finding {
         Self { seconds: Some(seconds), ..self }
     }
 
+    pub fn with_step(self, step: Option<u64>) -> Self {
+        Self { step, ..self }
+    }
+
     fn format_qualifier(&self) -> Option<String> {
         let machines = (!self.machines.is_empty()).then(|| format_names(&self.machines));
         match (self.state, &self.actor, machines) {
+            (Health::Paused, ..) => Some(format!(" at step {}", self.step?)),
             (Health::Behind, ..) => Some(format!(" by {}", format_seconds(self.seconds?))),
             (Health::Stalled, Some(actor), Some(machines)) => {
                 Some(format!(" on {actor} ({machines})"))

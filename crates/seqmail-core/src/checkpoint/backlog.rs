@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use super::vote_graph::{LastVote, VoteGraph};
 use super::{Auditor, DeliveryKind, Record};
 use crate::id::{ActorId, CLIENT_GROUP, GroupId};
-use crate::placement::RunLimits;
+use crate::placement::{RunLimits, StepCounts};
 use crate::turn::{Application, Pacing, Vote, VoteStep};
 
 /// The unhandled messages of a cut, without outputs, and the turns that can still run.
@@ -37,6 +37,31 @@ pub struct Backlog {
     /// By type, the lowest and highest next step of the actors that have run a step since they
     /// were created or last skipped steps.
     pub next_steps: BTreeMap<GroupId, RangeInclusive<u64>>,
+    /// By type, the step after the highest one that any actor has run, also a removed one.
+    pub step_counts: StepCounts,
+    /// One that keeps the run from being paused at [`BacklogCounter::with_step_limits`].
+    pub lagging_actor: Option<LaggingActor>,
+}
+
+/// A step actor that is below its limit, and does not depend on one that is at its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LaggingActor {
+    pub actor: ActorId,
+    pub step: u64,
+    pub cause: LagCause,
+}
+
+/// A later variant is more likely to be an effect of another actor's lag.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum LagCause {
+    /// The step has all its votes.
+    Ready,
+    /// The actor has never set voters, and has a timer.
+    Starting,
+    /// The step lacks the vote of this actor, which has no voters.
+    Input(ActorId),
+    /// The step lacks the vote of this actor, which lags too.
+    Vote(ActorId),
 }
 
 /// Queued messages of one pair.
@@ -56,6 +81,7 @@ pub struct BacklogCounter<'a> {
     last_votes: FxHashMap<(u32, u32), LastVote>,
     /// Of the stored messages that are no votes.
     last_sequences: FxHashMap<(ActorId, ActorId), u64>,
+    step_limits: Option<&'a StepCounts>,
     backlog: Backlog,
 }
 
@@ -91,7 +117,12 @@ impl Backlog {
 impl<'a> BacklogCounter<'a> {
     pub fn new(application: &'a Application) -> Self {
         let (auditor, graph, last_votes, last_sequences, backlog) = Default::default();
-        Self { application, auditor, graph, last_votes, last_sequences, backlog }
+        Self { application, auditor, graph, last_votes, last_sequences, step_limits: None, backlog }
+    }
+
+    /// Has [`Backlog::lagging_actor`] computed.
+    pub fn with_step_limits(self, step_limits: Option<&'a StepCounts>) -> Self {
+        Self { step_limits, ..self }
     }
 
     pub fn add_record(&mut self, record: &Record) {
@@ -130,8 +161,15 @@ impl<'a> BacklogCounter<'a> {
     }
 
     pub fn finish(self) -> Backlog {
-        let Self { application, auditor, mut graph, last_votes, last_sequences, mut backlog } =
-            self;
+        let Self {
+            application,
+            auditor,
+            mut graph,
+            last_votes,
+            last_sequences,
+            step_limits,
+            mut backlog,
+        } = self;
         let report = auditor.finish_with(|sender, recipient, mut count| {
             let mut last_sequence = last_sequences.get(&(sender, recipient)).copied();
             if application.is_vote(sender.group, recipient.group) {
@@ -154,6 +192,8 @@ impl<'a> BacklogCounter<'a> {
             stray_contributions: graph.list_stray_contributions(application),
             ready_steps: graph.list_ready_steps(),
             next_steps: graph.find_next_steps(),
+            step_counts: graph.count_steps(),
+            lagging_actor: step_limits.and_then(|it| graph.find_lagging_actor(application, it)),
             ..backlog
         }
     }

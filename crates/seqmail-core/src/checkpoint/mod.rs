@@ -19,7 +19,7 @@ mod vote_graph;
 mod voter_group_change;
 
 pub use audit::{AuditReport, Auditor, Mismatch};
-pub use backlog::{Backlog, BacklogCounter, Queue};
+pub use backlog::{Backlog, BacklogCounter, LagCause, LaggingActor, Queue};
 pub use conversion::{Conversion, ConversionBuilder};
 pub use extent::read_extent;
 pub(crate) use extent::{ExtentContent, validate_extent};

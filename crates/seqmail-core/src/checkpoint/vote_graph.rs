@@ -3,6 +3,7 @@
 //! A vote may stay if its recipient has removed its voters and has no timer, or if it is from a step
 //! and its recipient has had the whole input. `docs/launching.md` states the rule for users.
 
+mod lag;
 #[cfg(test)]
 mod tests;
 

@@ -92,7 +92,7 @@ impl Cut {
             extent_writes: None,
         };
         // An older table may lack the pause or the step limit. A running cluster needs no particular table.
-        let is_unlimited = table.run.is_running() && table.limits.value.is_unlimited();
+        let is_unlimited = table.run.is_running() && table.limits.is_unlimited();
         let min_table_version = if is_unlimited { 0 } else { table.version };
         cut.request_all(SnapshotRequest::Take { content, min_table_version }, links);
         Ok(cut)

@@ -199,10 +199,9 @@ fn apply_administration(table: &mut Table, request: &Administration) {
             }
             table.run = next;
         }
-        Administration::SetRunLimits { expected_version, limits } => {
+        Administration::SetRunLimits { expected_version, owner, limits } => {
             if table.limits.version == *expected_version {
-                table.limits.version = expected_version.wrapping_add(1);
-                table.limits.value.clone_from(limits);
+                table.limits.set_limits(*owner, limits);
             }
         }
         // The request is repeated, and a node that does not answer is evicted meanwhile.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::id::{ActorId, GroupId, Incarnation, NodeId, Position, ShardId};
 pub use crate::placement::ConflictReport;
-use crate::placement::{GraphMap, RunLimits, RunPhase, RunState, Table, TableDelta};
+use crate::placement::{GraphMap, LimitOwner, RunLimits, RunPhase, RunState, Table, TableDelta};
 use crate::status::NodeStatus;
 use crate::types::{SendError, VoterGroups};
 
@@ -252,7 +252,7 @@ pub enum Administration {
     /// Ignored in a generation that it does not name.
     RecordConflict(ConflictReport),
     /// A compare-and-swap: ignored unless the table's limits have `expected_version`.
-    SetRunLimits { expected_version: u64, limits: RunLimits },
+    SetRunLimits { expected_version: u64, owner: LimitOwner, limits: RunLimits },
     /// Gives up the commits that only `generation` has. Ignored in a generation that does not conflict with it.
     /// It is answered by `Response::Clock` and never forwarded, and expires a fixed time after `clock`.
     DiscardGeneration { generation: u64, clock: Option<NodeClock> },

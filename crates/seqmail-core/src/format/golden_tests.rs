@@ -377,7 +377,8 @@ impl Listing {
             }),
             Administration::SetRunLimits {
                 expected_version: 3,
-                limits: build_table().limits.value,
+                owner: LimitOwner::Hook,
+                limits: build_table().limits.combine_limits(),
             },
             Administration::DiscardGeneration { generation: 7, clock: Some(CLOCK) },
             Administration::RecordVoterGroups(build_voter_groups()),
@@ -614,7 +615,8 @@ fn build_table() -> Table {
         run: RunState { generation: 15, phase: RunPhase::Stopped },
         limits: VersionedRunLimits {
             version: 17,
-            value: RunLimits { step_limits: Some([(1, 18)].into()), are_timers_held: true },
+            step_limits: [(LimitOwner::Hook, [(1, 18)].into())].into(),
+            timer_holders: [LimitOwner::Client].into(),
         },
         creation_id: CreationId(16),
         voter_groups: build_voter_groups(),

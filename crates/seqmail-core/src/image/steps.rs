@@ -91,6 +91,12 @@ impl ActorImage {
         self.vote_history.as_deref().into_iter().for_each(prefetch);
     }
 
+    /// Returns the next step if the actor has run one since it last skipped any, and otherwise 0.
+    pub fn count_run_steps(&self) -> u64 {
+        let progress = self.step_progress.as_ref().filter(|it| it.next_step > it.first_step);
+        progress.map_or(0, |progress| progress.next_step)
+    }
+
     /// Returns the next step or, if that is unknown, the most votes of any voter.
     pub fn estimate_next_step(&self) -> StepNumber {
         let counts = self.voters.iter().map(|index| {

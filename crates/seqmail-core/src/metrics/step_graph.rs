@@ -24,6 +24,8 @@ pub struct GroupSummary {
     pub has_vote_timer: bool,
     /// Such an actor waits for room, so its recipients set its pace.
     pub has_blocked_vote_timer: bool,
+    /// The highest next step of an actor that has run a step since it last skipped any.
+    pub highest_step: u64,
     /// The keys of the actors' voters in each other group.
     pub voter_keys: BTreeMap<GroupId, Vec<RangeInclusive<u64>>>,
 }

@@ -44,7 +44,7 @@ impl Node {
     /// Returns the worst delay of each cause, highest rank first, and then the worst of each condition
     /// and group that is late if the condition holds. Visits every actor.
     pub(super) fn list_delays(&self) -> (Vec<Delay>, Vec<(DelayCondition, Delay)>) {
-        let table = self.tables.table.as_ref().filter(|_| self.is_run_unlimited());
+        let table = self.tables.table.as_ref().filter(|_| !self.is_run_held());
         let Some((table, admission)) = table.zip(self.admission.as_ref()) else {
             return Default::default();
         };
@@ -119,7 +119,7 @@ impl Node {
         let cause = DelayCause::Commit { shard: local.id };
         let severity = assess_delay(cause, duration, duration, &self.config.timeouts);
         let delay = Delay { cause, duration, severity, node_id: Some(self.config.node_id) };
-        (severity == Severity::Stalled && self.is_run_unlimited()).then_some(delay)
+        (severity == Severity::Stalled && !self.is_run_held()).then_some(delay)
     }
 
     /// Iterates over the partners that have long been silent and are not evicted, as happens

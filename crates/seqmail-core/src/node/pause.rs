@@ -4,7 +4,7 @@ use super::Node;
 use super::shards::LocalShard;
 use crate::format::client::Administration;
 use crate::image::ShardLog;
-use crate::placement::{PAUSE_LEASE, RunPhase, Table};
+use crate::placement::{LimitOwner, PAUSE_LEASE, RunLimits, RunPhase, Table};
 use crate::turn::{Turn, TurnBatch};
 
 impl Node {
@@ -15,7 +15,7 @@ impl Node {
             return;
         }
         if !matches!(run.phase, RunPhase::Paused { renewal_count: 1.. }) {
-            tracing::info!(phase = ?run.phase, limits = ?limits.value, "the run changed its state");
+            tracing::info!(phase = ?run.phase, limits = ?limits.combine_limits(), "the run changed its state");
         }
         (self.run, self.limits_version, self.run_changed_at) = (run, limits.version, self.now);
         let wall_time = self.get_now().wall;
@@ -28,10 +28,26 @@ impl Node {
         }
     }
 
-    /// Whether every step and timer may run. Otherwise a wait is no delay.
-    pub(super) fn is_run_unlimited(&self) -> bool {
-        self.run.is_running()
-            && self.tables.table.as_ref().is_none_or(|table| table.limits.value.is_unlimited())
+    /// Whether the run is stopped, paused or finishing, so that a wait is no delay. A wait for a
+    /// snapshot is one. May visit every actor.
+    pub(super) fn is_run_held(&self) -> bool {
+        let Some(Table { limits, .. }) = &self.tables.table else { return false };
+        let is_reached = |owner| {
+            let limits = limits.get_limits(owner);
+            let primaries = self.shards.iter().filter(|local| local.host.is_some());
+            let mut actors = primaries.flat_map(|it| it.replica.copy.log.image.iter_actors());
+            limits.step_limits.is_some()
+                && actors.any(|actor| {
+                    let step = actor.count_run_steps();
+                    step > 0
+                        && !self.application.is_reduction(actor.id.group)
+                        && !limits.allows_step(actor.id.group, || step)
+                })
+        };
+        !self.run.is_running()
+            || limits.get_limits(LimitOwner::Launch) != RunLimits::NONE
+            || !limits.timer_holders.is_empty()
+            || [LimitOwner::Client, LimitOwner::Hook].into_iter().any(is_reached)
     }
 
     /// Ends a pause whose client has gone. Only the controller's leader takes the request.
@@ -50,14 +66,18 @@ impl Node {
 #[inline]
 pub(super) fn allows_turns(table: Option<&Table>, batch: &mut TurnBatch, log: &ShardLog) -> bool {
     let Some(Table { run, limits, .. }) = table else { return true };
+    if limits.is_unlimited() {
+        return run.is_running();
+    }
+    let limits = limits.combine_limits();
     let allows_turn = |turn: &Turn| match turn.timer {
-        Some(timer) => limits.value.allows_timer(timer.pacing),
+        Some(timer) => limits.allows_timer(timer.pacing),
         None => {
             let actor = log.image.get_actor(turn.owner.slot);
             !turn.is_step
                 || planted_bug!(StepSurvivesFreeze)
-                || limits.value.allows_step(actor.id.group, || actor.estimate_next_step().0)
+                || limits.allows_step(actor.id.group, || actor.estimate_next_step().0)
         }
     };
-    run.is_running() && (limits.value.is_unlimited() || batch.get_turns().iter().all(allows_turn))
+    run.is_running() && batch.get_turns().iter().all(allows_turn)
 }

@@ -141,7 +141,7 @@ impl Node {
             Arc::new(Admission {
                 version: self.admission_count,
                 shard_map: table.shard_map.clone(),
-                run_limits: table.limits.value.clone(),
+                run_limits: table.limits.combine_limits(),
                 groups: groups.chain([clients]).collect(),
                 backlogs: Some(self.outbox.get_backlogs())
                     .filter(|backlogs| *backlogs != Backlogs::default()),

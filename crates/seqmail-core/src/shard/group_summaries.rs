@@ -18,6 +18,10 @@ pub(crate) fn summarize_groups<'a>(
     let actors = shards.flat_map(|(host, log)| host.runtimes.iter().zip(log.image.iter_actors()));
     for (runtime, actor) in actors {
         let group = actor.id.group;
+        if let step @ 1.. = actor.count_run_steps() {
+            let summary = summaries.entry(group).or_default();
+            summary.highest_step = step.max(summary.highest_step);
+        }
         if runtime.step.is_some() && !actor.voters.is_empty() {
             summaries.entry(group).or_default().has_step_rate |= actor.get_step_period() > 0;
             if application.get_voter_groups(group).iter().any(|other| *other != group) {

@@ -8,7 +8,7 @@ use seqmail_core::checkpoint::{Backlog, BacklogCounter, decode_records};
 use seqmail_core::client::{SnapshotKind, SnapshotStep};
 use seqmail_core::format::client::{Administration, ReadKind, SnapshotContent};
 use seqmail_core::id::{ActorId, GroupId};
-use seqmail_core::placement::RunLimits;
+use seqmail_core::placement::{LimitOwner, RunLimits};
 use seqmail_core::status::{ActorFault, NodeStatus};
 use seqmail_core::turn::Group;
 
@@ -45,7 +45,8 @@ impl World {
     /// Runs until the administrator's table has `limits`.
     pub fn set_run_limits(&mut self, limits: RunLimits) -> Result<(), Violation> {
         let expected_version = self.get_table().limits.version;
-        self.apply_administration(Administration::SetRunLimits { expected_version, limits })
+        let owner = LimitOwner::Launch;
+        self.apply_administration(Administration::SetRunLimits { expected_version, owner, limits })
     }
 
     /// Runs until the administrator has read a cut.

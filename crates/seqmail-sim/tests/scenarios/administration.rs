@@ -1,7 +1,7 @@
 //! Requests to the controller that arrive late, or whose client has gone.
 
 use seqmail_core::format::client::Administration;
-use seqmail_core::placement::{RunLimits, RunPhase};
+use seqmail_core::placement::{LimitOwner, RunLimits, RunPhase};
 use seqmail_sim::{Fault, World, WorldConfig, assert_scenario};
 
 use super::support::*;
@@ -31,14 +31,17 @@ pub(super) fn expired_pause_keeps_the_step_limit() {
     assert_scenario(build_five_machines, |world| {
         world.create_cluster()?;
         let limits = RunLimits { step_limits: Some([(1, 7)].into()), are_timers_held: true };
-        let request = Administration::SetRunLimits { expected_version: 0, limits: limits.clone() };
+        let owner = LimitOwner::Launch;
+        let request =
+            Administration::SetRunLimits { expected_version: 0, owner, limits: limits.clone() };
         world.apply_administration(request)?;
         let (expected, phase) = (world.get_table().run, RunPhase::Paused { renewal_count: 0 });
         world.apply_administration(Administration::SetRunPhase { expected, phase })?;
         assert!(!world.get_table().run.is_running());
         world.run_until("the pause expires", |world| world.get_table().run.is_running())?;
-        assert_eq!(world.get_table().limits.value, limits);
-        let request = Administration::SetRunLimits { expected_version: 1, limits: RunLimits::NONE };
+        assert_eq!(world.get_table().limits.combine_limits(), limits);
+        let request =
+            Administration::SetRunLimits { expected_version: 1, owner, limits: RunLimits::NONE };
         world.apply_administration(request)?;
         world.check_convergence()
     });

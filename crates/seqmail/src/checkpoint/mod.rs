@@ -2,6 +2,7 @@
 
 mod directory;
 mod error;
+mod states;
 
 use std::fs::File;
 use std::io::{self, BufReader};

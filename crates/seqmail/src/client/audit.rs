@@ -2,7 +2,7 @@
 
 use seqmail_core::checkpoint::{Auditor, Backlog, BacklogCounter, Record};
 use seqmail_core::format::client::SnapshotContent;
-use seqmail_core::placement::Divergence;
+use seqmail_core::placement::{Divergence, StepCounts};
 
 use super::Client;
 use crate::{App, AuditReport, Checkpoint, CheckpointError};
@@ -23,8 +23,17 @@ impl Client {
 
     /// Finds what remains to be done in a consistent cut of the running cluster.
     pub fn measure_backlog(&self, app: &App) -> Result<Backlog, CheckpointError> {
-        let application = app.build_application();
-        let (name, start) = ("measure_backlog", |_: &_| Ok(BacklogCounter::new(&application)));
+        self.measure_lag(app, None)
+    }
+
+    /// Like `measure_backlog`, with the `Backlog::lagging_actor` of `step_limits`.
+    pub(super) fn measure_lag(
+        &self,
+        app: &App,
+        step_limits: Option<&StepCounts>,
+    ) -> Result<Backlog, CheckpointError> {
+        let (name, application) = ("measure_backlog", app.build_application());
+        let start = |_: &_| Ok(BacklogCounter::new(&application).with_step_limits(step_limits));
         let counter = self.fold_snapshot(name, SnapshotContent::Counters, start, count_record)?;
         Ok(counter.finish())
     }

@@ -19,7 +19,7 @@ use super::{Client, ClientError};
 use crate::checkpoint::{PendingCheckpoint, prepare_directory};
 use crate::context::to_wall_time;
 use crate::query::Query;
-use crate::{Checkpoint, CheckpointError, RunLimits, RunPhase};
+use crate::{Checkpoint, CheckpointError, RunPhase};
 
 /// This many cuts may be lost while they are being read, and more until the client's timeout.
 const MIN_ATTEMPTS: u32 = 5;
@@ -77,26 +77,6 @@ impl Client {
             let phase = RunPhase::Running;
             self.administer(Administration::SetRunPhase { expected, phase }, deadline)?;
             expected = self.wait_for_table(deadline, 1)?.run;
-        }
-        Ok(())
-    }
-
-    /// Returns the limits of the controller's current table.
-    pub fn get_run_limits(&self) -> Result<RunLimits, ClientError> {
-        let deadline = self.shared.start_deadline("get_run_limits");
-        Ok(self.fetch_table_for_change(deadline, |_| true)?.limits.value.clone())
-    }
-
-    /// Sets which steps and timers may run, until the next call. A cut that this client takes
-    /// afterwards precedes no turn that `limits` forbids.
-    pub fn set_run_limits(&self, limits: &RunLimits) -> Result<(), ClientError> {
-        self.check_fence()?;
-        let deadline = self.shared.start_deadline("set_run_limits");
-        let mut table = self.fetch_table_for_change(deadline, |it| it.limits.value == *limits)?;
-        while table.limits.value != *limits {
-            let (expected_version, limits) = (table.limits.version, limits.clone());
-            self.administer(Administration::SetRunLimits { expected_version, limits }, deadline)?;
-            table = self.wait_for_table(deadline, 1)?;
         }
         Ok(())
     }

@@ -65,8 +65,8 @@ fn describe_phase(table: &Table) -> &'static str {
         return "two histories of the run conflict, so sends are refused (see `status`); ";
     }
     match table.run.phase {
-        RunPhase::Running if table.limits.value.is_unlimited() => "",
-        RunPhase::Running => "the launch holds timers or steps; ",
+        RunPhase::Running if table.limits.is_unlimited() => "",
+        RunPhase::Running => "the run has a limit on its steps or timers; ",
         RunPhase::Paused { .. } => "the run is paused for its final checkpoint; ",
         RunPhase::Stopped => "the run was stopped after its final checkpoint; ",
         RunPhase::Restoring { .. } => "the restore of a checkpoint has not finished; ",

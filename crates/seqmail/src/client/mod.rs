@@ -18,9 +18,10 @@ mod request;
 mod restore;
 mod send;
 mod status;
+mod steps;
 
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
@@ -40,6 +41,7 @@ pub use self::interrupt::run_interruptibly;
 pub use self::request::PendingRequest;
 pub use self::send::{PendingSend, SendMode};
 pub use self::status::{ClusterStatus, NodeReport};
+pub use self::steps::{BlockedWork, PauseWait, StepControl, StepError, StepLimit, WaitGoal};
 use crate::state::load_state;
 use crate::{Actor, ActorId, Address, App, ClusterFile, CodecError, GroupInfo};
 
@@ -57,6 +59,8 @@ pub struct Client {
     /// See [`Client::disable_sends`].
     disabled_send_reason: Option<&'static str>,
     guard: Option<Arc<dyn CallGuard>>,
+    /// What waited for the steps when this client last paused them.
+    last_pause: Mutex<Option<BlockedWork>>,
 }
 
 impl Client {
@@ -214,6 +218,7 @@ impl Client {
             name: name.map(str::to_owned),
             disabled_send_reason: None,
             guard: None,
+            last_pause: Mutex::default(),
         })
     }
 

@@ -18,7 +18,8 @@ use super::{Client, ClientError};
 use crate::checkpoint::build_shared_file;
 use crate::query::Query;
 use crate::{
-    App, Checkpoint, CheckpointError, ClusterFile, CreationError, RunLimits, RunPhase, Table,
+    App, Checkpoint, CheckpointError, ClusterFile, CreationError, LimitOwner, RunLimits, RunPhase,
+    Table,
 };
 
 /// The file is read in rounds of this size, each while the previous one is being committed.
@@ -43,7 +44,7 @@ impl Client {
         checkpoint: &Checkpoint,
         timeout: Duration,
     ) -> Result<(), CheckpointError> {
-        Self::restore_cluster_with_limits(cluster, app, checkpoint, &RunLimits::NONE, timeout)
+        Self::restore_cluster_with_limits(cluster, app, checkpoint, &[], timeout)
     }
 
     /// Like [`Client::restore_cluster`], with [`Client::set_run_limits`] before any actor runs.
@@ -51,7 +52,7 @@ impl Client {
         cluster: &ClusterFile,
         app: &App,
         checkpoint: &Checkpoint,
-        limits: &RunLimits,
+        limits: &[(LimitOwner, RunLimits)],
         timeout: Duration,
     ) -> Result<(), CheckpointError> {
         let manifest = &checkpoint.manifest;
@@ -96,8 +97,8 @@ impl Client {
         if !(is_shared && client.import_records(checkpoint, Some(&file), &conversion, &table)?) {
             client.import_records(checkpoint, None, &conversion, &table)?;
         }
-        if table.limits.value != *limits {
-            client.set_run_limits(limits)?;
+        for (owner, limits) in limits {
+            client.set_run_limits(*owner, limits)?;
         }
         let phase = if audit.is_balanced() { RunPhase::Running } else { RunPhase::Stopped };
         let request = Administration::SetRunPhase { expected: table.run, phase };

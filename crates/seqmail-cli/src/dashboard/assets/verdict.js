@@ -9,6 +9,7 @@ const LEVELS = {
   stalled: "bad",
   failed: "bad",
   finished: "done",
+  paused: "neutral",
   stopped: "neutral",
   unknown: "neutral",
 };

@@ -1,11 +1,10 @@
 //! Sets the run's limits, and measures its backlog until `launch.finish_timeout`.
 
-use std::collections::BTreeMap;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use seqmail::{Activity, ActorId, Backlog, CheckpointError, Client, RunLimits};
+use seqmail::{Backlog, CheckpointError, Client, LimitOwner, RunLimits};
 
 use super::Driver;
 use crate::launch::outage::retry_storage_errors;
@@ -13,15 +12,13 @@ use crate::launch::run::poll_until;
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// A handled message looks queued until its receipt is recorded, and room takes time to reach a sender.
-const MIN_BLOCKED_TIME: Duration = Duration::from_secs(1);
 
 pub(super) struct BacklogPoller<'a> {
     driver: &'a Driver,
     /// `None` until they are first set.
     limits: Option<RunLimits>,
     interval: Duration,
-    /// Without the time for which an operator has stopped the run.
+    /// Without the time for which an operator has stopped or limited the run.
     pub elapsed: Duration,
     /// The last `Backlog::handled_count`, and `elapsed` when it was first seen.
     progress: Option<(u64, Duration)>,
@@ -45,7 +42,9 @@ impl<'a> BacklogPoller<'a> {
         thread::sleep(self.interval);
         self.interval = (self.interval * 2).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
         let backlog = self.driver.client.measure_backlog(&self.driver.app)?;
-        self.elapsed += start_time.elapsed();
+        if self.driver.client.get_run_limits(LimitOwner::Client)? == RunLimits::NONE {
+            self.elapsed += start_time.elapsed();
+        }
         self.progress.take_if(|(count, _)| *count != backlog.handled_count);
         self.progress.get_or_insert((backlog.handled_count, self.elapsed));
         Ok(backlog)
@@ -58,35 +57,8 @@ impl<'a> BacklogPoller<'a> {
 
     /// Whether all that remains of `backlog`, the last cut, waits for room.
     pub fn is_blocked(&self, backlog: &Backlog) -> Result<bool> {
-        let Some(limits) =
-            self.limits.as_ref().filter(|_| self.get_stall_time() >= MIN_BLOCKED_TIME)
-        else {
-            return Ok(false);
-        };
-        let actors =
-            backlog.iter_actors_with_messages().chain(backlog.iter_actors_with_steps(limits));
-        let mut senders: BTreeMap<_, _> = actors.map(|actor| (actor, Vec::new())).collect();
-        for queue in &backlog.messages {
-            senders.entry(queue.recipient).or_default().push(queue.sender);
-        }
-        for (actor, senders) in senders {
-            if !self.is_waiting_for_room(actor, &senders)? {
-                return Ok(false);
-            }
-        }
-        Ok(true)
-    }
-
-    /// A held step or timer also counts as waiting. So if `senders` have messages for the actor,
-    /// one of those must have arrived.
-    fn is_waiting_for_room(&self, actor: ActorId, senders: &[ActorId]) -> Result<bool> {
-        let Some(inspection) = self.driver.client.inspect(actor)? else { return Ok(false) };
-        let has_message = |sender: &ActorId| {
-            let index = inspection.senders.binary_search_by_key(sender, |pair| pair.sender);
-            index.is_ok_and(|index| inspection.senders[index].mailbox_count > 0)
-        };
-        Ok(inspection.activity == Activity::WaitingForRoom
-            && (senders.is_empty() || senders.iter().any(has_message)))
+        let Some(limits) = &self.limits else { return Ok(false) };
+        Ok(self.driver.client.is_backlog_blocked(backlog, limits, self.get_stall_time())?)
     }
 }
 
@@ -94,7 +66,7 @@ impl Driver {
     /// Also ends this driver's own stop of the cluster.
     pub(super) fn set_run_limits(&self, limits: &RunLimits) -> Result<()> {
         self.change_run_state(|client| {
-            client.set_run_limits(limits)?;
+            client.set_run_limits(LimitOwner::Launch, limits)?;
             client.continue_run()
         })
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use seqmail::{App, Backlog, Queue, RunLimits};
+use seqmail::{App, Backlog, LimitOwner, Queue, RunLimits};
 
 use super::Driver;
 use super::backlog_poller::BacklogPoller;
@@ -54,6 +54,7 @@ impl Driver {
                 Some(text) => Err(FinishError::MissingVotes(text)),
                 None => Ok(cut),
             });
+        self.complete_step_schedule()?;
         // An actor can be suspended without a backlog. The monitor fails the launch meanwhile.
         poll_until(|| Ok(describe_faults(&self.client.get_status()?, &self.app).is_empty()))?;
         Ok(result)
@@ -106,6 +107,8 @@ impl Finish<'_> {
                 return Ok(Err(FinishError::MissingVotes(format!("no actor can run:{votes}"))));
             } else if let Some(text) = self.check_timeout(&backlog, &limits) {
                 return Ok(Err(FinishError::Timeout(text)));
+            } else if let Some(error) = self.check_hook_limit(&backlog)? {
+                return Ok(Err(error));
             }
             limits.are_timers_held = backlog.required_votes.is_empty()
                 || (limits.are_timers_held && self.poller.get_stall_time().is_zero());
@@ -127,6 +130,8 @@ impl Finish<'_> {
             if backlog.iter_actors_with_messages().next().is_none() {
                 // The recipients of the remaining steps are at their own limit.
                 limits = RunLimits::FROZEN;
+            } else if let Some(error) = self.check_hook_limit(&backlog)? {
+                return Ok(Err(error));
             } else {
                 // Only further steps make room for the sends of these messages.
                 self.poller.measure_backlog(&RunLimits::NONE)?;
@@ -138,6 +143,22 @@ impl Finish<'_> {
     fn find_highest_steps(&mut self) -> Result<RunLimits> {
         let steps = self.poller.measure_backlog(&RunLimits::FROZEN)?.get_highest_steps();
         Ok(RunLimits { step_limits: Some(steps), are_timers_held: true })
+    }
+
+    /// For a finish that needs further steps, which the input hook's last limit may forbid.
+    fn check_hook_limit(&self, backlog: &Backlog) -> Result<Option<FinishError>> {
+        let (app, limits) =
+            (&self.driver.app, self.driver.client.get_run_limits(LimitOwner::Hook)?);
+        let mut steps = backlog.ready_steps.iter();
+        let Some((actor, step)) = steps.find(|(id, step)| !limits.allows_step(id.group, || *step))
+        else {
+            return Ok(None);
+        };
+        Ok(Some(FinishError::MissingVotes(format!(
+            "the input hook's step limit keeps actor {} from running step {step}. End the hook with \
+             run.release_steps(), or send no input beyond the limit and declare {STOP_STEPS}",
+            app.format_address(*actor)
+        ))))
     }
 
     /// Describes the failure, once `launch.finish_timeout` has passed.

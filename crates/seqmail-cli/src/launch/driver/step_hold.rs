@@ -6,14 +6,15 @@
 //! The files in `input-digests/holds/` have what a later driver cannot measure again. They follow
 //! from the origin's checkpoint, so they stay true after `--abandon` and in a run that continues this one.
 
-use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use seqmail::{ActorId, Backlog, Checkpoint, CheckpointError, Client, RunLimits};
+use seqmail::{
+    ActorId, Backlog, BlockedWork, Checkpoint, CheckpointError, Client, LimitOwner, RunLimits,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -59,27 +60,12 @@ struct HeldPart {
     earlier_work: Option<BlockedWork>,
 }
 
-/// What waits for room that only steps can make.
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct BlockedWork {
-    /// The sender, the recipient and the number of the last message.
-    queues: BTreeSet<(ActorId, ActorId, u64)>,
-    retrying_actors: BTreeSet<ActorId>,
-}
-
-impl BlockedWork {
-    /// Returns an actor that has received a message or set a timer since `earlier`.
-    fn find_new_recipient(&self, earlier: &Self) -> Option<ActorId> {
-        let recipients = self.queues.difference(&earlier.queues).map(|(_, recipient, _)| recipient);
-        recipients.chain(self.retrying_actors.difference(&earlier.retrying_actors)).next().copied()
-    }
-}
-
 impl Driver {
     /// Whether the run starts with its steps held.
     pub(super) fn needs_step_hold(&self, program: &Program) -> Result<bool> {
         Ok(program.continuation_hook.is_some()
-            && read_origin(&self.launch.directory.run_directory)?.is_some())
+            && read_origin(&self.launch.directory.run_directory)?
+                .is_some_and(|origin| !origin.configs.is_empty()))
     }
 
     pub(super) fn restore_cluster(
@@ -88,7 +74,10 @@ impl Driver {
         needs_step_hold: bool,
         timeout: Duration,
     ) -> Result<(), CheckpointError> {
-        let limits = if needs_step_hold { RunLimits::FROZEN } else { RunLimits::NONE };
+        // A checkpoint does not record the input hook's limit either.
+        let owners =
+            [LimitOwner::Hook].into_iter().chain(needs_step_hold.then_some(LimitOwner::Launch));
+        let limits: Vec<_> = owners.map(|owner| (owner, RunLimits::FROZEN)).collect();
         Client::restore_cluster_with_limits(&self.cluster, &self.app, checkpoint, &limits, timeout)
     }
 }
@@ -259,7 +248,8 @@ impl StepGate for StepHold {
         self.wait_for_messages()?;
         let record = self.read_hook_record::<HeldPart>(HELD_PART_RECORD, hook_index)?;
         let Some(earlier_work) = record.and_then(|part| part.earlier_work) else { return Ok(()) };
-        let recipient = self.lock_last_cut().blocked_work.find_new_recipient(&earlier_work);
+        let recipient =
+            self.lock_last_cut().blocked_work.find_new_recipient(Some(&earlier_work), |_| true);
         match recipient {
             Some(recipient) => self.fail_launch(self.describe_blocked_input(recipient)),
             None => self.write_hook_record(
@@ -289,14 +279,8 @@ impl StepGate for StepHold {
 impl From<Backlog> for HeldCut {
     fn from(backlog: Backlog) -> Self {
         let output_count = backlog.output_counts.get(&ActorId::for_client(Run::INPUT_NAME));
-        let queues = backlog.last_sequences.into_iter();
         Self {
-            blocked_work: BlockedWork {
-                queues: queues
-                    .map(|((sender, recipient), last)| (sender, recipient, last))
-                    .collect(),
-                retrying_actors: backlog.retrying_actors.into_iter().collect(),
-            },
+            blocked_work: BlockedWork::from(&backlog),
             output_count: output_count.copied().unwrap_or(0),
         }
     }

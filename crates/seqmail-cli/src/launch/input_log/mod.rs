@@ -99,6 +99,7 @@ pub enum CallKind {
     Read,
     Record,
     Wait,
+    StepLimit,
 }
 
 /// A call that has no recorded result, and runs.
@@ -117,6 +118,7 @@ impl CallKind {
             Self::Read => "run.read",
             Self::Record => "run.record",
             Self::Wait => "run.wait_until",
+            Self::StepLimit => "a change of the step limit",
         }
     }
 }
@@ -312,6 +314,10 @@ impl InputLog {
         })
     }
 
+    pub fn is_hook_thread(&self) -> bool {
+        self.replay.is_hook_thread()
+    }
+
     pub fn check_receive(&self) -> Result<()> {
         ensure!(
             self.replay.is_hook_thread(),
@@ -451,6 +457,7 @@ impl InputLog {
                 match entry.signature.kind {
                     kind if kind != call.signature.kind => "",
                     CallKind::Record => " of another function",
+                    CallKind::StepLimit => " to another step",
                     _ => " of other actors",
                 }
             );

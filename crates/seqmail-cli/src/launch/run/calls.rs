@@ -203,7 +203,7 @@ impl RecordedCall<'_> {
         decode_error: impl FnOnce(&[u8]) -> E,
     ) -> Result<Result<(), E>> {
         let (run, recorder) = (self.run, &self.run.shared.recorder);
-        run.prepare_wait()?;
+        run.end_held_part()?;
         let call = match recorder
             .update_log(|log| log.start_wait(self.key.as_deref()))
             .transpose()?

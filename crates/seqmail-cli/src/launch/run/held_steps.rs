@@ -10,7 +10,6 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 
 use super::Run;
-use super::recorder::check_not_skippable;
 
 /// The driver's side of the hold. `hook_index` is 0 for `on_start`, and counts the continuations.
 /// Each method may be called when the steps are not held.
@@ -60,16 +59,8 @@ impl SendWait {
 }
 
 impl Run {
-    /// For `on_continue`: waits until its messages so far are handled, and lets the steps run. So
-    /// those messages precede the same step in every launch. A wait, a request and the end of the
-    /// hook do the same. Anywhere else, it has no effect.
-    pub fn release_steps(&self) -> Result<()> {
-        check_not_skippable()?;
-        self.prepare_wait()
-    }
-
     /// Ends the held part. Call before each wait, also one that is skipped.
-    pub(super) fn prepare_wait(&self) -> Result<()> {
+    pub(in crate::launch) fn end_held_part(&self) -> Result<()> {
         if let Some(HeldSteps { gate, held_hook }) = &mut *self.lock_held_steps()
             && let Some((hook_index, is_own_hook)) = *held_hook
         {
@@ -91,7 +82,7 @@ impl Run {
     }
 
     pub(in crate::launch) fn get_send_wait(&self) -> Arc<SendWait> {
-        self.lock_input().send_wait.clone()
+        self.shared.send_wait.clone()
     }
 
     /// Call before the hooks.

@@ -104,9 +104,15 @@ impl Input {
     }
 
     pub fn close(&mut self) -> Result<()> {
+        self.check_input_repeated()?;
+        self.error = Some("only the input hook can send input".to_owned());
+        Ok(())
+    }
+
+    /// Call when the hook has returned.
+    pub fn check_input_repeated(&mut self) -> Result<()> {
         self.flush_sends()?;
         self.recorder.lock_log().as_ref().map_or(Ok(()), InputLog::check_error)?;
-        self.error = Some("only the input hook can send input".to_owned());
         match self.skip_counts.iter().min() {
             Some((recipient, count)) => bail!(
                 "the input hook sent actor {recipient} {count} fewer messages than it did before; \

@@ -7,6 +7,7 @@ mod held_steps;
 mod inbox;
 mod input;
 mod recorder;
+mod step_limits;
 
 use std::borrow::Borrow;
 use std::path::{Path, PathBuf};
@@ -27,7 +28,8 @@ pub(super) use self::held_steps::{SendWait, StepGate};
 use self::inbox::Inbox;
 use self::input::Input;
 use self::recorder::{Recorder, check_not_skippable};
-use super::input_log::{CallKind, InputLog, MessageContent, compute_digest};
+use self::step_limits::HookLimit;
+use super::input_log::{CallKind, InputLog, MessageContent, RunHistory, compute_digest};
 use super::outage::retry_storage_errors;
 use super::output_log::OutputStore;
 use super::parameters::{read_run_history, record_input_config};
@@ -42,6 +44,7 @@ pub struct Run {
     shared: Arc<Shared>,
     config: Arc<Config>,
     previous_config: Option<Arc<Config>>,
+    original_config: Arc<Config>,
 }
 
 /// A request that has been supplied as input. It keeps its reply for a wait that is repeated.
@@ -69,9 +72,35 @@ impl Run {
         config: Config,
         results_directory: PathBuf,
     ) -> Result<Self> {
+        Self::connect_with_name(cluster, app, config, results_directory, Self::INPUT_NAME)
+    }
+
+    /// For `on_fork`, whose messages have their own sender and log, and so no position among the input hook's.
+    pub(super) fn connect_fork(
+        cluster: &ClusterFile,
+        app: &App,
+        config: &Config,
+        results_directory: PathBuf,
+        fork_number: usize,
+        launch: &LaunchDirectory,
+        activity: Arc<HookActivity>,
+    ) -> Result<Self> {
+        let name = format!("launch-fork-{fork_number}");
+        let run = Self::connect_with_name(cluster, app, config.clone(), results_directory, &name)?;
+        let directory = launch.get_input_directory().join(name);
+        run.open_log(launch, &directory, RunHistory::default(), activity).map(|()| run)
+    }
+
+    fn connect_with_name(
+        cluster: &ClusterFile,
+        app: &App,
+        config: Config,
+        results_directory: PathBuf,
+        input_name: &str,
+    ) -> Result<Self> {
         let timeout = config.get_launch_settings().client_timeout.0.min(INPUT_TIMEOUT);
         let connect = |name| Client::connect_with_timeout(cluster, app, name, timeout);
-        let (mut client, input_client) = (connect(Self::CLIENT_NAME)?, connect(Self::INPUT_NAME)?);
+        let (mut client, input_client) = (connect(Self::CLIENT_NAME)?, connect(input_name)?);
         client.disable_sends("a hook can run again and would repeat the message; use run.send");
         let counts = input_client.get_pair_counts(input_client.get_id().expect("it is named"))?;
         input_client.set_timeout(INPUT_TIMEOUT);
@@ -82,17 +111,25 @@ impl Run {
         // A test of the hooks has no run directory.
         let store =
             OutputStore::new(results_directory.join(".received"), Writer::default(), &config)?;
+        let input = Input::new(input_client.clone(), recorder.clone(), counts.accepted);
         let shared = Arc::new(Shared {
+            cluster: cluster.clone(),
+            app: app.clone(),
+            input_name: input_name.to_owned(),
+            launch: OnceLock::new(),
+            limit: HookLimit::default(),
+            send_wait: input.send_wait.clone(),
             client: Arc::new(client),
             live_client,
             results_directory,
-            input: Mutex::new(Input::new(input_client.clone(), recorder.clone(), counts.accepted)),
+            input: Mutex::new(input),
             inbox: Mutex::new(Inbox::new(input_client, counts.handled_total, store)),
             recorder,
             request_count: AtomicU64::new(0),
             held_steps: Mutex::default(),
         });
-        Ok(Self { shared, config: Arc::new(config), previous_config: None })
+        let config = Arc::new(config);
+        Ok(Self { shared, original_config: config.clone(), config, previous_config: None })
     }
 
     /// Returns a client for `place_graph`, reads, queries and outputs. It refuses sends, which would
@@ -115,11 +152,21 @@ impl Run {
         plan.iter_messages().try_for_each(|(recipient, payload)| self.send_to(recipient, payload))
     }
 
+    pub fn get_app(&self) -> &App {
+        &self.shared.app
+    }
+
     pub fn get_config(&self) -> &Config {
         &self.config
     }
 
-    /// In `on_continue`, returns the configuration of the run that this one continues.
+    /// Returns the configuration with which the hook has first run. After `--from-step`, the
+    /// messages before that step must be the same as then.
+    pub fn get_original_config(&self) -> &Config {
+        &self.original_config
+    }
+
+    /// In `on_continue` and `on_fork`, returns the configuration of the run that this one starts from.
     pub fn get_previous_config(&self) -> Option<&Config> {
         self.previous_config.as_deref()
     }
@@ -208,7 +255,7 @@ impl Run {
             }
             None => self.shared.request_count.fetch_add(1, Ordering::Relaxed),
         };
-        let reply_to = ReplyTo::with_number(ActorId::for_client(Self::INPUT_NAME), number);
+        let reply_to = ReplyTo::with_number(ActorId::for_client(&self.shared.input_name), number);
         let is_skipped = self.lock_input().skip_counts.contains_key(&recipient);
         let fingerprint = fingerprint
             .map(|hash| compute_digest([hash, number].map(u64::to_le_bytes).as_flattened()));
@@ -251,14 +298,24 @@ impl Run {
         launch: &LaunchDirectory,
         activity: Arc<HookActivity>,
     ) -> Result<()> {
-        let (mut input, config) = (self.lock_input(), self.get_config());
-        let (directory, history) = (launch.get_input_directory(), read_run_history(launch)?);
-        let log = InputLog::open(&directory, &launch.writer, &input.skip_counts, history)?;
-        input.deferred.directory = launch.writer.staging_directory.clone().unwrap_or_default();
-        let (own_launch, own_config) = (launch.clone(), config.clone());
-        input.on_first_input = Some(Box::new(move || {
+        let (own_launch, own_config) = (launch.clone(), self.get_config().clone());
+        self.lock_input().on_first_input = Some(Box::new(move || {
             retry_storage_errors(|| record_input_config(&own_launch, &own_config))
         }));
+        self.open_log(launch, &launch.get_input_directory(), read_run_history(launch)?, activity)
+    }
+
+    fn open_log(
+        &self,
+        launch: &LaunchDirectory,
+        directory: &Path,
+        history: RunHistory,
+        activity: Arc<HookActivity>,
+    ) -> Result<()> {
+        let (mut input, config) = (self.lock_input(), self.get_config());
+        let log = InputLog::open(directory, &launch.writer, &input.skip_counts, history)?;
+        input.deferred.directory = launch.writer.staging_directory.clone().unwrap_or_default();
+        self.shared.launch.get_or_init(|| launch.clone());
         *self.shared.recorder.lock_log() = Some(log);
         let store = OutputStore::new(directory.join("received"), launch.writer.clone(), config)?;
         self.lock_inbox().set_store(store, activity.clone());
@@ -280,10 +337,20 @@ impl Run {
         Ok(())
     }
 
-    pub(super) fn with_configs(&self, config: &Config, previous_config: Option<&Config>) -> Self {
+    pub(super) fn with_configs(
+        &self,
+        config: &Config,
+        previous_config: Option<&Config>,
+        original_config: Config,
+    ) -> Self {
         let (shared, previous_config) =
             (self.shared.clone(), previous_config.cloned().map(Arc::new));
-        Self { shared, config: Arc::new(config.clone()), previous_config }
+        Self {
+            shared,
+            config: Arc::new(config.clone()),
+            previous_config,
+            original_config: Arc::new(original_config),
+        }
     }
 
     /// Whether accepted input remains that the hook has not repeated.
@@ -341,7 +408,7 @@ impl Run {
         name: &str,
         mut take: impl FnMut(&mut Inbox) -> Option<Received>,
     ) -> Result<Received> {
-        self.prepare_wait()?;
+        self.end_held_part()?;
         let mut stall = ReplayStall::default();
         loop {
             // The message may depend on input that is held, or that has been refused.
@@ -416,6 +483,14 @@ impl ReplayStall {
 }
 
 struct Shared {
+    cluster: ClusterFile,
+    app: App,
+    /// The sender of the input.
+    input_name: String,
+    /// Unset in a test of the hooks.
+    launch: OnceLock<LaunchDirectory>,
+    limit: HookLimit,
+    send_wait: Arc<SendWait>,
     client: Arc<Client>,
     live_client: Arc<Client>,
     results_directory: PathBuf,

@@ -22,6 +22,12 @@ impl Recorder {
         self.log.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    /// Whether the input hook is running on this thread, or the run has no log and is open.
+    pub fn is_hook_thread(&self) -> bool {
+        !self.is_closed.load(Ordering::Relaxed)
+            && self.lock_log().as_ref().is_none_or(InputLog::is_hook_thread)
+    }
+
     pub fn sync_log(&self) -> Result<()> {
         retry_storage_errors(|| self.lock_log().as_mut().map_or(Ok(()), InputLog::sync_file))
     }

@@ -1,0 +1,182 @@
+//! Writes the snapshots of `--snapshot-every`, and ends the launch at `--stop-at-step`.
+//!
+//! Each has its own step limit in the table, so no step passes while a driver is replaced.
+
+use std::sync::Arc;
+use std::thread;
+
+use anyhow::{Result, ensure};
+use seqmail::{Checkpoint, LimitOwner, PauseWait, StepControl, StepCounts, StepError, WaitGoal};
+
+use super::Driver;
+use crate::launch::monitor::{replace_checkpoint, spawn_final_task};
+use crate::launch::origin::read_origin;
+use crate::launch::outage::retry_storage_errors;
+use crate::launch::records::{Status, StopRequest, StopStep};
+use crate::launch::shared_file::{create_directory, sync_parent};
+use crate::launch::snapshots::{get_snapshot_directory, get_snapshot_path, list_snapshots};
+
+impl Driver {
+    /// Call while the steps are frozen after a restore. Returns a request if the launch must fail.
+    pub(super) fn set_scheduled_limits(&self) -> Result<Option<StopRequest>> {
+        let stop_limits = self.steps.parse_stop_step(&self.app)?;
+        let control = self.control_steps(LimitOwner::Stop);
+        match stop_limits.as_ref().map_or(Ok(()), |limits| control.check_limits(limits)) {
+            Err(error @ StepError::Passed { .. }) => {
+                let reason = format!("invalid --stop-at-step: {error}");
+                return Ok(Some(StopRequest { status: Status::Failed, reason }));
+            }
+            result => result.and_then(|()| control.apply_limits(stop_limits.as_ref()))?,
+        }
+        let control = self.control_steps(LimitOwner::Snapshot);
+        let Some(interval) = self.steps.parse_snapshot_interval(&self.app)? else {
+            return Ok(control.apply_limits(None).map(|()| None)?);
+        };
+        let counts = control.get_step_limits()?;
+        let counts = counts.map_or_else(|| control.freeze_at_highest_steps(true), Ok)?;
+        // A fork's first step has its snapshot in the origin, without the messages of `on_fork`.
+        let origin = read_origin(&self.launch.directory.run_directory)?;
+        let first_step = origin.and_then(|origin| origin.fork_step).unwrap_or(0);
+        let factors = interval.iter().map(|(group, length)| counts[group].div_ceil(*length));
+        let factor = factors.fold(first_step / get_highest_step(&interval) + 1, u64::max);
+        let limits = interval.iter().map(|(group, length)| (*group, length.saturating_mul(factor)));
+        control.apply_limits(Some(&limits.collect()))?;
+        Ok(None)
+    }
+
+    pub(super) fn start_step_schedule(self: &Arc<Self>) -> Result<()> {
+        if let Some(interval) = self.steps.parse_snapshot_interval(&self.app)? {
+            let write_snapshots = move |driver: &Self| driver.write_snapshots(&interval);
+            spawn_final_task("seqmail-snapshots", self.clone(), write_snapshots)?;
+        }
+        if let Some(limits) = self.steps.parse_stop_step(&self.app)? {
+            spawn_final_task("seqmail-stop", self.clone(), move |driver| {
+                let obstacle = driver.wait_for_steps(&limits)?;
+                driver.stop_at_step(&limits, obstacle)
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Call at the finish, which must not overtake a snapshot or a stop at the last step.
+    pub(super) fn complete_step_schedule(&self) -> Result<()> {
+        for owner in [LimitOwner::Snapshot, LimitOwner::Stop] {
+            if let Some(limits) = self.control_steps(owner).get_step_limits()?
+                && self.start_step_wait(&limits).check_goal()?.is_some()
+            {
+                match owner {
+                    LimitOwner::Stop => self.stop_at_step(&limits, None)?,
+                    _ => self.write_snapshot(get_highest_step(&limits))?,
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Call before the cluster is created, which repeats the steps after `checkpoint`.
+    pub(super) fn remove_later_snapshots(&self, checkpoint: Option<&Checkpoint>) -> Result<()> {
+        let directory = &self.launch.directory;
+        let steps = list_snapshots(&directory.run_directory)?;
+        let checkpoint = checkpoint.filter(|_| !steps.is_empty());
+        let backlog = checkpoint.map(|it| it.measure_backlog(&self.app)).transpose()?;
+        let step_count = backlog.map(|backlog| get_highest_step(&backlog.step_counts));
+        steps.into_iter().filter(|step| Some(*step) > step_count).try_for_each(|step| {
+            directory.writer.remove_entry(&get_snapshot_path(&directory.run_directory, step))
+        })
+    }
+
+    /// Gives `checkpoint` the name of a snapshot, unless that exists.
+    pub(super) fn link_snapshot(&self, checkpoint: &Checkpoint, step: u64) -> Result<()> {
+        let directory = &self.launch.directory;
+        let path = get_snapshot_path(&directory.run_directory, step);
+        if !path.try_exists()? {
+            create_directory(&get_snapshot_directory(&directory.run_directory))?;
+            // A replaced driver has no staging directory.
+            let staging = directory.writer.create_temporary_directory(&path)?;
+            std::fs::rename(checkpoint.link_into(staging.path())?.get_path(), &path)?;
+            sync_parent(&path)?;
+            tracing::info!("wrote {}", path.display());
+        }
+        Ok(())
+    }
+
+    fn write_snapshots(&self, interval: &StepCounts) -> Result<()> {
+        let control = self.control_steps(LimitOwner::Snapshot);
+        let mut limits = control.get_step_limits()?.ok_or(StepError::Replaced)?;
+        loop {
+            let step = get_highest_step(&limits);
+            match self.wait_for_steps(&limits)? {
+                None => self.write_snapshot(step)?,
+                Some(obstacle) => {
+                    tracing::warn!("no snapshot of step {step} is written: {obstacle}")
+                }
+            }
+            limits.iter_mut().for_each(|(group, it)| *it = it.saturating_add(interval[group]));
+            control.apply_limits(Some(&limits))?;
+        }
+    }
+
+    /// It is also the periodic checkpoint, so that `--abandon` never goes back beyond a snapshot.
+    fn write_snapshot(&self, step: u64) -> Result<()> {
+        let (_guard, directory) = (self.lock_ending(), &self.launch.directory);
+        retry_storage_errors(|| {
+            ensure!(!directory.has_ended()?, "the launch has ended");
+            if !get_snapshot_path(&directory.run_directory, step).try_exists()? {
+                self.link_snapshot(&replace_checkpoint(self)?, step)?;
+            }
+            let kept_count = self.steps.kept_snapshot_count.map_or(usize::MAX, Into::into);
+            let steps = list_snapshots(&directory.run_directory)?.into_iter().rev();
+            steps.skip(kept_count).try_for_each(|step| {
+                directory.writer.remove_entry(&get_snapshot_path(&directory.run_directory, step))
+            })
+        })
+    }
+
+    /// Another thread then writes a checkpoint and ends the process.
+    fn stop_at_step(&self, limits: &StepCounts, obstacle: Option<String>) -> Result<()> {
+        let (directory, steps) = (&self.launch.directory, self.app.display_steps(limits));
+        let request = match obstacle {
+            None => {
+                directory.publish(&StopStep { step: get_highest_step(limits) })?;
+                StopRequest { status: Status::Paused, reason: format!("the run is at {steps}.") }
+            }
+            Some(obstacle) => {
+                let reason = format!("not every actor can reach {steps}: {obstacle}");
+                StopRequest { status: Status::Failed, reason }
+            }
+        };
+        directory.publish(&request)?;
+        loop {
+            thread::park();
+        }
+    }
+
+    /// Describes the obstacle if some actors are at `limits`, and others have long lacked input.
+    /// That input may depend on later steps.
+    fn wait_for_steps(&self, limits: &StepCounts) -> Result<Option<String>> {
+        let timeout = self.launch.config.get_launch_settings().client_timeout.0;
+        let mut wait = self.start_step_wait(limits);
+        while wait.poll_goal()?.is_none() {
+            if wait.is_limit_reached() && wait.has_lacked_input(timeout)? {
+                return Ok(Some(format!(
+                    "for launch.client_timeout ({timeout:?}), {}. Types with different step rates \
+                     each need their own number, as in Fast=1000,Slow=100",
+                    wait.describe_obstacle()
+                )));
+            }
+        }
+        Ok(None)
+    }
+
+    fn start_step_wait(&self, limits: &StepCounts) -> PauseWait<'_> {
+        self.client.control_steps(&self.app).start_wait(WaitGoal::Steps(limits.clone()))
+    }
+
+    fn control_steps(&self, owner: LimitOwner) -> StepControl<'_> {
+        self.client.control_steps(&self.app).with_owner(owner)
+    }
+}
+
+fn get_highest_step(counts: &StepCounts) -> u64 {
+    counts.values().copied().max().unwrap_or(0)
+}
