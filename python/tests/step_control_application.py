@@ -131,7 +131,7 @@ def supply_input(run: Run) -> None:
     send_frames(run, 40, SECOND_PAUSE_STEP)
     run.run_to_step(FIRST_PAUSE_STEP if parameters.mistake == "passed" else SECOND_PAUSE_STEP)
     send_gain(run, 7, "second")
-    for step in range(25 * (parameters.mistake == "input in pause")):
+    for step in range(50 * (parameters.mistake == "input in pause")):
         # The sensor handles each before the next arrives, until the cells have no room.
         time.sleep(0.05)
         send_frames(run, step, step + 1)
