@@ -154,6 +154,7 @@ describe today's system.
 | [benchmark-verifier](design/benchmark-verifier.md) | The benchmark's ledger, verifier and stall measurement | current |
 | [reference-mesh](design/reference-mesh.md) | A hand-written reference program instead of a computed roofline | current |
 | [lab-scale](design/lab-scale.md) | Runs on 40, 200 and 1,000 machines | current |
+| [step-time](design/step-time.md) | Where a step's time goes on 200 machines, beside the limit | current |
 | [dense-path-results](design/dense-path-results.md) | The first build of the dense path meets its counters, and saves no CPU | current |
 | [local-200-nodes](design/local-200-nodes.md) | 200 nodes on one host under a dilated clock | current |
 | [fault-harness](design/fault-harness.md) | The fault harness for real processes, and its history checker | partly superseded by [planted-bugs](design/planted-bugs.md) |

@@ -2,3 +2,45 @@
 
 The question, which one host cannot answer because its nodes share cores and its noise is a guess: at the lab's full size, in which phase does a step spend its time, how long is
 the tail, and why are the last machines last? Sixty machines gave means only, and have a third of the frames and fewer slow machines.
+
+## Method
+
+`lock-step` with 300,000 actors on 200 four-core AMD EPYC virtual machines, whose traffic crosses user-space tunnels on the same cores. Each node logs with
+`SEQMAIL_LOG=info,step_trace=trace`, and `benchmarks/step_table.py` makes the table. Clocks are aligned to about 1 ms by the best of 25 UDP echoes. CPU shares are from `/proc`
+over 15 s. Each row is one verified run, and runs of one set share their machines.
+
+**The limit is about 50 ms a step.** In the reference, the median machine spends 15 ms of CPU a step in the program, which is serial, and 114 ms in the tunnel and kernel, which is 29 ms on
+four cores. A commit adds two round trips of 2 ms and two syncs of 1 ms. That assumes that no machine is slower than the median, and that the tunnel uses all cores.
+
+## Before choosing: `983ac250` with the trace
+
+| Set | Run | Steps a second | p50, p99 in ms | CPU ns a vote | Table changes |
+|-|-|-:|-|-:|-:|
+| 1 | Default | 6.3 | 137, 508 | 1,380 | 376 |
+| 1 | `overload = "never"` | 3.1 | 244, 926 | 1,847 | 0 |
+| 1 | `--vote-delay 2` | 8.6 | 102, 520 | 1,408 | 258 |
+| 2 | Reference | 4.05 | 229, 492 | 425 | |
+| 2 | Default | 4.13 | 195, 745 | 1,716 | 877 |
+| 2 | `overload = "never"` | 0.67 | 1,475, 4,129 | 17,213 | 30 |
+
+Set 1's traces and its reference's report were lost: they exceeded what could be copied back, and the machines were already released. Nodes now reduce their logs themselves.
+
+Set 2's default run took **242 ms a step, 4.8 times the limit.** Means over 107 steps, in ms from a step's first turn on any machine:
+
+| Phase | Half done | 90% | Last | Time up to the 90% | Time of the last machine | Steps in which it is the cause |
+|-|-:|-:|-:|-:|-:|-:|
+| Waiting for votes, and receiving them | 26 | 39 | 143 | 27 | 127 | 36% |
+| Turns | 44 | 63 | 191 | 19 | 57 | 20% |
+| Own disk | 54 | 71 | 202 | 10 | 10 | 3% |
+| Waiting for the backups | 65 | 90 | 224 | 13 | 28 | 34% |
+| Waiting for the witness | 74 | 106 | 235 | 10 | 13 | 7% |
+| Sending | 90 | 123 | 251 | 14 | 16 | 1% |
+| Done, and waiting for others | | | | 30 | | |
+
+- **The tail is half of the step:** 128 of 251 ms. Up to the 90%, a machine computes for 15% of the time, is on disk for 8%, sends for 11% and waits for 65%.
+- **The last machine is a slower one, or waits for one.** Sixty different machines were last. The eight most frequent lost 15 to 71% of a core to their hosts, against a median of 8%.
+  Three of them had a quarter of the usual load, so their probation made them last. In a third of the steps the last machine waited for a slow backup. No fault was injected.
+- The median machine used 22% of a core in the node and 44% in the tunnel and kernel. The reference used 6 and 46%.
+- **Without moves the schedule collapses.** Three machines were always last. The others timed out on them and split their rounds, and sent more packets at 0.67 steps a second than at 4.1.
+
+So the order of work is: remove the tail (slow backups, probation, split rounds), then shorten the 123 ms before it.
