@@ -129,7 +129,16 @@ impl<S: StateMachine> Log<S> {
     }
 
     pub fn build_quorum(&self, lost_members: impl IntoIterator<Item = NodeId>) -> Quorum {
-        Quorum::new(&self.membership, self.find_pending_change(), lost_members)
+        self.build_quorum_with_change(self.find_pending_change(), lost_members)
+    }
+
+    pub fn build_quorum_with_change(
+        &self,
+        change: Option<MembershipChange>,
+        lost_members: impl IntoIterator<Item = NodeId>,
+    ) -> Quorum {
+        Quorum::new(&self.membership, change, lost_members)
+            .with_racks(|voter| self.state.as_ref()?.get_rack(voter))
     }
 
     /// A leader proposes a change only after applying its log, so at most one is uncommitted.

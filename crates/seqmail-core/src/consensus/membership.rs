@@ -9,7 +9,6 @@ use raft::eraftpb::{
 use serde::{Deserialize, Serialize};
 
 use super::format::Payload;
-use super::quorum::Quorum;
 use super::{Consensus, StateMachine};
 use crate::format::DecodeError;
 use crate::id::NodeId;
@@ -244,7 +243,7 @@ impl<S: StateMachine> Consensus<S> {
     /// Counts the active voters that hold the log up to `required_index`.
     fn can_commit(&self, change: MembershipChange, required_index: u64) -> bool {
         let lost_members = self.iter_silent_lost_members();
-        let quorum = Quorum::new(&self.get_log().membership, Some(change), lost_members);
+        let quorum = self.get_log().build_quorum_with_change(Some(change), lost_members);
         self.has_active_quorum(&quorum, required_index)
     }
 }

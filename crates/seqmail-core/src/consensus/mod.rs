@@ -50,6 +50,10 @@ pub trait StateMachine: Sized {
     fn get_join_version(&self, node_id: NodeId) -> u64;
     /// Returns whether the nodes are known to fail together.
     fn is_same_machine(&self, left: NodeId, right: NodeId) -> bool;
+    /// Returns the label of the nodes whose disks may be faulty together with that of `node_id`.
+    fn get_rack(&self, _node_id: NodeId) -> Option<&str> {
+        None
+    }
 }
 
 /// An effect for the caller to carry out.

@@ -9,9 +9,13 @@
 //! - if a voter is lost, any majority, or the survivor of two. The lost disk is the faulty one, which
 //!   the caller must have established (`controller/lost_nodes.rs`).
 //!
+//! All disks of one rack may be faulty together. Without a lost voter, the supporters must therefore
+//! overlap every majority even without the restarted ones of any one rack. A rack that holds a
+//! majority is exempt, because the cluster does not survive it.
+//!
 //! No rule depends on time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use raft::majority;
 
@@ -33,6 +37,8 @@ pub struct Quorum {
     /// Each set must satisfy the rule.
     voter_sets: Vec<Vec<NodeId>>,
     lost_voters: Vec<NodeId>,
+    /// The voters of each rack that has several.
+    racks: Vec<Vec<NodeId>>,
 }
 
 impl Quorum {
@@ -47,7 +53,18 @@ impl Quorum {
         voter_sets.extend(pending_change.and_then(|change| membership.compute_voters(change)));
         let is_voter = |member: &NodeId| voter_sets.iter().any(|set| set.contains(member));
         let lost_voters = lost_members.into_iter().filter(is_voter).collect();
-        Self { voter_sets, lost_voters }
+        Self { voter_sets, lost_voters, racks: Vec::new() }
+    }
+
+    pub fn with_racks<Rack: Ord>(mut self, get_rack: impl Fn(NodeId) -> Option<Rack>) -> Self {
+        let mut racks = BTreeMap::<_, Vec<_>>::new();
+        for (rack, voter) in
+            self.list_voters().into_iter().filter_map(|id| Some((get_rack(id)?, id)))
+        {
+            racks.entry(rack).or_default().push(voter);
+        }
+        self.racks = racks.into_values().filter(|voters| voters.len() > 1).collect();
+        self
     }
 
     pub fn list_voters(&self) -> BTreeSet<NodeId> {
@@ -61,8 +78,17 @@ impl Quorum {
             let supporter_count = voters.len() - count_voters(Support::Absent);
             let majority = majority(voters.len());
             if self.lost_voters.is_empty() {
+                let may_forget_commit = |rack: &Vec<NodeId>| {
+                    let members = rack.iter().filter(|voter| voters.contains(voter));
+                    let restarted =
+                        members.clone().filter(|id| get_support(**id) == Support::Recovering);
+                    members.count() < majority
+                        && supporter_count - restarted.count() <= voters.len() - majority
+                };
                 count_voters(Support::Confirmed) >= majority
-                    || supporter_count >= voters.len().min(voters.len() - majority + 2)
+                    || supporter_count == voters.len()
+                    || (supporter_count >= voters.len() - majority + 2
+                        && !self.racks.iter().any(may_forget_commit))
             } else {
                 // A response that the lost voter sent earlier does not stand in for the survivor's.
                 let is_survivor = |survivor, other| {
@@ -112,6 +138,23 @@ mod tests {
     fn lost_voter_of_two_is_no_quorum() {
         let quorum = Quorum::new(&Membership::new([1, 2].map(NodeId), []), None, [NodeId(1)]);
         assert_eq!(quorum.find_replicated_index(|voter| (9 - voter.0, Support::Confirmed)), 7);
+    }
+
+    #[test]
+    fn restarted_members_of_one_rack_count_as_one_fault() {
+        use Support::{Absent as A, Confirmed as C, Recovering as R};
+        let is_reached = |racks: [u8; 5], supports: [Support; 5]| {
+            (Quorum::new(&Membership::new((0..5).map(NodeId), []), None, []))
+                .with_racks(|voter| Some(racks[voter.0 as usize]))
+                .is_reached(|voter| supports[voter.0 as usize])
+        };
+        assert!(!is_reached([0, 0, 1, 1, 2], [R, R, R, R, A]));
+        assert!(!is_reached([0, 0, 1, 1, 2], [R, R, C, A, C]));
+        assert!(is_reached([0, 0, 1, 1, 2], [R, C, R, A, R]));
+        assert!(is_reached([0, 0, 1, 1, 2], [A, A, C, C, C]));
+        assert!(is_reached([0, 0, 1, 1, 2], [R; 5]));
+        assert!(is_reached([0, 1, 2, 3, 4], [R, R, R, R, A]));
+        assert!(is_reached([0; 5], [R, R, R, R, A]));
     }
 
     #[test]

@@ -119,6 +119,10 @@ impl StateMachine for Table {
         self.members.get(&node_id).map_or(0, |member| member.join_version)
     }
 
+    fn get_rack(&self, node_id: NodeId) -> Option<&str> {
+        self.members.get(&node_id)?.rack.as_deref()
+    }
+
     fn is_same_machine(&self, left: NodeId, right: NodeId) -> bool {
         let members = self.members.get(&left).zip(self.members.get(&right));
         members.is_some_and(|(left, right)| left.machine == right.machine)

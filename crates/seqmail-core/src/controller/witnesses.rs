@@ -31,6 +31,8 @@ pub(super) fn update_witnesses(
 
 /// A confirmation needs both witnesses, so the second is as well separated from `replicas` as the
 /// first. The two may share a rack, whose loss leaves both replicas.
+///
+/// Old disks on a replica and a witness lose a commit, so their distance ranks above speed.
 fn choose_witnesses(replicas: ReplicaSet, ring: &Ring) -> [Option<NodeId>; 2] {
     let choose = |is_suitable: &dyn Fn(&NodeId) -> bool| {
         let mut successors = ring.iter_successors(replicas[0]);
@@ -38,7 +40,14 @@ fn choose_witnesses(replicas: ReplicaSet, ring: &Ring) -> [Option<NodeId>; 2] {
         let mut others = successors.take(SEARCH_WIDTH).filter(is_suitable);
         Some([Some(first), others.find(|node_id| !ring.is_same_machine(*node_id, first))])
     };
-    ring.find_best(replicas.into_iter(), |_| true, choose).unwrap_or_default()
+    let is_distant = |node_id: &NodeId| {
+        replicas.into_iter().all(|replica| ring.get_domains().is_outside_fifth(*node_id, replica))
+    };
+    let choose_distant =
+        |is_suitable: &dyn Fn(&NodeId) -> bool| choose(&|id| is_suitable(id) && is_distant(id));
+    (ring.find_best(replicas.into_iter(), |_| true, choose_distant))
+        .or_else(|| ring.find_best(replicas.into_iter(), |_| true, choose))
+        .unwrap_or_default()
 }
 
 #[cfg(test)]
@@ -48,10 +57,9 @@ mod tests {
     use super::*;
     use crate::format::handshake::NodeHello;
     use crate::id::Incarnation;
-    use crate::placement::{SHARDS_PER_NODE, Separation, build_genesis_table};
+    use crate::placement::{SHARDS_PER_NODE, Separation, Table, build_genesis_table};
 
-    /// Returns each shard's witnesses, after checking that they are independent of its replicas.
-    fn choose_all(machine_count: u64, rack_count: Option<u64>) -> Vec<[Option<NodeId>; 2]> {
+    fn build_table(machine_count: u64, rack_count: Option<u64>) -> Table {
         let hellos = (1..=machine_count).map(|id| NodeHello {
             node_id: NodeId(id),
             incarnation: Incarnation(0),
@@ -60,7 +68,12 @@ mod tests {
             rack: rack_count.map(|count| (id % count).to_string()),
             table_version: 0,
         });
-        let table = build_genesis_table(&Vec::from_iter(hellos)).unwrap();
+        build_genesis_table(&Vec::from_iter(hellos)).unwrap()
+    }
+
+    /// Returns each shard's witnesses, after checking that they are independent of its replicas.
+    fn choose_all(machine_count: u64, rack_count: Option<u64>) -> Vec<[Option<NodeId>; 2]> {
+        let table = build_table(machine_count, rack_count);
         let ring = Ring::new(&table);
         let choose = |entry: &Assignment| {
             let witnesses = choose_witnesses(entry.complete, &ring);
@@ -86,6 +99,29 @@ mod tests {
                 preferred.into_iter().for_each(|id| *primary_counts.entry(id).or_default() += 1);
             }
             assert!(primary_counts.values().all(|count| *count <= 3), "{primary_counts:?}");
+        }
+    }
+
+    #[test]
+    fn witnesses_stay_a_fifth_from_the_replicas_while_a_fifth_is_down() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for machine_count in (10..=32).flat_map(|count| [count; 8]) {
+            let mut table = build_table(machine_count, None);
+            for node_id in random.choose_multiple(1..=machine_count, machine_count as usize / 5) {
+                table.members.get_mut(&NodeId(node_id)).unwrap().is_up = false;
+            }
+            let ring = Ring::new(&table);
+            for entry in &table.assignments {
+                let witnesses = choose_witnesses(entry.complete, &ring);
+                assert!(witnesses[0].is_some());
+                for witness in witnesses.into_iter().flatten() {
+                    let distance = entry.complete.map(|replica| replica.0.abs_diff(witness.0));
+                    assert!(
+                        distance.iter().all(|distance| *distance >= machine_count / 5),
+                        "{distance:?} among {machine_count} machines"
+                    );
+                }
+            }
         }
     }
 

@@ -87,6 +87,19 @@ impl FailureDomains {
         self.rack_capacity > 1
     }
 
+    /// Whether no rack holds both nodes, and no fifth of all machines, rounded down. Unlike
+    /// [`Separation::Independent`], that leaves a witness for any two replicas while a fifth is down.
+    pub(crate) fn is_outside_fifth(&self, left: NodeId, right: NodeId) -> bool {
+        let [left, right] = [left, right].map(|node_id| self.get_location(node_id));
+        match left.rack_index.zip(right.rack_index).filter(|_| self.has_separate_racks()) {
+            Some((left, right)) => left != right,
+            None => {
+                left.machine_index.abs_diff(right.machine_index)
+                    >= self.get_machine_count() / UNLABELED_DOMAIN_COUNT
+            }
+        }
+    }
+
     /// Returns the domains in which ineligible machines count, however many there are.
     pub(super) fn count_all_machines(&self) -> Self {
         let machine_count = self.get_machine_count();

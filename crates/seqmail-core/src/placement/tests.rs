@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::failure_domains::compare_names;
 use super::ring::Ring;
-use super::{SHARDS_PER_NODE, Table, build_genesis_table};
+use super::{FailureDomains, SHARDS_PER_NODE, Table, Witnesses, build_genesis_table};
 use crate::failure_detector::find_partners;
 use crate::format::handshake::NodeHello;
 use crate::id::{Incarnation, NodeId};
@@ -214,4 +214,14 @@ fn tolerance_describes_the_current_copies() {
     assert!(tolerance.adjacent_machine_count <= 2);
     table.members.get_mut(&NodeId(41)).unwrap().is_up = false;
     assert_eq!(table.compute_failure_tolerance().adjacent_machine_count, 0);
+}
+
+#[test]
+fn ignored_rack_with_a_replica_and_its_witness_is_not_survived() {
+    let mut table = build_labeled_table(&list_racks(&[2, 38]));
+    assert!(!FailureDomains::new(&table).has_separate_racks());
+    assert_eq!(table.compute_failure_tolerance().critical_racks, ["rack1"]);
+    table.assignments[0].complete = [1, 201].map(NodeId).into();
+    table.assignments[0].witnesses = Witnesses::new([Some(NodeId(11)), None]);
+    assert_eq!(table.compute_failure_tolerance().critical_racks, ["rack0", "rack1"]);
 }

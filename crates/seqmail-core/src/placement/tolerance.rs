@@ -9,7 +9,8 @@ use super::failure_domains::{FailureDomains, Location, compare_names};
 use crate::id::NodeId;
 
 /// A failure is survived if each shard keeps a complete replica that is up, the controller keeps a
-/// majority, and two machines remain.
+/// majority, and two machines remain. A labeled rack may also return on old disks, so it must not hold
+/// a replica together with a witness, unless a confirmation distrusts that witness.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct FailureTolerance {
     /// Any this many machines that are consecutive in natural name order can fail together.
@@ -55,6 +56,15 @@ impl Table {
             racks.sort_unstable();
             let critical = racks.chunk_by(PartialEq::eq).filter(|run| run.len() > spare_count);
             critical_indexes.extend(critical.map(|run| run[0]));
+        }
+        for entry in &self.assignments {
+            for witness in entry.witnesses.iter_all().map(|node_id| domains.get_location(node_id)) {
+                for replica in entry.complete.map(|node_id| domains.get_location(node_id)) {
+                    if !domains.has_separate_racks() && replica.rack_index == witness.rack_index {
+                        critical_indexes.extend(replica.rack_index);
+                    }
+                }
+            }
         }
         let rack_indexes: BTreeSet<_> = machines.iter().filter_map(|it| it.rack_index).collect();
         if is_stopped {

@@ -1,5 +1,6 @@
 //! Faults that last until the cluster has shown that it delivers in spite of them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use seqmail_core::id::ShardId;
@@ -61,11 +62,16 @@ impl FaultSchedule<'_> {
         let load_time = self.rng.draw_duration(millis(10), millis(1000));
         self.world.run_for(load_time)?;
         let is_redundant = self.world.find_missing_redundancy().is_none();
-        let voter_count = self.world.get_settled_voters().map_or(0, |voters| voters.len());
-        if !is_redundant || voter_count < 4 || !self.claim_machine_loss() {
+        let voters = self.world.get_settled_voters().unwrap_or_default();
+        if !is_redundant || voters.len() < 4 || !self.claim_machine_loss() {
             return Ok(());
         }
-        self.world.set_operator(false);
+        // Restarted members of one rack may all have old disks, so they need a declaration.
+        let members = &self.world.get_table().members;
+        let mut racks = voters.iter().filter_map(|voter| members.get(voter)?.rack.as_ref());
+        let mut seen = BTreeSet::new();
+        let is_rack_shared = racks.any(|rack| !seen.insert(rack));
+        self.world.set_operator(is_rack_shared);
         self.world.destroy_machine(lost_machine)?;
         let mut max_boot_delay = Duration::ZERO;
         for machine in self.list_machines() {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use seqmail_core::id::ShardId;
 use seqmail_core::placement::{FailureDomains, Separation, ShardHealth, Table};
-use seqmail_sim::{RackFault, SendOutcome, Violation, World, WorldConfig, run_scenario};
+use seqmail_sim::{Fault, RackFault, SendOutcome, Violation, World, WorldConfig, run_scenario};
 
 const MAX_STALL: Duration = Duration::from_secs(2);
 
@@ -128,6 +128,38 @@ fn cluster_converges_to_new_labels_without_giving_up_a_copy() {
             world.check_convergence()?;
             world.set_load(true);
             RackFault::Destruction.inject(world, &[0, 1, 2, 3])?;
+            world.check_convergence()
+        });
+    }
+}
+
+/// The old disks and two members that have left the controller are four of its five former members.
+#[test]
+fn old_disks_of_a_rack_with_two_controller_members_do_not_elect_an_old_table() {
+    for seed in 0..3 {
+        let mut config = WorldConfig::new(seed, 12);
+        config.racks = (0..12).map(|machine| machine / 4).collect();
+        run_script(config, |world| {
+            world.create_cluster()?;
+            let controllers = world.get_table().controllers.clone();
+            let members = Vec::from_iter(controllers.iter().filter_map(|id| world.find_node(*id)));
+            let is_shared =
+                |rack: &usize| members.iter().filter(|it| *it / 4 == *rack).count() == 2;
+            let rack = (0..3).find(is_shared).unwrap();
+            let machines = rack * 4..rack * 4 + 4;
+            let former = Vec::from_iter(members.into_iter().filter(|it| it / 4 != rack).take(2));
+            let copies = Vec::from_iter(machines.clone().map(|node| world.copy_disk(node)));
+            world.inject_all(former.iter().copied().map(Fault::Kill))?;
+            world.run_for(Duration::from_secs(4))?;
+            assert_ne!(world.get_table().controllers, controllers);
+            world.set_load(true);
+            world.run_for(Duration::from_secs(1))?;
+            world.inject_all((0..12).map(Fault::PowerLoss))?;
+            machines.clone().zip(copies).for_each(|(node, copy)| world.restore_disk(node, copy));
+            former.iter().try_for_each(|node| world.lift(&Fault::Kill(*node)))?;
+            machines.chain(former).try_for_each(|node| world.lift(&Fault::PowerLoss(node)))?;
+            world.run_for(Duration::from_secs(10))?;
+            assert_eq!(world.find_leader(), None);
             world.check_convergence()
         });
     }
