@@ -37,6 +37,7 @@ from seqmail._native import (
 )
 from seqmail._reduction import Reduction
 from seqmail._stacks import StackedVotes
+from seqmail._start import Start
 from seqmail._startup_files import record_startup_files as _record_startup_files
 from seqmail._tables import read_table
 from seqmail._topology import Topology
@@ -70,6 +71,7 @@ __all__ = [
     "SeqmailError",
     "StackContext",
     "StackedVotes",
+    "Start",
     "StateError",
     "Timer",
     "Topology",

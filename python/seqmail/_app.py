@@ -30,6 +30,7 @@ _HANDLER_PARAMETERS = {
     "handle": ("context", "sender", "message"),
     "handle_batch": ("context", "batch"),
     "handle_request": ("context", "reply_to", "message"),
+    "handle_start": ("context", "start"),
     "handle_step": ("context", "votes"),
     "handle_timer": ("context", "timer"),
 }

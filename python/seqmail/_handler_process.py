@@ -74,6 +74,15 @@ def prepare_hook_process(seed: int) -> None:
     load_unlocked, bootstrap._load_unlocked = bootstrap._load_unlocked, load_module
 
 
+def prepare_simulation() -> None:
+    """Gives actors their own random streams. Other code still draws from the process's."""
+    if not replaced_generators:
+        _install_streams()
+    elif "torch" not in replaced_generators and (torch := sys.modules.get("torch")):
+        install_torch_streams(torch)
+    scan.refresh_modules()
+
+
 def _install_streams() -> None:
     if torch := sys.modules.get("torch"):
         install_torch_streams(torch, "random", "numpy")

@@ -34,6 +34,7 @@ __all__ = [
     "Received",
     "ReplyTo",
     "Run",
+    "Simulation",
     "StackContext",
     "StateRecorder",
     "StreamMethod",
@@ -222,6 +223,17 @@ class Client:
     def read(self, address: Address) -> Any: ...
     def read_many(self, actor_type: type[_T], keys: _Keys) -> list[_T | None]: ...
     def get_accepted_count(self, recipient: Address) -> int: ...
+    def start_model(
+        self,
+        actor_type: type,
+        topology: Any,
+        parameters: Any = None,
+        *,
+        voters: dict[type, Any] | None = None,
+        reductions: Sequence[Reduction] | None = None,
+        vote_delay: int = 1,
+        step_rate: float | None = None,
+    ) -> None: ...
     def start_reduction(
         self,
         reduction: Reduction,
@@ -283,6 +295,17 @@ class Run:
     @property
     def results_directory(self) -> Path: ...
     def parse_parameters(self, parameter_type: type[_T]) -> _T: ...
+    def start_model(
+        self,
+        actor_type: type,
+        topology: Any,
+        parameters: Any = None,
+        *,
+        voters: dict[type, Any] | None = None,
+        reductions: Sequence[Reduction] | None = None,
+        vote_delay: int = 1,
+        step_rate: float | None = None,
+    ) -> None: ...
     def start_reduction(
         self,
         reduction: Reduction,
@@ -347,6 +370,26 @@ class Application:
         saved_code_command: _Command | None,
         arguments: Sequence[str],
     ) -> int: ...
+
+@final
+class Simulation:
+    def __new__(
+        cls,
+        application: Application,
+        hooks: Hooks,
+        config: str,
+        overrides: Sequence[str],
+        checkpoint: _Path | None,
+        results_directory: _Path,
+    ) -> Self: ...
+    def create_client(self) -> Client: ...
+    def wait_for_start(self) -> None: ...
+    def continue_turns(self) -> None: ...
+    def run_for(self, seconds: float) -> None: ...
+    def wait_until_idle(self) -> None: ...
+    def finish(self) -> None: ...
+    def list_outputs(self) -> list[Received]: ...
+    def close(self) -> None: ...
 
 @final
 class LocalCluster:

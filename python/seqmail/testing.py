@@ -1,4 +1,4 @@
-"""For an application's own tests: a local cluster with injected faults, and saves without one."""
+"""For an application's own tests: a simulation, a local cluster with faults, and single saves."""
 
 import contextlib
 import os
@@ -17,8 +17,9 @@ from seqmail._errors import ClientError, SeqmailError
 from seqmail._global_scan import scan
 from seqmail._native import Address, Client
 from seqmail._node_process import build_command
+from seqmail._simulation import Simulation
 
-__all__ = ["LocalCluster", "StateRecorder"]
+__all__ = ["LocalCluster", "Simulation", "StateRecorder"]
 
 Value = TypeVar("Value")
 PathArgument = str | os.PathLike[str]

@@ -37,7 +37,7 @@ use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
 pub use config::Config;
-pub use launch::{PendingReply, RecordFunction, RecordedCall, Run};
+pub use launch::{PendingReply, RecordFunction, RecordedCall, Run, Simulation};
 pub use path_expansion::expand_path;
 pub use process::CommandLine;
 pub use program::{Program, parse_and_run};

@@ -19,7 +19,9 @@ use crate::globals::{begin_turns, check_globals};
 use crate::interpreter::{attach_worker, check_call_result, import_cached};
 use crate::message::{Header, ReplyTo};
 use crate::settings::run_with_settings;
+use crate::simulation::retain_exception;
 use crate::stack::{MAX_BATCH_TURNS, run_steps};
+use crate::start::StartHeader;
 use crate::state::ActorState;
 use crate::streams::lend_streams;
 
@@ -59,9 +61,11 @@ impl Loader {
             input,
             error.clone_ref(py).into_value(py),
         );
-        import_cached!(py, "seqmail._failures", "describe_failure")
+        let description = import_cached!(py, "seqmail._failures", "describe_failure")
             .and_then(|describe| describe.call1(arguments)?.extract())
-            .unwrap_or_else(|other| format!("{error}; describing that failed too: {other}"))
+            .unwrap_or_else(|other| format!("{error}; describing that failed too: {other}"));
+        retain_exception(py, &description, &error);
+        description
     }
 }
 
@@ -171,6 +175,10 @@ impl DynamicActor for PythonActor {
                         turn.handle_collected_messages(&mut batch)?;
                         turn.handle_request(ReplyTo(reply_to), body)?;
                     }
+                    (Header::Start(header), body) => {
+                        turn.handle_collected_messages(&mut batch)?;
+                        turn.handle_start(sender, &header, body)?;
+                    }
                 }
             }
             turn.handle_collected_messages(&mut batch)
@@ -273,6 +281,20 @@ impl<'py> Turn<'_, 'py> {
         self.call_handler(intern!(py, "handle_request"), arguments, Some(sender), &message)
     }
 
+    fn handle_start(
+        &self,
+        sender: ActorId,
+        header: &StartHeader,
+        body: &[u8],
+    ) -> Result<(), Failure> {
+        let (py, name) = (self.object.py(), intern!(self.object.py(), "handle_start"));
+        let start = header.build_argument(py, body).map_err(Failure::of_decoding(sender))?;
+        let vote = self.call_method(name, (self.context, &start), Some(sender), &start)?;
+        (header.encode_first_vote(self.actor_type, &vote))
+            .and_then(|vote| self.context.get().start_steps(py, &header.start, vote))
+            .map_err(|error| Failure::new("handle_start", error))
+    }
+
     fn handle_collected_messages(&self, batch: &mut BatchBuilder<'_>) -> Result<(), Failure> {
         if batch.is_empty() {
             return Ok(());
@@ -301,6 +323,17 @@ impl<'py> Turn<'_, 'py> {
         sender: Option<ActorId>,
         input: &Bound<'py, PyAny>,
     ) -> Result<(), Failure> {
+        self.call_method(name, arguments, sender, input).map(drop)
+    }
+
+    #[inline]
+    fn call_method(
+        &self,
+        name: &Bound<'py, PyString>,
+        arguments: impl PyCallArgs<'py>,
+        sender: Option<ActorId>,
+        input: &Bound<'py, PyAny>,
+    ) -> Result<Bound<'py, PyAny>, Failure> {
         static SHOULD_RECORD: LazyLock<bool> =
             LazyLock::new(|| std::env::var_os("SEQMAIL_CALL_RECORDING").is_some());
         let result = call_in_parent(name.py(), || match *SHOULD_RECORD {
@@ -308,7 +341,7 @@ impl<'py> Turn<'_, 'py> {
                 .and_then(|recorder| recorder.call1((self.object, name))?.call1(arguments)),
             false => self.object.call_method1(name, arguments),
         });
-        result.and_then(|result| check_call_result(name, result)).map(drop).map_err(|error| {
+        result.and_then(|result| check_call_result(name, result)).map_err(|error| {
             let input = Some((input.clone().unbind(),));
             Failure { sender, input, ..Failure::new(&name.to_string(), error) }
         })

@@ -221,7 +221,7 @@ impl ActorType {
         })
     }
 
-    fn build_handler_error(&self, method: &str) -> PyErr {
+    pub fn build_handler_error(&self, method: &str) -> PyErr {
         PyTypeError::new_err(format!("{} has no {method} method", self.info.name))
     }
 }

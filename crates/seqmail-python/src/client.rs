@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use pyo3::PyClass;
 use pyo3::prelude::*;
-use pyo3::types::PyType;
+use pyo3::types::{PyDict, PyType};
 use seqmail::{ActorId, App, ClientError, ClusterFile, SendMode, StepControl, StepError};
 
 use crate::address::{Address, extract_group, extract_keys};
@@ -18,6 +18,7 @@ use crate::interpreter::{convert_seconds, import_cached, run_blocking};
 use crate::message::Header;
 use crate::pending::{PendingRequest, PendingSend, Received, check_signals};
 use crate::process_local::ProcessLocal;
+use crate::start::ModelStart;
 use crate::state::ActorState;
 use crate::step_limit::StepLimit;
 use crate::topology::Graph;
@@ -177,6 +178,34 @@ impl Client {
         })?;
         (sends.into_iter())
             .try_for_each(|send| PendingSend::wait(&Bound::new(reduction.py(), send)?, None))
+    }
+
+    /// Connects the actors of `topology` and starts their steps. Each one's `handle_start` gets
+    /// `parameters`, and returns its first vote. `voters` maps other classes to edges from their keys.
+    #[pyo3(signature = (actor_type, topology, parameters = None, *, voters = None, reductions = None, vote_delay = 1, step_rate = None))]
+    #[expect(clippy::too_many_arguments)]
+    fn start_model<'py>(
+        &self,
+        actor_type: &Bound<'py, PyAny>,
+        topology: &Bound<'py, PyAny>,
+        parameters: Option<&Bound<'py, PyAny>>,
+        voters: Option<&Bound<'py, PyDict>>,
+        reductions: Option<Vec<Bound<'py, PyAny>>>,
+        vote_delay: u64,
+        step_rate: Option<&Bound<'py, PyAny>>,
+    ) -> PyResult<()> {
+        let (py, parameters) = (topology.py(), parameters.into_pyobject(topology.py())?);
+        let start = ModelStart { actor_type, topology, voters, reductions, vote_delay, step_rate };
+        let body = Format::Pickle.encode(&parameters)?.read(<[u8]>::to_vec);
+        let (client, mut sends) = (self.get_client()?, Vec::new());
+        client.check_sends_enabled().map_err(convert_client_error)?;
+        start.send_headers(&self.registry, (&self.app, &client), |recipient, header| {
+            let payload = header.build_message(&body);
+            let send = run_blocking(py, || client.start_send_to(recipient, &payload[..]))?;
+            sends.push(PendingSend { send: ProcessLocal::new(send), recipient });
+            Ok(())
+        })?;
+        sends.into_iter().try_for_each(|send| PendingSend::wait(&Bound::new(py, send)?, None))
     }
 
     /// Places the actors of `actor_type` so that neighbors share a node. `edges` is a

@@ -15,7 +15,7 @@ use crate::address::{Address, extract_group, extract_keys};
 use crate::application::Registry;
 use crate::batch::{Batch, BatchBuilder};
 use crate::errors::convert_refusals;
-use crate::format::Format;
+use crate::format::{Encoded, Format};
 use crate::interpreter::{convert_seconds, extract_plain_number, import_cached};
 use crate::message::ReplyTo;
 
@@ -204,11 +204,7 @@ impl Context {
 
     /// Limits the actor to `rate` steps a second. `None`, the default, removes the limit.
     fn set_step_rate(&self, rate: Option<&Bound<'_, PyAny>>) -> PyResult<()> {
-        let rate = rate.map_or(Ok(f64::INFINITY), |rate| extract_plain_number("rate", rate))?;
-        let period = Duration::try_from_secs_f64(rate.recip()).ok().filter(|_| rate > 0.0);
-        let period = period.ok_or_else(|| {
-            PyValueError::new_err(format!("rate must be a positive number or None, not {rate}"))
-        })?;
+        let period = convert_step_rate("rate", rate)?;
         self.use_context(|context| context.set_step_period(period))
     }
 
@@ -259,6 +255,19 @@ impl Context {
 }
 
 impl Context {
+    pub fn start_steps(
+        &self,
+        py: Python<'_>,
+        start: &seqmail::Start,
+        vote: Option<Encoded<'_>>,
+    ) -> PyResult<()> {
+        let result = self.use_context(|context| match &vote {
+            Some(vote) => vote.read(|bytes| context.start_steps_with_bytes(start, Some(bytes))),
+            None => context.start_steps_with_bytes(start, None),
+        })?;
+        check_multicast(py, result)
+    }
+
     /// Gives Python access to `context` and `generator` while `run` runs.
     #[inline]
     pub fn lend<'py, R>(
@@ -362,6 +371,14 @@ impl Drop for Loan<'_, '_> {
 #[inline]
 fn get_turn(turn: &mut Option<Turn>) -> PyResult<&mut Turn> {
     turn.as_mut().ok_or_else(|| PyRuntimeError::new_err("this Context's turn has ended"))
+}
+
+/// Returns the period of the argument `name`.
+pub fn convert_step_rate(name: &str, rate: Option<&Bound<'_, PyAny>>) -> PyResult<Duration> {
+    let rate = rate.map_or(Ok(f64::INFINITY), |rate| extract_plain_number(name, rate))?;
+    Duration::try_from_secs_f64(rate.recip()).ok().filter(|_| rate > 0.0).ok_or_else(|| {
+        PyValueError::new_err(format!("{name} must be a positive number or None, not {rate}"))
+    })
 }
 
 fn check_send(py: Python<'_>, recipient: ActorId, result: Result<(), SendError>) -> PyResult<()> {

@@ -7,6 +7,7 @@ use pyo3::ffi;
 use pyo3::prelude::*;
 use pyo3::types::{PyFloat, PyInt};
 
+use crate::simulation::check_simulated_failure;
 use crate::turn_lock::run_exclusively;
 
 /// Returns the attribute `$name` of the module `$module`, which is imported once.
@@ -47,7 +48,7 @@ pub fn run_blocking_with_check<R: Send>(
             check_result.is_err()
         };
         let value = seqmail::run_interruptibly(&mut should_interrupt, call);
-        check_result.map(|()| value)
+        check_simulated_failure().and(check_result).map(|()| value)
     })
 }
 

@@ -25,7 +25,9 @@ mod process_local;
 mod reduction;
 mod run;
 mod settings;
+mod simulation;
 mod stack;
+mod start;
 mod state;
 mod step_limit;
 mod streams;
@@ -63,6 +65,8 @@ mod _native {
     use crate::run::{Run, expand_path};
     #[pymodule_export]
     use crate::settings::set_turn_context;
+    #[pymodule_export]
+    use crate::simulation::Simulation;
     #[pymodule_export]
     use crate::stack::StackContext;
     #[pymodule_export]

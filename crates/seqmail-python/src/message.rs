@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::address::Address;
 use crate::errors::convert_error;
 use crate::format::Encoded;
+use crate::start::StartHeader;
 
 /// Encoded with `postcard`, so the first byte is the variant, and a later format adds variants.
 #[derive(Serialize, Deserialize)]
@@ -15,16 +16,15 @@ pub enum Header {
     Message,
     /// The body is pickled.
     Request(seqmail::ReplyTo<[u8]>),
+    Start(Box<StartHeader>),
 }
 
 impl Header {
     pub fn split_message(payload: &[u8]) -> PyResult<(Self, &[u8])> {
         postcard::take_from_bytes(payload).map_err(|_| {
             PyValueError::new_err(match payload {
-                [kind @ 2..=u8::MAX, ..] => {
-                    format!(
-                        "a message has header kind {kind}, but this program reads kinds 0 and 1"
-                    )
+                [kind @ 3..=u8::MAX, ..] => {
+                    format!("a message has header kind {kind}, but this program reads kinds 0 to 2")
                 }
                 _ => format!("a message of {} bytes has no valid header", payload.len()),
             })

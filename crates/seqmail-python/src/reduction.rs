@@ -76,7 +76,11 @@ impl Registry {
                     let result =
                         run_with_settings(py, false, || reduction.combine_values(py, values));
                     check_globals_now(py)?;
-                    result.map_err(|error| format!("cannot combine a step's values: {error}"))
+                    result.map_err(|error| {
+                        let description = format!("cannot combine a step's values: {error}");
+                        crate::simulation::retain_exception(py, &description, &error);
+                        description
+                    })
                 })
             };
             app = (app.register_dynamic_reduction(name.clone(), *groups, Arc::new(combine)))

@@ -8,7 +8,7 @@ use anyhow::anyhow;
 use pyo3::exceptions::PyOSError;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use pyo3::types::{PyBytes, PyType};
+use pyo3::types::{PyBytes, PyDict, PyType};
 use seqmail::{ActorId, ClusterFile};
 use seqmail_cli::{Config, Program, RecordFunction, RecordedCall};
 
@@ -22,6 +22,8 @@ use crate::format::Format;
 use crate::interpreter::{check_call_result, import_cached, run_blocking};
 use crate::message::Header;
 use crate::pending::{Received, check_signals};
+use crate::simulation::retain_exception;
+use crate::start::ModelStart;
 use crate::state::ActorState;
 use crate::step_limit::StepLimit;
 
@@ -210,6 +212,36 @@ impl Run {
         };
         run_blocking(py, || self.run.send_with_fingerprint(recipient, &payload[..], fingerprint))?
             .map_err(convert_error)
+    }
+
+    /// Like `Client.start_model`, as input.
+    #[pyo3(signature = (actor_type, topology, parameters = None, *, voters = None, reductions = None, vote_delay = 1, step_rate = None))]
+    #[expect(clippy::too_many_arguments)]
+    fn start_model<'py>(
+        &self,
+        actor_type: &Bound<'py, PyAny>,
+        topology: &Bound<'py, PyAny>,
+        parameters: Option<&Bound<'py, PyAny>>,
+        voters: Option<&Bound<'py, PyDict>>,
+        reductions: Option<Vec<Bound<'py, PyAny>>>,
+        vote_delay: u64,
+        step_rate: Option<&Bound<'py, PyAny>>,
+    ) -> PyResult<()> {
+        let (py, parameters) = (topology.py(), parameters.into_pyobject(topology.py())?);
+        let start = ModelStart { actor_type, topology, voters, reductions, vote_delay, step_rate };
+        let (body, digest) = (dump_input(&parameters)?, compute_fingerprint(&parameters)?);
+        let run = &self.run;
+        start.send_headers(
+            &self.registry,
+            (run.get_app(), run.get_client()),
+            |recipient, header| {
+                let identity = PyBytes::new(py, &header.build_message(&digest.to_le_bytes()));
+                let (payload, fingerprint) =
+                    (header.build_message(body.as_bytes()), compute_fingerprint(&identity)?);
+                let send = || run.send_with_fingerprint(recipient, &payload[..], Some(fingerprint));
+                run_blocking(py, send)?.map_err(convert_error)
+            },
+        )
     }
 
     /// Like `Client.start_reduction`, as input.
@@ -453,7 +485,9 @@ fn wrap_hook<T>(
             call_in_parent(py, || hook.bind(py).call1((run,))).and_then(convert).or_else(|error| {
                 let format_traceback = import_cached!(py, "seqmail._failures", "format_traceback")?;
                 let error_number = find_error_number(py, &error);
-                let traceback = format_traceback.call1((error.into_value(py),))?.to_string();
+                let traceback =
+                    format_traceback.call1((error.clone_ref(py).into_value(py),))?.to_string();
+                retain_exception(py, &traceback, &error);
                 Err(match error_number {
                     Some(number) => {
                         anyhow!(io::Error::from_raw_os_error(number)).context(traceback)

@@ -7,11 +7,13 @@ use std::io::{self, Read, Write};
 use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use rustls::pki_types::DnsName;
 use serde::{Deserialize, Serialize};
 
 use crate::creation_record::CreationRecord;
+use crate::memory_cluster::Simulator;
 use crate::transport::Redirects;
 use crate::transport::tls::{self, TlsConfig};
 
@@ -33,6 +35,8 @@ pub struct ClusterFile {
     tls_config: TlsConfig,
     redirects: Redirects,
     creation: CreationRecord,
+    /// Replaces the network, for a `MemoryCluster`.
+    simulator: Option<Arc<Simulator>>,
 }
 
 /// Why a cluster file could not be generated, loaded or saved.
@@ -77,6 +81,7 @@ impl ClusterFile {
                 tls_config,
                 redirects,
                 creation,
+                simulator: None,
             })
         };
         generate().map_err(|error| ClusterFileError::GenerateKey(error.to_string()))
@@ -146,6 +151,14 @@ impl ClusterFile {
         &self.creation
     }
 
+    pub(crate) fn with_simulator(self, simulator: Arc<Simulator>) -> Self {
+        Self { simulator: Some(simulator), ..self }
+    }
+
+    pub(crate) fn get_simulator(&self) -> Option<&Arc<Simulator>> {
+        self.simulator.as_ref()
+    }
+
     pub(crate) fn get_tls_config(&self) -> &TlsConfig {
         &self.tls_config
     }
@@ -175,6 +188,7 @@ impl ClusterFile {
             private_key,
             redirects: Redirects::default(),
             creation: CreationRecord::default(),
+            simulator: None,
         })
     }
 

@@ -269,7 +269,7 @@ impl Context<'_> {
     }
 
     fn set_relative_timer(&mut self, id: TimerId, delay: Duration, pacing: Pacing) {
-        let now = to_wall_time(SystemTime::now());
+        let now = crate::clock::get_wall_time();
         self.turn.set_relative_timer(id, now, to_microseconds(delay), pacing);
     }
 

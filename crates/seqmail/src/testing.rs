@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 
+pub use crate::memory_cluster::MemoryCluster;
 use crate::{
     ActorFault, ActorId, App, Checkpoint, Client, ClusterFile, Limits, Node, NodeOptions, Timeouts,
 };

@@ -10,7 +10,7 @@ const SECTIONS: [&str; 4] = ["application", "launch", "limits", "timeouts"];
 impl Config {
     /// A key is in `[application]` unless it starts with a section's name and a dot. A value that
     /// is no TOML is a string.
-    pub(crate) fn apply_overrides(self, overrides: &[String]) -> Result<Self> {
+    pub fn apply_overrides(self, overrides: &[String]) -> Result<Self> {
         if overrides.is_empty() {
             return Ok(self);
         }

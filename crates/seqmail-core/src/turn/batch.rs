@@ -70,6 +70,19 @@ impl TurnBatch {
         }
     }
 
+    /// Returns the last actor whose turn has failed, with the error, unless the turn will wait for room.
+    pub fn find_failure(&self) -> Option<(ActorId, &str)> {
+        let turns = &self.turns[..self.length];
+        let is_refused = |turn: &Turn| !turn.context.backlogged_recipients.is_empty();
+        let has_refusal = turns.iter().any(is_refused);
+        let mut turns = turns.iter().rev();
+        let turn = turns.find(|turn| {
+            turn.error.is_some()
+                && !if turn.failed_batch_length > 1 { has_refusal } else { is_refused(turn) }
+        })?;
+        Some((turn.get_actor(), turn.error.as_deref()?))
+    }
+
     /// Drops the received buffers that earlier turns have read. Call it after a series of batches.
     pub fn release_buffers(&mut self) {
         self.buffers.clear();

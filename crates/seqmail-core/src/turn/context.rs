@@ -205,7 +205,8 @@ impl TurnContext {
         self.admitted_group.take_if(|_| admission.backlogs.is_some());
     }
 
-    pub(crate) fn reserve_room(&mut self) {
+    /// No backlog refuses the later sends of the turn, so the caller must bound them.
+    pub fn reserve_room(&mut self) {
         if !planted_bug!(PacedTurnIsRefused) {
             (self.is_paced, self.room_bytes) = (true, MAX_TURN_SEND_BYTES);
         }

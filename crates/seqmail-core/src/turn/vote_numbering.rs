@@ -397,6 +397,17 @@ impl TurnContext {
         numbering.error = Some(error);
     }
 
+    /// Fails the turn if the actor has run a step, or has a vote delay or a first vote for its own type.
+    pub fn check_unstarted(&mut self) {
+        let (group, numbering) = (self.get_actor().group, &mut self.numbering);
+        if numbering.progress.find_lead(group).is_some()
+            || numbering.initial_votes.has_inferred_step(group)
+            || !numbering.is_before_first_step()
+        {
+            numbering.error = Some("the actor's steps have already been started".into());
+        }
+    }
+
     /// Limits the actor to one step in each `period` of the wall clock. Zero removes the limit.
     pub fn set_step_period(&mut self, period: Duration) {
         if self.numbering.voter_kind != VoterKind::Numbered {

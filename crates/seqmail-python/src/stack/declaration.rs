@@ -91,6 +91,7 @@ impl StackDeclaration {
     #[cold]
     pub fn report_failure(&self, py: Python<'_>, actor_count: usize, error: PyErr) -> String {
         let description = format!("handle_steps failed for {actor_count} actors: {error}");
+        crate::simulation::retain_exception(py, &description, &error);
         if !self.has_reported_failure.swap(true, Ordering::Relaxed) {
             import_cached!(py, "seqmail._stacks", "report_stack_failure")
                 .and_then(|report| report.call1((&self.handler, actor_count, error.into_value(py))))

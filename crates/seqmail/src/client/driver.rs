@@ -3,7 +3,7 @@
 use std::io;
 use std::mem;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, TryLockError};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, TryLockError, Weak};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -13,6 +13,7 @@ use seqmail_core::client::{
     ClientConfig, ClientCore, Event, OperationError, OperationId, Output, Reply, SendId,
     SessionError,
 };
+use seqmail_core::io::{NetworkCommand, NetworkEvent};
 use seqmail_core::time;
 
 use super::diagnosis::describe_shards;
@@ -22,9 +23,10 @@ use super::refusals::UnseenRefusals;
 use super::request::Replies;
 use super::send::SendSlot;
 use super::{Client, ClientError, interrupt};
+use crate::memory_cluster::Simulator;
 use crate::reply::RequestId;
 use crate::transport::Transport;
-use crate::{ActorId, ClusterFile};
+use crate::{ActorId, ClusterFile, clock};
 
 pub(super) struct Shared {
     pub seed_addresses: Vec<String>,
@@ -33,8 +35,22 @@ pub(super) struct Shared {
     state: Mutex<State>,
     /// Notified after each batch of events.
     changed: Condvar,
-    waker: Arc<Waker>,
-    origin: Instant,
+    event_loop: EventLoop,
+}
+
+/// What polls the core.
+enum EventLoop {
+    Thread { waker: Arc<Waker>, origin: Instant },
+    Simulator(Arc<Simulator>),
+}
+
+/// Lets a `MemoryCluster` poll a client's core.
+pub(crate) struct ClientDriver(Weak<Shared>);
+
+pub(crate) struct Poll {
+    pub deadline: time::Instant,
+    /// Whether a waiting call may be able to continue.
+    pub has_changed: bool,
 }
 
 pub(super) struct State {
@@ -78,8 +94,34 @@ pub(super) fn start_driver(
     cluster: &ClusterFile,
     application: Option<&str>,
     name: Option<&str>,
-) -> io::Result<(Arc<Shared>, JoinHandle<()>)> {
-    let transport = Transport::new(cluster, None)?;
+) -> Result<(Arc<Shared>, Option<JoinHandle<()>>), ClientError> {
+    let convert_error = |error: io::Error| ClientError::Driver(error.to_string());
+    let create = |event_loop| create_shared(cluster, application, name, event_loop);
+    if let Some(simulator) = cluster.get_simulator() {
+        let shared = create(EventLoop::Simulator(simulator.clone())).map_err(convert_error)?;
+        simulator.add_client(ClientDriver(Arc::downgrade(&shared)))?;
+        return Ok((shared, None));
+    }
+    let transport = Transport::new(cluster, None).map_err(convert_error)?;
+    let event_loop = EventLoop::Thread { waker: transport.get_waker(), origin: Instant::now() };
+    let shared = create(event_loop).map_err(convert_error)?;
+    let driver = thread::Builder::new().name("seqmail-client".to_owned()).spawn({
+        let shared = shared.clone();
+        move || match catch_unwind(AssertUnwindSafe(|| shared.run_loop(transport))) {
+            Ok(Ok(())) => {}
+            Ok(Err(error)) => shared.stop(ClientError::Driver(error.to_string())),
+            Err(_) => shared.stop(ClientError::Driver("it panicked".to_owned())),
+        }
+    });
+    Ok((shared, Some(driver.map_err(convert_error)?)))
+}
+
+fn create_shared(
+    cluster: &ClusterFile,
+    application: Option<&str>,
+    name: Option<&str>,
+    event_loop: EventLoop,
+) -> io::Result<Arc<Shared>> {
     let seed_addresses = cluster.get_addresses().to_vec();
     let config = ClientConfig {
         cluster_id: cluster.get_cluster_id(),
@@ -112,24 +154,14 @@ pub(super) fn start_driver(
         results: FxHashMap::default(),
         is_woken: false,
     };
-    let shared = Arc::new(Shared {
+    Ok(Arc::new(Shared {
         seed_addresses,
         actor: name.map(ActorId::for_client),
         fence,
         state: Mutex::new(state),
         changed: Condvar::new(),
-        waker: transport.get_waker(),
-        origin: Instant::now(),
-    });
-    let driver = thread::Builder::new().name("seqmail-client".to_owned()).spawn({
-        let shared = shared.clone();
-        move || match catch_unwind(AssertUnwindSafe(|| shared.run_loop(transport))) {
-            Ok(Ok(())) => {}
-            Ok(Err(error)) => shared.stop(ClientError::Driver(error.to_string())),
-            Err(_) => shared.stop(ClientError::Driver("it panicked".to_owned())),
-        }
-    })?;
-    Ok((shared, driver))
+        event_loop,
+    }))
 }
 
 impl Shared {
@@ -198,7 +230,7 @@ impl Shared {
                 && !deadline.timeout.is_zero()
                 && state.core.is_transferring()
             {
-                deadline.start = Instant::now();
+                deadline.start = clock::get_instant();
             } else {
                 return Err(deadline.build_error(describe(&state.core)));
             }
@@ -248,6 +280,22 @@ impl Shared {
         self.wake_thread();
     }
 
+    pub fn is_simulated(&self) -> bool {
+        matches!(self.event_loop, EventLoop::Simulator(_))
+    }
+
+    pub fn sleep(&self, duration: Duration) -> Result<(), ClientError> {
+        if !self.is_simulated() {
+            thread::sleep(duration);
+            return Ok(());
+        }
+        let deadline = Deadline::new("sleep", duration);
+        while let Some(remaining) = Some(deadline.get_remaining()).filter(|it| !it.is_zero()) {
+            drop(self.wait_for_change(self.lock(), remaining)?);
+        }
+        Ok(())
+    }
+
     fn wait_for_change<'a>(
         &'a self,
         state: MutexGuard<'a, State>,
@@ -259,64 +307,92 @@ impl Shared {
             return if is_interrupted { Err(ClientError::Interrupted) } else { Ok(self.lock()) };
         }
         let timeout = interrupt::limit_sleep(timeout);
+        if let EventLoop::Simulator(simulator) = &self.event_loop {
+            drop(state);
+            return simulator.wait_for_change(timeout).map(|()| self.lock());
+        }
         Ok(self.changed.wait_timeout(state, timeout).unwrap_or_else(PoisonError::into_inner).0)
     }
 
     fn wake_thread(&self) {
-        self.waker.wake().expect("a write to the poll's own event descriptor succeeds");
+        if let EventLoop::Thread { waker, .. } = &self.event_loop {
+            waker.wake().expect("a write to the poll's own event descriptor succeeds");
+        }
     }
 
     fn get_time(&self) -> time::Instant {
-        time::Instant::default() + self.origin.elapsed()
+        match &self.event_loop {
+            EventLoop::Thread { origin, .. } => time::Instant::default() + origin.elapsed(),
+            EventLoop::Simulator(simulator) => simulator.get_time(),
+        }
     }
 
     fn run_loop(&self, mut transport: Transport) -> io::Result<()> {
-        let mut network_events = Vec::new();
-        let mut commands = Vec::new();
-        loop {
-            let mut state = self.lock();
-            if state.stop_reason.is_some() {
-                return Ok(());
-            }
-            let now = self.get_time();
-            state.is_woken = false;
-            state.core.set_time(now);
-            for event in network_events.drain(..) {
-                state.core.handle_network_event(event);
-            }
-            if let Some(conflict) = state.core.get_creation_conflict().cloned() {
-                drop(state);
-                self.stop(conflict.into());
-                return Ok(());
-            }
-            state.core.flush();
-            let mut has_changed =
-                state.core.get_mismatch().is_some() || state.core.is_takeover_pending();
-            while let Some(output) = state.core.poll_output() {
-                match output {
-                    Output::Network(command) => commands.push(command),
-                    Output::Event(event) => {
-                        state.handle_event(event);
-                        has_changed = true;
-                    }
-                }
-            }
-            let deadline = state.core.get_deadline();
-            drop(state);
-            if has_changed {
-                self.changed.notify_all();
-            }
+        let (mut network_events, mut commands) = (Vec::new(), Vec::new());
+        while let Some(poll) = self.poll_core(network_events.drain(..), &mut commands) {
             for command in commands.drain(..) {
                 transport.execute(command);
             }
             transport.flush(&mut network_events);
             let timeout = if network_events.is_empty() {
-                (deadline != time::Instant::NEVER).then(|| deadline - now)
+                (poll.deadline != time::Instant::NEVER).then(|| poll.deadline - self.get_time())
             } else {
                 Some(Duration::ZERO)
             };
             transport.poll(timeout, &mut network_events)?;
         }
+        Ok(())
+    }
+
+    /// Gives the core its input and takes its output. Returns `None` once the client has stopped.
+    fn poll_core(
+        &self,
+        network_events: impl IntoIterator<Item = NetworkEvent>,
+        commands: &mut Vec<NetworkCommand>,
+    ) -> Option<Poll> {
+        let mut state = self.lock();
+        if state.stop_reason.is_some() {
+            return None;
+        }
+        state.is_woken = false;
+        state.core.set_time(self.get_time());
+        for event in network_events {
+            state.core.handle_network_event(event);
+        }
+        if let Some(conflict) = state.core.get_creation_conflict().cloned() {
+            drop(state);
+            self.stop(conflict.into());
+            return None;
+        }
+        state.core.flush();
+        let mut has_changed =
+            state.core.get_mismatch().is_some() || state.core.is_takeover_pending();
+        while let Some(output) = state.core.poll_output() {
+            match output {
+                Output::Network(command) => commands.push(command),
+                Output::Event(event) => {
+                    state.handle_event(event);
+                    has_changed = true;
+                }
+            }
+        }
+        let deadline = state.core.get_deadline();
+        drop(state);
+        if has_changed {
+            self.changed.notify_all();
+        }
+        Some(Poll { deadline, has_changed })
+    }
+}
+
+impl ClientDriver {
+    /// See `Shared::poll_core`.
+    pub fn poll_core(
+        &self,
+        network_events: Vec<NetworkEvent>,
+        commands: &mut Vec<NetworkCommand>,
+    ) -> Option<Poll> {
+        self.0.upgrade()?.poll_core(network_events, commands)
     }
 }
 
@@ -358,11 +434,11 @@ impl State {
 
 impl Deadline {
     pub fn new(operation: &'static str, timeout: Duration) -> Self {
-        Self { operation, timeout, start: Instant::now(), allows_transfers: false }
+        Self { operation, timeout, start: clock::get_instant(), allows_transfers: false }
     }
 
     pub fn with_start(self, start: Instant) -> Self {
-        Self { start, ..self }
+        Self { start: clock::get_instant() - start.elapsed(), ..self }
     }
 
     pub fn allow_transfers(self) -> Self {
@@ -370,7 +446,7 @@ impl Deadline {
     }
 
     pub fn get_remaining(&self) -> Duration {
-        self.timeout.saturating_sub(self.start.elapsed())
+        self.timeout.saturating_sub(clock::measure_elapsed(self.start))
     }
 
     pub fn build_error(&self, cause: String) -> ClientError {

@@ -44,6 +44,9 @@ pub enum ClientError {
     /// From a [`CallGuard`](crate::CallGuard).
     #[error("{0}")]
     Recording(String),
+    /// A turn or a task of a [`MemoryCluster`](crate::testing::MemoryCluster) has failed.
+    #[error("{0}")]
+    SimulatedFailure(String),
     #[error("data of actor {actor}: {error}")]
     Decode { actor: ActorId, error: CodecError },
     #[error("cannot acknowledge message {number}: it has not been received")]

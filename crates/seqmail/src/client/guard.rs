@@ -25,6 +25,7 @@ impl Client {
         Self {
             shared: self.shared.clone(),
             driver: None,
+            is_owner: false,
             name: self.name.clone(),
             disabled_send_reason: self.disabled_send_reason,
             guard: None,

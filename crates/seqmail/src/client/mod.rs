@@ -31,6 +31,7 @@ use seqmail_core::format::client::{PairCounts, ReadKind};
 use seqmail_core::format::decode_value;
 use seqmail_core::id::MAX_NAME_BYTES;
 
+pub(crate) use self::driver::ClientDriver;
 use self::driver::{Deadline, Shared};
 pub use self::error::{ClientError, RequestError, SendFailure};
 pub use self::graph::GraphError;
@@ -53,8 +54,10 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Dropping it waits up to a second for unresolved sends and acknowledgements.
 pub struct Client {
     shared: Arc<Shared>,
-    /// `None` if another client owns the connection.
+    /// `None` in a `MemoryCluster`.
     driver: Option<JoinHandle<()>>,
+    /// False if another client owns the connection.
+    is_owner: bool,
     name: Option<String>,
     /// See [`Client::disable_sends`].
     disabled_send_reason: Option<&'static str>,
@@ -117,6 +120,11 @@ impl Client {
         let mut state = self.shared.lock();
         state.backpressure_timeout = timeout;
         state.apply_timeouts();
+    }
+
+    /// Like `thread::sleep`, between two polls of the cluster. A `MemoryCluster` runs meanwhile.
+    pub fn sleep(&self, duration: Duration) -> Result<(), ClientError> {
+        self.shared.sleep(duration)
     }
 
     /// Returns the address that handlers see as the sender, or `None` if the client is anonymous.
@@ -197,7 +205,9 @@ impl Client {
     /// Disconnects as dropping does, while other threads still hold the client. Their calls fail
     /// with [`ClientError::Closed`].
     pub fn close(&self) {
-        let deadline = Deadline::new("close", CLOSE_TIMEOUT);
+        // A simulated wait would run handlers, from a destructor.
+        let timeout = if self.shared.is_simulated() { Duration::ZERO } else { CLOSE_TIMEOUT };
+        let deadline = Deadline::new("close", timeout);
         // Whatever stays unresolved is reported through its `PendingSend`.
         let _ = self.shared.wait_on_session(deadline, |state| {
             (state.pending_sends.is_empty() && state.inbox.is_settled()).then_some(())
@@ -210,11 +220,11 @@ impl Client {
         application: Option<&str>,
         name: Option<&str>,
     ) -> Result<Self, ClientError> {
-        let (shared, driver) = driver::start_driver(cluster, application, name)
-            .map_err(|error| ClientError::Driver(error.to_string()))?;
+        let (shared, driver) = driver::start_driver(cluster, application, name)?;
         Ok(Self {
             shared,
-            driver: Some(driver),
+            driver,
+            is_owner: true,
             name: name.map(str::to_owned),
             disabled_send_reason: None,
             guard: None,
@@ -238,8 +248,10 @@ impl Client {
 
 impl Drop for Client {
     fn drop(&mut self) {
-        if let Some(driver) = self.driver.take() {
+        if self.is_owner {
             self.close();
+        }
+        if let Some(driver) = self.driver.take() {
             // The panic hook has already reported a panic of the thread.
             let _ = driver.join();
         }

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -297,7 +296,7 @@ impl Client {
             if deadline.get_remaining().is_zero() {
                 return Err(deadline.build_error(cause));
             }
-            thread::sleep(self.scale_by_nodes(POLL_INTERVAL).min(deadline.get_remaining()));
+            self.sleep(self.scale_by_nodes(POLL_INTERVAL).min(deadline.get_remaining()))?;
             // Every answer may take longer than the timeout. A dead machine must not slow the polls.
             if answers.iter().all(|answer| answer.status.is_err()) {
                 timeout = (timeout + min_timeout).min(min_timeout * 4);

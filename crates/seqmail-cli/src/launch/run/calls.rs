@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 
 use super::failure::{decode_failure, encode_failure};
 use super::recorder::run_skippable;
-use super::{ReplayStall, Run, poll_until};
+use super::{ReplayStall, Run, poll_with_client};
 use crate::launch::input_log::CallKind;
 
 /// One read, record or wait of the input hook. See [`Run::with_key`].
@@ -233,7 +233,7 @@ impl Run {
         self.wait_for_replay(name, true)?;
         self.lock_input().flush_sends()?;
         let (mut stall, mut result) = (ReplayStall::default(), Ok(false));
-        poll_until(|| {
+        poll_with_client(self.get_live_client(), || {
             // After another thread's error, the input that the condition needs will never be sent.
             recorder.update_log(|log| log.check_error()).transpose()?;
             result = run_skippable(&mut condition);

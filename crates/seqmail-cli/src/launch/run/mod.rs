@@ -152,6 +152,17 @@ impl Run {
         plan.iter_messages().try_for_each(|(recipient, payload)| self.send_to(recipient, payload))
     }
 
+    /// Like `Client::start_model`, as input.
+    pub fn start_model<A: seqmail::StepActor, M: Borrow<A::Message>>(
+        &self,
+        plan: &seqmail::StartPlan,
+        build_message: impl Fn(u64, seqmail::Start) -> M,
+    ) -> Result<()> {
+        plan.prepare_starts(self.get_client())?.try_for_each(|(actor, start)| {
+            self.send_to::<A::Message>(actor, build_message(actor.key, start).borrow())
+        })
+    }
+
     pub fn get_app(&self) -> &App {
         &self.shared.app
     }
@@ -445,10 +456,29 @@ impl Run {
 }
 
 /// Polls less often as the wait goes on, so that a long run does not pay for a short one's latency.
-pub(super) fn poll_until(mut condition: impl FnMut() -> Result<bool>) -> Result<()> {
+pub(super) fn poll_until(condition: impl FnMut() -> Result<bool>) -> Result<()> {
+    let sleep = |delay| {
+        thread::sleep(delay);
+        Ok(())
+    };
+    poll_with_sleep(sleep, condition)
+}
+
+/// Like `poll_until`, and lets a simulated cluster run between the polls.
+pub(super) fn poll_with_client(
+    client: &Client,
+    condition: impl FnMut() -> Result<bool>,
+) -> Result<()> {
+    poll_with_sleep(|delay| Ok(client.sleep(delay)?), condition)
+}
+
+fn poll_with_sleep(
+    sleep: impl Fn(Duration) -> Result<()>,
+    mut condition: impl FnMut() -> Result<bool>,
+) -> Result<()> {
     let mut delay = Duration::from_millis(1);
     while !condition()? {
-        thread::sleep(delay);
+        sleep(delay)?;
         delay = delay.mul_f32(1.25).min(MAX_POLL_INTERVAL);
     }
     Ok(())

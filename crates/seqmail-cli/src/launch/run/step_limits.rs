@@ -19,7 +19,7 @@ use serde::de::DeserializeOwned;
 
 use super::failure::{decode_failure, encode_failure};
 use super::recorder::check_not_skippable;
-use super::{INPUT_TIMEOUT, Run, Shared, poll_until};
+use super::{INPUT_TIMEOUT, Run, Shared, poll_with_client};
 use crate::launch::input_log::{CallKind, CallResult, LiveCall};
 use crate::launch::records::{Status, StopRequest};
 
@@ -185,7 +185,7 @@ impl Run {
         let work = self.wait_for_goal(WaitGoal::Pause(limits.clone()))?;
         // A snapshot or a stop at this step precedes the messages of the pause.
         for owner in [LimitOwner::Snapshot, LimitOwner::Stop] {
-            poll_until(|| {
+            poll_with_client(self.get_live_client(), || {
                 let others = self.shared.control_steps().with_owner(owner).get_step_limits()?;
                 Ok(others.is_none_or(|it| it.iter().any(|(group, limit)| *limit > limits[group])))
             })?;

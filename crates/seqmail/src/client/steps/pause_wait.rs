@@ -1,7 +1,6 @@
 //! Waits until a run has reached its step limit. Only a cut can show that, and a cut is costly, so
 //! the nodes' counters decide when to take one.
 
-use std::thread;
 use std::time::{Duration, Instant};
 
 use seqmail_core::checkpoint::{LagCause, LaggingActor};
@@ -9,6 +8,7 @@ use seqmail_core::placement::StepCounts;
 
 use super::{BlockedWork, StepControl, StepError};
 use crate::client::driver::Deadline;
+use crate::clock::{get_instant, measure_elapsed};
 use crate::{ActorFault, Backlog, ClusterStatus, RunLimits, summarize_error};
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -53,7 +53,7 @@ impl<'a> PauseWait<'a> {
         Self {
             control,
             goal,
-            start_time: Instant::now(),
+            start_time: get_instant(),
             step_progress: None,
             message_progress: None,
             message_stall_time: Duration::ZERO,
@@ -67,9 +67,10 @@ impl<'a> PauseWait<'a> {
 
     /// Sleeps briefly. Once the goal is reached, it returns what waits for the steps.
     pub fn poll_goal(&mut self) -> Result<Option<BlockedWork>, StepError> {
-        let interval = (self.start_time.elapsed() / POLL_INTERVAL_DIVISOR).max(self.cut_duration);
+        let interval =
+            (measure_elapsed(self.start_time) / POLL_INTERVAL_DIVISOR).max(self.cut_duration);
         if self.step_progress.is_some() {
-            thread::sleep(interval.clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL));
+            self.control.client.sleep(interval.clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL))?;
         }
         let status = self.control.client.get_status()?;
         if self.is_cut_due(&status) { self.check_goal() } else { Ok(None) }
@@ -80,9 +81,9 @@ impl<'a> PauseWait<'a> {
         let StepControl { client, app, .. } = self.control;
         let limits = self.get_limits().map(|limits| self.control.add_reductions(limits));
         loop {
-            let start_time = Instant::now();
+            let start_time = get_instant();
             let backlog = client.measure_lag(app, limits.as_ref())?;
-            self.cut_duration = start_time.elapsed();
+            self.cut_duration = measure_elapsed(start_time);
             self.message_progress.take_if(|(count, _)| *count != backlog.handled_count);
             let (_, time) =
                 *self.message_progress.get_or_insert((backlog.handled_count, start_time));
@@ -109,7 +110,7 @@ impl<'a> PauseWait<'a> {
     /// Returns for how long no step has run and no cut has shown a newly handled message.
     pub fn get_stall_time(&self) -> Duration {
         let times = [self.step_progress, self.message_progress].into_iter().flatten();
-        times.map(|(_, time)| time).max().unwrap_or(self.start_time).elapsed()
+        measure_elapsed(times.map(|(_, time)| time).max().unwrap_or(self.start_time))
     }
 
     /// Whether the last cut has an actor at its limit.
@@ -195,7 +196,7 @@ impl<'a> PauseWait<'a> {
         });
         let step_count = nodes.clone().map(|node| node.metrics.counters.step_count).sum();
         let has_changed = self.step_progress.take_if(|(count, _)| *count != step_count).is_some();
-        let (_, time) = *self.step_progress.get_or_insert((step_count, Instant::now()));
+        let (_, time) = *self.step_progress.get_or_insert((step_count, get_instant()));
         let Some(limits) = self.get_limits() else { return true };
         let is_reached = |(group, limit): (_, &u64)| {
             let summaries = nodes.clone().filter_map(|node| node.metrics.groups.get(group));
@@ -208,7 +209,7 @@ impl<'a> PauseWait<'a> {
         } else if limits.iter().any(is_reached) {
             true
         } else {
-            let is_due = time.elapsed() >= self.min_stall_time;
+            let is_due = measure_elapsed(time) >= self.min_stall_time;
             self.min_stall_time *= 1 + u32::from(is_due);
             is_due
         }

@@ -1,0 +1,272 @@
+//! Runs a program and its hooks in one process, on a `MemoryCluster`.
+
+use std::ops::Deref;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use seqmail::testing::MemoryCluster;
+use seqmail::{
+    ActorFault, App, Checkpoint, Client, LimitOwner, Received, RunLimits, StepControl, StepLimit,
+};
+
+use super::run::{Run, poll_with_client};
+use crate::{Config, Program};
+
+/// A program on the production runtime, without processes, sockets or journals. Its handlers run on
+/// the thread that calls it, and only during a call. Time is simulated, so no timer makes it wait.
+///
+/// The first failed turn fails the call that has run it. Reads still work, and the next call that
+/// runs the model repeats that turn.
+pub struct Simulation {
+    /// First, so that its tasks end before their clients do.
+    cluster: MemoryCluster,
+    program: Program,
+    client: Arc<Client>,
+    run: Run,
+    input: Arc<InputProgress>,
+    outputs: Arc<Mutex<Vec<Received>>>,
+}
+
+#[derive(Default)]
+struct InputProgress {
+    has_ended: AtomicBool,
+    is_complete: AtomicBool,
+}
+
+impl Simulation {
+    /// Starts the input hook, which continues whenever the model runs. The steps are limited to 0,
+    /// or to those that `checkpoint` has reached.
+    pub fn start(
+        program: impl Into<Program>,
+        config: Config,
+        checkpoint: Option<&Checkpoint>,
+        results_directory: PathBuf,
+    ) -> Result<Self> {
+        let simulation = Self::create(program.into(), config, checkpoint, results_directory)?;
+        simulation.wait_for_start().map(|()| simulation)
+    }
+
+    /// For an interpreter: the part of [`Simulation::start`] that runs no handler and no hook.
+    #[doc(hidden)]
+    pub fn create(
+        program: Program,
+        config: Config,
+        checkpoint: Option<&Checkpoint>,
+        results_directory: PathBuf,
+    ) -> Result<Self> {
+        let (app, options) = (&program.app, config.build_node_options(PathBuf::new())?);
+        let cluster = MemoryCluster::start(app, &options, checkpoint)?;
+        let connect = |name| Client::connect(cluster.get_file(), app, name);
+        let (client, output_client) = (connect(CLIENT_NAME)?, connect(Run::RESULTS_NAME)?);
+        let run = Run::connect(cluster.get_file(), app, config, results_directory)?;
+        let control = client.control_steps(app);
+        let limits = has_steps(app).then(|| control.freeze_at_highest_steps(true)).transpose()?;
+        control.apply_limits(limits.as_ref())?;
+        let (input, outputs) = <(Arc<InputProgress>, Arc<Mutex<Vec<Received>>>)>::default();
+        let (hook, own_run, progress) = (program.input_hook.clone(), run.clone(), input.clone());
+        cluster.spawn_task(move || {
+            let result =
+                hook.map_or(Ok(()), |hook| hook(&own_run).and_then(|()| own_run.close_input()));
+            progress.has_ended.store(true, Ordering::Relaxed);
+            progress.is_complete.store(result.is_ok(), Ordering::Relaxed);
+            result.map_err(|error| format!("the input hook failed: {error:#}"))
+        });
+        let own_outputs = outputs.clone();
+        cluster.spawn_task(move || {
+            collect_outputs(&output_client, &own_outputs).map_err(|error| format!("{error:#}"))
+        });
+        Ok(Self { cluster, program, client: Arc::new(client), run, input, outputs })
+    }
+
+    /// For an interpreter: lets the input hook run until it ends or waits for steps.
+    #[doc(hidden)]
+    pub fn wait_for_start(&self) -> Result<()> {
+        self.continue_turns()?;
+        for _ in 0..START_DURATION.as_millis() / POLL_INTERVAL.as_millis() {
+            if self.input.has_ended.load(Ordering::Relaxed) {
+                break;
+            }
+            self.client.sleep(POLL_INTERVAL)?;
+        }
+        self.wait_until_idle()
+    }
+
+    pub fn get_cluster(&self) -> &MemoryCluster {
+        &self.cluster
+    }
+
+    /// Returns a client for sends, requests and reads. Actors run while one of its calls blocks.
+    pub fn get_client(&self) -> &Arc<Client> {
+        &self.client
+    }
+
+    /// Returns the client's step control. The model continues after a failed turn.
+    pub fn control_steps(&self) -> Result<StepControl<'_>> {
+        self.continue_turns().map(|()| self.client.control_steps(&self.program.app))
+    }
+
+    /// Short for [`StepControl::run_to_step`].
+    pub fn run_to_step(&self, limit: impl Into<StepLimit>) -> Result<()> {
+        Ok(self.control_steps()?.run_to_step(limit)?)
+    }
+
+    /// Lets `duration` of simulated time pass. The step limit stays, and timers fire unless a pause holds them.
+    pub fn run_for(&self, duration: Duration) -> Result<()> {
+        self.continue_turns()?;
+        Ok(self.client.sleep(duration)?)
+    }
+
+    /// Runs until every message is handled or waits for steps, so that a read shows its effects.
+    /// After a failed turn it does nothing.
+    pub fn wait_until_idle(&self) -> Result<()> {
+        match self.cluster.are_turns_held()? {
+            true => Ok(()),
+            false => self.drain_backlog(&RunLimits::FROZEN, self.get_timeout()),
+        }
+    }
+
+    /// Removes the step limit, and runs the remaining hooks as `launch` does.
+    pub fn finish(&self) -> Result<()> {
+        let Program { app, finish_condition, results_hook, should_stop_steps, .. } = &self.program;
+        let is_finished =
+            finish_condition.as_ref().context("the program has no finish condition")?;
+        self.control_steps()?.release_steps()?;
+        let mut wait = ProgressWatch::new(self);
+        poll_with_client(&self.client, || {
+            let has_ended = self.input.has_ended.load(Ordering::Relaxed);
+            let is_complete = self.input.is_complete.load(Ordering::Relaxed);
+            ensure!(is_complete || !has_ended, "the input hook has failed");
+            if is_complete && is_finished(&self.run).context("the finish condition failed")? {
+                return Ok(true);
+            }
+            let cause =
+                if is_complete { "the finish condition is false" } else { "the input hook waits" };
+            wait.check_progress(cause).map(|()| false)
+        })?;
+        let mut limits = RunLimits { are_timers_held: true, ..RunLimits::NONE };
+        if *should_stop_steps && has_steps(app) {
+            self.control_steps()?.pause_each_type()?;
+            limits = RunLimits::FROZEN;
+        } else {
+            self.client.set_run_limits(LimitOwner::Launch, &limits)?;
+        }
+        self.drain_backlog(&limits, self.run.get_config().get_launch_settings().finish_timeout.0)?;
+        self.client.set_run_limits(LimitOwner::Launch, &RunLimits::NONE)?;
+        let write_results = results_hook.as_deref().unwrap_or(&|_| Ok(()));
+        write_results(&self.run).context("the results hook failed")
+    }
+
+    /// Returns the outputs to [`Run::RESULTS_NAME`] so far.
+    pub fn list_outputs(&self) -> Result<Vec<Received>> {
+        self.client.sleep(DELIVERY_DURATION)?;
+        Ok(self.outputs.lock().unwrap_or_else(PoisonError::into_inner).clone())
+    }
+
+    fn continue_turns(&self) -> Result<()> {
+        if self.cluster.are_turns_held()? {
+            for (actor, _) in self.client.list_suspended_actors()? {
+                self.client.resume(actor)?;
+            }
+            self.cluster.continue_turns()?;
+        }
+        Ok(())
+    }
+
+    /// Runs until `limits` allow no turn, or only ones that wait for room.
+    fn drain_backlog(&self, limits: &RunLimits, timeout: Duration) -> Result<()> {
+        let (start, mut progress) = (self.cluster.get_elapsed(), None);
+        poll_with_client(&self.client, || {
+            let (backlog, now) =
+                (self.client.measure_backlog(&self.program.app)?, self.cluster.get_elapsed());
+            progress.take_if(|(count, _)| *count != backlog.handled_count);
+            let (_, time) = *progress.get_or_insert((backlog.handled_count, now));
+            if backlog.is_idle(limits)
+                || self.client.is_backlog_blocked(&backlog, limits, now - time)?
+            {
+                return Ok(true);
+            }
+            self.check_suspensions()?;
+            ensure!(
+                now - start < timeout,
+                "the actors still run after {timeout:?} of simulated time"
+            );
+            Ok(false)
+        })
+    }
+
+    /// The runtime can suspend an actor without a turn.
+    fn check_suspensions(&self) -> Result<()> {
+        let nodes = self.client.get_status()?.nodes.into_iter().flat_map(|node| node.status);
+        for fault in nodes.flat_map(|node| node.shards).flat_map(|shard| shard.faults) {
+            if let ActorFault::Suspended { actor, error } = fault {
+                bail!("actor {} is suspended: {error}", self.program.app.format_address(actor));
+            }
+        }
+        Ok(())
+    }
+
+    fn get_timeout(&self) -> Duration {
+        self.run.get_config().get_launch_settings().client_timeout.0
+    }
+}
+
+impl Deref for Simulation {
+    type Target = Client;
+
+    fn deref(&self) -> &Client {
+        &self.client
+    }
+}
+
+/// Ends a wait that only a turn could end, once no turn can run any more.
+struct ProgressWatch<'a> {
+    simulation: &'a Simulation,
+    batch_count: u64,
+    changed_at: Duration,
+}
+
+impl<'a> ProgressWatch<'a> {
+    fn new(simulation: &'a Simulation) -> Self {
+        Self { simulation, batch_count: 0, changed_at: simulation.cluster.get_elapsed() }
+    }
+
+    fn check_progress(&mut self, cause: &str) -> Result<()> {
+        let Simulation { cluster, client, program, .. } = self.simulation;
+        let (batch_count, now) = (cluster.get_batch_count()?, cluster.get_elapsed());
+        let timeout = self.simulation.get_timeout();
+        if std::mem::replace(&mut self.batch_count, batch_count) != batch_count {
+            self.changed_at = now;
+        } else if now - self.changed_at >= timeout {
+            self.simulation.check_suspensions()?;
+            ensure!(
+                client.measure_backlog(&program.app)?.has_timers,
+                "{cause}, and no actor has run for launch.client_timeout ({timeout:?}) of simulated time"
+            );
+            self.changed_at = now;
+        }
+        Ok(())
+    }
+}
+
+const CLIENT_NAME: &str = "simulation";
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// An input hook that takes longer waits for steps.
+const START_DURATION: Duration = Duration::from_secs(2);
+/// Much longer than the commits between a turn and the client that gets its output.
+const DELIVERY_DURATION: Duration = Duration::from_millis(500);
+
+fn has_steps(app: &App) -> bool {
+    app.get_groups().any(|info| !info.voter_groups.is_empty())
+}
+
+fn collect_outputs(client: &Client, outputs: &Mutex<Vec<Received>>) -> Result<()> {
+    loop {
+        if let Some(output) = client.receive_timeout(Duration::from_secs(3600))? {
+            client.start_acknowledge(output.number)?;
+            outputs.lock().unwrap_or_else(PoisonError::into_inner).push(output);
+        }
+    }
+}

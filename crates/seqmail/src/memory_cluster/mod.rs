@@ -1,0 +1,166 @@
+//! A cluster without sockets, files or threads of its own, for a debugger and for unit tests.
+//!
+//! Its nodes and clients are the production state machines. A client call that would block runs
+//! them instead, on the calling thread and in simulated time.
+
+mod network;
+mod tasks;
+mod world;
+
+use std::cell::Cell;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use seqmail_core::time::Instant;
+
+use self::tasks::Tasks;
+use self::world::World;
+use crate::client::ClientDriver;
+use crate::{
+    App, Checkpoint, CheckpointError, Client, ClientError, ClusterFile, NodeOptions, clock,
+};
+
+/// Connect ordinary [`Client`]s to [`MemoryCluster::get_file`]. Actors run only while one of their
+/// calls blocks, and on that call's thread. Dropping the cluster ends its tasks.
+///
+/// The first failed turn fails the blocking call with [`ClientError::SimulatedFailure`]. No actor
+/// then runs until [`MemoryCluster::continue_turns`], and reads still work.
+pub struct MemoryCluster {
+    file: ClusterFile,
+    simulator: Arc<Simulator>,
+}
+
+/// The state that a [`MemoryCluster`] shares with its clients.
+pub(crate) struct Simulator {
+    world: Mutex<World>,
+    tasks: Tasks,
+    /// A copy of the world's, which a client reads under its own lock.
+    time_micros: AtomicU64,
+    failure_observer: Mutex<Option<fn(&str)>>,
+}
+
+thread_local!(static IS_IN_PASS: Cell<bool> = const { Cell::new(false) });
+
+impl MemoryCluster {
+    /// Creates the cluster, with `checkpoint`'s actors if there is one. No actor runs before
+    /// [`MemoryCluster::continue_turns`]. Of `options`, it uses the limits, timeouts and parameters.
+    pub fn start(
+        app: &App,
+        options: &NodeOptions,
+        checkpoint: Option<&Checkpoint>,
+    ) -> Result<Self, CheckpointError> {
+        let addresses = (0..NODE_COUNT).map(|index| format!("memory-{index}:1")).collect();
+        let file = ClusterFile::generate(addresses).map_err(std::io::Error::other)?;
+        let simulator = Arc::new(Simulator {
+            world: Mutex::new(World::new(app, &file, options)),
+            tasks: Tasks::default(),
+            time_micros: AtomicU64::new(0),
+            failure_observer: Mutex::default(),
+        });
+        let (file, timeout) = (file.with_simulator(simulator.clone()), Client::DEFAULT_TIMEOUT);
+        match checkpoint {
+            Some(saved) => Client::restore_cluster(&file, app, saved, timeout)?,
+            None => Client::create_cluster(&file, timeout)?,
+        }
+        Ok(Self { file, simulator })
+    }
+
+    pub fn get_file(&self) -> &ClusterFile {
+        &self.file
+    }
+
+    /// Runs `task` on a thread that alternates with the callers' and runs no handler, so that it can
+    /// block on the cluster. Its error is reported like a failed turn.
+    pub fn spawn_task(&self, task: impl FnOnce() -> Result<(), String> + Send + 'static) {
+        self.simulator.tasks.spawn_task(task);
+    }
+
+    /// Lets actors run, at the start or after a failed turn.
+    pub fn continue_turns(&self) -> Result<(), ClientError> {
+        self.simulator.lock_world().map(|mut world| world.are_turns_held = false)
+    }
+
+    pub fn are_turns_held(&self) -> Result<bool, ClientError> {
+        Ok(self.simulator.lock_world()?.are_turns_held)
+    }
+
+    /// Returns how many single turns and batches have run.
+    pub fn get_batch_count(&self) -> Result<u64, ClientError> {
+        Ok(self.simulator.lock_world()?.batch_count)
+    }
+
+    /// Returns the simulated time since the start.
+    pub fn get_elapsed(&self) -> Duration {
+        self.simulator.get_time() - Instant(0)
+    }
+
+    /// For a language binding: `observer` gets the text of each failure, on the failing call's thread.
+    #[doc(hidden)]
+    pub fn set_failure_observer(&self, observer: fn(&str)) {
+        *lock_mutex(&self.simulator.failure_observer) = Some(observer);
+    }
+}
+
+impl Drop for MemoryCluster {
+    fn drop(&mut self) {
+        self.simulator.tasks.end_tasks();
+    }
+}
+
+impl Simulator {
+    pub fn get_time(&self) -> Instant {
+        Instant(self.time_micros.load(Ordering::Relaxed))
+    }
+
+    pub fn add_client(&self, client: ClientDriver) -> Result<(), ClientError> {
+        self.lock_world().map(|mut world| world.add_client(client))
+    }
+
+    /// Lets the cluster make some progress, in at most `timeout` of its time.
+    pub fn wait_for_change(&self, timeout: Duration) -> Result<(), ClientError> {
+        let (real_start, start) = (std::time::Instant::now(), self.get_time());
+        let deadline = start + timeout;
+        let result = match Tasks::suspend_current_task(deadline) {
+            Some(result) => result,
+            None => self.run_pass(deadline),
+        };
+        clock::record_simulated_wait(real_start, self.get_time() - start);
+        result
+    }
+
+    fn run_pass(&self, deadline: Instant) -> Result<(), ClientError> {
+        let mut world = self.lock_world()?;
+        if self.tasks.has_ended() {
+            return Err(ClientError::Closed);
+        }
+        IS_IN_PASS.set(true);
+        let pass = world.run_pass(deadline.min(self.tasks.get_deadline()));
+        IS_IN_PASS.set(false);
+        self.time_micros.store(pass.time.0, Ordering::Relaxed);
+        drop(world);
+        // A task must see each change, so it is resumed also after a failure.
+        let task_error = self.tasks.resume_tasks(pass.time, pass.has_client_event);
+        let Some(error) = pass.error.or(task_error) else { return Ok(()) };
+        let observer = *lock_mutex(&self.failure_observer);
+        observer.inspect(|observe| observe(&error));
+        Err(ClientError::SimulatedFailure(error))
+    }
+
+    fn lock_world(&self) -> Result<MutexGuard<'_, World>, ClientError> {
+        match IS_IN_PASS.get() {
+            true => Err(ClientError::SimulatedFailure(
+                "a handler, or a debugger that has stopped in one, cannot call the simulation"
+                    .to_owned(),
+            )),
+            false => Ok(lock_mutex(&self.world)),
+        }
+    }
+}
+
+/// The fewest that a cluster can have.
+const NODE_COUNT: usize = 2;
+
+fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
