@@ -166,6 +166,10 @@ impl World {
                 let file = Err::<io::Cursor<Vec<u8>>, _>(io::ErrorKind::Unsupported.into());
                 node.handle_finished_file_job(job.run(file));
             }
+            Output::Convert(mut job) => {
+                job.run(&self.application);
+                node.handle_finished_conversion(*job);
+            }
             Output::Ping { incarnation, .. } => node.handle_pong(incarnation),
             Output::Query { connection, request_id, body } => {
                 node.answer_query(connection, request_id, answer_query(&self.app, &body));
