@@ -1,5 +1,6 @@
 //! Steps on machines that jitter: what they cost, and which actors wait.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use seqmail_core::metrics::Work;
@@ -38,16 +39,22 @@ fn count_steps(world: &World, vertex: usize) -> usize {
     world.get_pair_totals(get_vertex(world, voter), get_vertex(world, vertex)).handled_count
 }
 
-/// Returns each node's count of `kind` for each step, from step 40 to step 90.
-fn measure_work<const N: usize>(world: &mut World, kinds: [Work; N]) -> Outcome<Vec<[f64; N]>> {
+/// Returns each node's count of `kind` for each of `steps`.
+fn measure_work<const N: usize>(
+    world: &mut World,
+    steps: Range<usize>,
+    kinds: [Work; N],
+) -> Outcome<Vec<[f64; N]>> {
     let mut read_totals = |step_count| {
         world.run_until("the steps have run", |world| count_steps(world, 0) >= step_count)?;
         let statuses = (0..MACHINE_COUNT).map(|node| world.get_status(node).unwrap());
         Outcome::Ok(Vec::from_iter(statuses.map(|status| status.metrics.work_counts)))
     };
-    let (start, end) = (read_totals(40)?, read_totals(90)?);
+    let (start, end) = (read_totals(steps.start)?, read_totals(steps.end)?);
     let totals = start.into_iter().zip(end);
-    Ok(totals.map(|(start, end)| kinds.map(|it| (end[it] - start[it]) as f64 / 50.0)).collect())
+    Ok(totals
+        .map(|(start, end)| kinds.map(|it| (end[it] - start[it]) as f64 / steps.len() as f64))
+        .collect())
 }
 
 fn inject_stops(world: &mut World, machine: usize, stopped: u64, period: u64) -> Outcome {
@@ -64,9 +71,26 @@ fn jitter_adds_no_round_and_no_frame_to_a_step() {
             for (machine, stopped, period) in [(1, 30, 70), (3, 60, 170), (6, 110, 290)] {
                 inject_stops(world, machine, stopped, period)?;
             }
-            for counts in measure_work(world, [Work::StepRound, Work::SentDataFrame])? {
+            for counts in measure_work(world, 40..90, [Work::StepRound, Work::SentDataFrame])? {
                 let max_counts = [1.1, 1.3 * (MACHINE_COUNT - 1) as f64];
                 assert!(counts[0] <= max_counts[0] && counts[1] <= max_counts[1], "{counts:?}");
+            }
+            world.check_convergence()
+        });
+    }
+}
+
+#[test]
+fn steps_that_are_slow_from_the_start_do_not_stay_split() {
+    for seed in 0..SEED_COUNT {
+        assert_passes(build_mesh(seed, 1, 32), |world| {
+            world.create_cluster()?;
+            for (machine, stopped, period) in [(1, 50, 53), (3, 70, 73), (6, 90, 94)] {
+                inject_stops(world, machine, stopped, period)?;
+            }
+            world.start_steps();
+            for [round_count] in measure_work(world, 10..30, [Work::StepRound])? {
+                assert!(round_count <= 1.2, "{round_count}");
             }
             world.check_convergence()
         });
@@ -82,7 +106,7 @@ fn machine_that_is_behind_runs_two_steps_in_a_round_although_its_lanes_are_half_
             world.create_cluster()?;
             world.start_steps();
             inject_stops(world, SLOW_MACHINE, 40, 50)?;
-            let counts = measure_work(world, [Work::StepRound, Work::SentDataFrame])?;
+            let counts = measure_work(world, 40..90, [Work::StepRound, Work::SentDataFrame])?;
             let [round_count, frame_count] = counts[SLOW_MACHINE];
             assert!(
                 round_count < 0.7 && frame_count < 0.8 * (MACHINE_COUNT - 1) as f64,

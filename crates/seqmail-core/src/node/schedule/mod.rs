@@ -63,7 +63,7 @@ const ROUND_EXPECTATION_TIME: Duration = Duration::from_millis(250);
 /// Handling this many frames takes about as long as the transport may defer them.
 const MANY_FRAME_COUNT: usize = 16;
 /// Nothing of an older round is remembered.
-const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(super) type ShardList = SmallVec<[ShardId; 16]>;
 
@@ -426,7 +426,7 @@ impl Schedule {
 
     fn get_step_timeouts(&self) -> TimeoutRange {
         let split_cost = MAX_STEP_TIMEOUT_PER_PEER * self.get_peer_count() as u32;
-        TimeoutRange { min: self.get_peer_timeout(), max: split_cost.min(self.max_timeout) }
+        TimeoutRange { min: self.get_peer_timeout(), max: split_cost }
     }
 
     /// Like `get_timeout`, for an input that may never come. It is zero after a small round.

@@ -17,8 +17,6 @@ use crate::time::{Instant, Now};
 const TIMEOUT_INTERVAL_COUNT: u32 = 3;
 /// The share of `History::step_interval` that is forgotten in each step.
 const INTERVAL_DECAY_DIVISOR: u32 = 32;
-/// The times of this many steps after a timeout include timeouts, so they must not lengthen the next.
-const UNMEASURED_STEP_COUNT: u64 = 2;
 /// A timeout that recurs when the ranks expire multiplies their lifetime by this, up to the maximum.
 const RANK_LIFETIME_FACTOR: u64 = 4;
 const MAX_RANK_LIFETIME: u64 = 1024;
@@ -51,8 +49,9 @@ pub(super) struct TimeoutRange {
 struct History {
     /// When that round started. `None` once the cohort has run a round of its own.
     started_at: Option<Instant>,
-    /// The longest recent time between two steps.
+    /// The longest recent time between two steps, and the last one.
     step_interval: Duration,
+    last_interval: Duration,
     /// Ranks return to 0 at each multiple of this many steps.
     rank_lifetime: u64,
     timeout_step: Option<StepNumber>,
@@ -68,23 +67,28 @@ impl History {
     fn record_round(&mut self, now: Instant, step: StepNumber, is_timeout: bool) {
         let timeout_age = self.timeout_step.map(|it| step.0.saturating_sub(it.0));
         let is_within = |step_count| timeout_age.is_some_and(|age| age <= step_count);
-        if let Some(started_at) = self.started_at.take()
-            && !is_timeout
-            && !is_within(UNMEASURED_STEP_COUNT)
-        {
-            let decayed = self.step_interval - self.step_interval / INTERVAL_DECAY_DIVISOR;
-            self.step_interval = decayed.max((now - started_at).min(MAX_ROUND_INTERVAL));
+        if let Some(started_at) = self.started_at.take() {
+            self.step_interval -= self.step_interval / INTERVAL_DECAY_DIVISOR;
+            self.last_interval = (now - started_at).min(MAX_ROUND_INTERVAL);
+            // A layered model's timeouts would otherwise lengthen each other.
+            if !is_timeout && !is_within(1) {
+                self.step_interval = self.step_interval.max(self.last_interval);
+            }
         }
         if !is_within(self.rank_lifetime) {
             self.rank_lifetime = 1;
         }
-        if is_timeout && !is_probe(step) && !is_within(0) {
-            if is_within(self.rank_lifetime) {
-                self.rank_lifetime =
-                    (self.rank_lifetime * RANK_LIFETIME_FACTOR).min(MAX_RANK_LIFETIME);
-            }
-            self.timeout_step = Some(step);
+        if !is_timeout || is_probe(step) || is_within(0) {
+            return;
         }
+        if !step.0.is_multiple_of(self.rank_lifetime) {
+            // The ranks were in force, so the late actors vary, as they do under jitter.
+            (self.step_interval, self.rank_lifetime) =
+                (self.step_interval.max(self.last_interval), 1);
+        } else if is_within(self.rank_lifetime) {
+            self.rank_lifetime = (self.rank_lifetime * RANK_LIFETIME_FACTOR).min(MAX_RANK_LIFETIME);
+        }
+        self.timeout_step = Some(step);
     }
 }
 
@@ -149,6 +153,7 @@ impl StepWaits {
         let history = self.histories.entry(id).or_insert(History {
             started_at: None,
             step_interval: self.step_interval,
+            last_interval: Duration::ZERO,
             rank_lifetime: 1,
             timeout_step: None,
         });
@@ -157,7 +162,7 @@ impl StepWaits {
         self.step_interval = history.step_interval;
         let next = self.histories.entry(next_id).or_insert(history);
         if history.timeout_step > next.timeout_step {
-            (next.rank_lifetime, next.timeout_step) = (history.rank_lifetime, history.timeout_step);
+            *next = History { started_at: next.started_at, ..history };
         }
         if next_id.step.0.is_multiple_of(history.rank_lifetime) { 0 } else { rank }
     }

@@ -157,14 +157,14 @@ fn step_timeout_follows_the_steps_up_to_the_cost_of_a_split() {
 }
 
 #[test]
-fn step_timeout_grows_with_the_peers_up_to_the_failure_timeout() {
+fn step_timeout_grows_with_the_peers() {
     // The first three have the lower bound, and the others the upper bound.
-    let cases = [(5, 8, TIMEOUT), (10, 40, 46), (10, 199, 125), (500, 20, 500), (500, 199, 800)];
+    let cases = [(5, 8, TIMEOUT), (10, 40, 46), (10, 199, 125), (500, 40, 1000), (2000, 199, 4975)];
     for (interval, peer_count, expected) in cases {
         let mut schedule = build_schedule();
         receive_frames(&mut schedule, 900, 0..peer_count);
         let id = run_steps(&mut schedule, 1..3, interval);
-        assert_eq!(poll_cohort_time(&mut schedule, 3000, id, INCOMPLETE), 3000 + expected);
+        assert_eq!(poll_cohort_time(&mut schedule, 6000, id, INCOMPLETE), 6000 + expected);
     }
 }
 
@@ -179,13 +179,16 @@ fn one_step_in_64_has_the_least_timeout() {
 }
 
 #[test]
-fn timeouts_do_not_lengthen_the_next_one() {
-    let mut schedule = build_schedule();
-    run_steps(&mut schedule, 1..3, 20);
-    for (step, is_timeout) in [(3, true), (4, false), (5, false)] {
-        schedule.record_cohort(to_instant(step * 1000), get_cohort(step), 0, is_timeout);
+fn timeouts_lengthen_the_next_one_only_if_ranks_have_not_prevented_them() {
+    for (timeout_steps, expected) in [(4..6, TIMEOUT), (4..7, 180)] {
+        let mut schedule = build_schedule();
+        for step in 4..7 {
+            let (now, is_timeout) = (to_instant(step * 60), timeout_steps.contains(&step));
+            schedule.record_cohort(now, get_cohort(step), 0, is_timeout);
+        }
+        let start = poll_cohort_time(&mut schedule, 9000, get_cohort(7), INCOMPLETE);
+        assert_eq!(start, 9000 + expected);
     }
-    assert_eq!(poll_cohort_time(&mut schedule, 9000, get_cohort(6), INCOMPLETE), 9060);
 }
 
 /// Runs steps of two layers, of which the second is late in the steps that `is_split`. Returns the
