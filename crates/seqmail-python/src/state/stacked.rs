@@ -149,7 +149,7 @@ impl ActorState {
                     "state.{name} is event-sourced, so change it with apply, and do not assign it"
                 )));
             }
-            return gathered.cast_exact::<EventSourcedStack>()?.get().finish();
+            return gathered.cast_exact::<EventSourcedStack>()?.get().finish(gathered.py());
         };
         let (dtype, shape) = (layout.dtype.bind(stack.py()), layout.get_stack_shape(states.len()));
         let is_valid = |array: &&Array<'_>| {

@@ -26,14 +26,17 @@ pub struct ArrayType {
     pub shape: SmallVec<[usize; 4]>,
 }
 
-/// Always aligned, because the address can select a library's order of summation.
+/// An allocation, or a part of one. An allocation is aligned, because the address can select a
+/// library's order of summation.
 #[pyclass(module = "seqmail._native", frozen)]
 pub struct Memory {
     start: NonNull<u8>,
     length: usize,
+    /// The allocation, unless it is `self`.
+    owner: Option<Py<Self>>,
 }
 
-// SAFETY: it owns its allocation, which it shares as any NumPy array does.
+// SAFETY: it keeps its allocation alive, which it shares as any NumPy array does.
 unsafe impl Send for Memory {}
 // SAFETY: as above.
 unsafe impl Sync for Memory {}
@@ -85,8 +88,34 @@ impl Memory {
                 ptr::copy_nonoverlapping(part.as_ptr(), end.as_ptr(), part.len());
                 end.add(part.len())
             });
-            Self { start, length }
+            Self { start, length, owner: None }
         }
+    }
+
+    /// Returns the row `index` of the allocation `stack`.
+    pub fn slice_row(stack: &Bound<'_, Self>, index: usize, row_bytes: usize) -> Self {
+        let row = &stack.get().get_bytes()[index * row_bytes..][..row_bytes];
+        // SAFETY: the slicing has checked the offset.
+        let start = unsafe { stack.get().start.add(index * row_bytes) };
+        Self { start, length: row.len(), owner: Some(stack.clone().unbind()) }
+    }
+
+    /// Returns the memory of all `rows`, if they are consecutive parts of one allocation.
+    pub fn join_rows(rows: &[Bound<'_, Self>]) -> Option<Self> {
+        let (py, first) = (rows.first()?.py(), rows[0].get());
+        let owner = first.owner.as_ref()?;
+        let extend = |length: usize, row: &Bound<'_, Self>| {
+            let is_next = row.get().get_extent().start == first.get_extent().start + length;
+            (is_next && row.get().owner.as_ref()?.is(owner)).then_some(length + row.get().length)
+        };
+        let length = rows.iter().try_fold(0, extend)?;
+        Some(Self { start: first.start, length, owner: Some(owner.clone_ref(py)) })
+    }
+
+    /// Whether anything but one reference, such as a view, refers to `memory`.
+    pub fn is_shared(_: Python<'_>, memory: &Py<Self>) -> bool {
+        // SAFETY: the object is alive, and the thread is attached.
+        unsafe { pyo3::ffi::Py_REFCNT(memory.as_ptr()) > 1 }
     }
 
     #[inline]
@@ -115,7 +144,7 @@ impl Memory {
         array_type: &ArrayType,
         is_writeable: bool,
     ) -> PyResult<Bound<'py, PyAny>> {
-        let (py, Self { start, length }) = (memory.py(), memory.get());
+        let (py, Self { start, length, .. }) = (memory.py(), memory.get());
         let dtype = array_type.find_dtype(py, *length).ok_or_else(|| {
             let shape = &array_type.shape;
             StateError::new_err(format!("{length} bytes are not an array of the shape {shape:?}"))
@@ -146,8 +175,10 @@ impl Memory {
 
 impl Drop for Memory {
     fn drop(&mut self) {
-        // SAFETY: `concatenate` has allocated it with this layout, and every view holds `self`.
-        unsafe { alloc::dealloc(self.start.as_ptr(), get_layout(self.length)) }
+        if self.owner.is_none() {
+            // SAFETY: `concatenate` has allocated it with this layout. Views and parts hold `self`.
+            unsafe { alloc::dealloc(self.start.as_ptr(), get_layout(self.length)) }
+        }
     }
 }
 

@@ -38,9 +38,16 @@ pub struct EventSourced {
     /// It is looked up at the first event, so a plain value loads without it.
     function: PyOnceLock<Py<PyAny>>,
     array_type: ArrayType,
-    memory: Py<Memory>,
     /// No Python code may run while it is locked.
-    log: Mutex<EventLog>,
+    content: Mutex<Content>,
+}
+
+struct Content {
+    /// The base of every view. It is replaced only while there is none.
+    memory: Py<Memory>,
+    log: EventLog,
+    /// Identifies the members of the value's last stack.
+    stack_id: u64,
 }
 
 /// One of the values of a `Snapshot`.
@@ -72,7 +79,7 @@ impl EventSourced {
     /// A read-only view, which follows later events. An actor must not keep it in its state.
     #[getter]
     fn value<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
-        Memory::create_view(self.memory.bind(py), &self.array_type, false)
+        Memory::create_view(&self.get_memory(py), &self.array_type, false)
     }
 
     #[getter]
@@ -87,8 +94,8 @@ impl EventSourced {
     /// Calls the function with the writeable value and copies of `event`, and records those.
     #[pyo3(signature = (*event))]
     fn apply(&self, event: &Bound<'_, PyTuple>) -> PyResult<()> {
-        let memory = self.memory.bind(event.py());
-        apply_event(&[self], memory, &Event::copy_arguments(event, None)?)
+        let copy = Event::copy_arguments(event, None)?;
+        apply_event(&[self], &self.get_memory(event.py()), &copy)
     }
 
     fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<impl IntoPyObject<'py> + use<'py>> {
@@ -107,7 +114,7 @@ impl EventSourced {
     }
 
     pub fn get_extent(&self) -> Range<usize> {
-        self.memory.get().get_extent()
+        self.lock_content().memory.get().get_extent()
     }
 
     pub fn is_stackable_with(&self, other: &Self) -> bool {
@@ -116,12 +123,13 @@ impl EventSourced {
 
     /// Fails after a change outside an event.
     pub fn check_value(&self) -> PyResult<()> {
-        self.check_bytes(self.memory.get().get_bytes())
+        let content = self.lock_content();
+        self.check_bytes(&content.log, content.memory.get().get_bytes())
     }
 
     /// `bytes` is the value, or its copy in a stack.
-    fn check_bytes(&self, bytes: &[u8]) -> PyResult<()> {
-        let (log, name) = (self.lock_log(), &self.function_name);
+    fn check_bytes(&self, log: &EventLog, bytes: &[u8]) -> PyResult<()> {
+        let name = &self.function_name;
         if log.is_in_event() {
             return Err(StateError::new_err(format!(
                 "an event of {name} is already changing this value"
@@ -138,8 +146,13 @@ impl EventSourced {
     ) -> PyResult<Self> {
         let mut log = EventLog::default();
         log.update_checksum(memory.get_bytes());
-        let (memory, log) = (Py::new(py, memory)?, Mutex::new(log));
-        Ok(Self { function_name, function: PyOnceLock::new(), array_type, memory, log })
+        let content = Mutex::new(Content { memory: Py::new(py, memory)?, log, stack_id: 0 });
+        Ok(Self { function_name, function: PyOnceLock::new(), array_type, content })
+    }
+
+    fn copy_value(&self, py: Python<'_>) -> PyResult<Self> {
+        let memory = Memory::concatenate([self.get_memory(py).get().get_bytes()]);
+        Self::from_memory(py, self.function_name.clone(), self.array_type.clone(), memory)
     }
 
     fn load(
@@ -147,23 +160,26 @@ impl EventSourced {
         (name, array_type, saved): &(String, ArrayType, SavedValue),
     ) -> PyResult<Self> {
         let memory = Memory::concatenate(saved.get_snapshot());
-        let mut value = Self::from_memory(py, name.clone(), array_type.clone(), memory)?;
-        let stack_type = array_type.stack_rows(1);
-        let replay_event = |value: &mut Self, bytes: &[u8]| {
+        let value = Self::from_memory(py, name.clone(), array_type.clone(), memory)?;
+        let (mut memory, stack_type) = (value.get_memory(py), array_type.stack_rows(1));
+        let replay_event = |memory: &mut Bound<'_, Memory>, bytes: &[u8]| {
             let call_function = |event: Event<&[u8]>| {
                 let array_type = if event.is_stacked { &stack_type } else { array_type };
-                event.call_function(&value.function(py)?, value.memory.bind(py), array_type)
+                event.call_function(&value.function(py)?, memory, array_type)
             };
             Event::decode(bytes).and_then(call_function).map_err(|error| error.to_string())
         };
-        let log =
-            saved.replay_events(name, &mut value, |it| it.memory.get().get_bytes(), replay_event);
-        value.log = Mutex::new(log.map_err(|error| StateError::new_err(error.to_string()))?);
+        let log = saved.replay_events(name, &mut memory, |it| it.get().get_bytes(), replay_event);
+        value.lock_content().log = log.map_err(|error| StateError::new_err(error.to_string()))?;
         Ok(value)
     }
 
-    fn lock_log(&self) -> MutexGuard<'_, EventLog> {
-        self.log.lock().unwrap_or_else(PoisonError::into_inner)
+    fn get_memory<'py>(&self, py: Python<'py>) -> Bound<'py, Memory> {
+        self.lock_content().memory.bind(py).clone()
+    }
+
+    fn lock_content(&self) -> MutexGuard<'_, Content> {
+        self.content.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -177,19 +193,7 @@ impl ValueSlot {
                 *self = Self::Live(value.clone_ref(py));
                 Ok(value)
             }
-            Self::Live(value) => {
-                let EventSourced { function_name, array_type, memory, .. } = value.get();
-                let memory = Memory::concatenate([memory.get().get_bytes()]);
-                Py::new(
-                    py,
-                    EventSourced::from_memory(
-                        py,
-                        function_name.clone(),
-                        array_type.clone(),
-                        memory,
-                    )?,
-                )
-            }
+            Self::Live(value) => Py::new(py, value.get().copy_value(py)?),
         }
     }
 }
@@ -200,8 +204,8 @@ impl Serialize for ValueSlot {
         struct Changes<'a>(&'a EventSourced);
         impl Serialize for Changes<'_> {
             fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-                let (name, bytes) = (&self.0.function_name, self.0.memory.get().get_bytes());
-                self.0.lock_log().serialize_value(name, bytes, serializer)
+                let Content { memory, log, .. } = &mut *self.0.lock_content();
+                log.serialize_value(&self.0.function_name, memory.get().get_bytes(), serializer)
             }
         }
         let Self::Live(value) = self else {
@@ -235,15 +239,18 @@ fn apply_event(
     let get_row = |index: usize| &memory.get().get_bytes()[index * row_bytes..][..row_bytes];
     // The first rows to begin may become samples. A function that mixes rows often spares row 0.
     let rows = || values.iter().enumerate().rev();
-    rows().try_for_each(|(index, value)| value.check_bytes(get_row(index)))?;
+    rows().try_for_each(|(index, value)| {
+        value.check_bytes(&value.lock_content().log, get_row(index))
+    })?;
     let start_time = Instant::now();
-    let starts =
-        rows().map(|(index, value)| value.lock_log().begin_event(get_row(index), kind, start_time));
+    let starts = rows().map(|(index, value)| {
+        value.lock_content().log.begin_event(get_row(index), kind, start_time)
+    });
     let starts: SmallVec<[_; 16]> = starts.collect();
     let result = event.call_function(&function, memory, array_type);
     let (duration, mut bytes) = (start_time.elapsed() / values.len() as u32, Vec::new());
     for ((index, value), start) in rows().zip(starts) {
-        let mut log = value.lock_log();
+        let log = &mut value.lock_content().log;
         log.update_checksum(get_row(index));
         // A handler may catch the error. Its save then has the value as the function has left it.
         if result.is_ok() {

@@ -1,9 +1,14 @@
 //! The event-sourced values of several actors as one array, for one call of a handler.
+//!
+//! A stack starts as a copy. If the same values form one twice in a row, its rows become their
+//! memory, and later stacks of them copy nothing.
 
+use std::hash::BuildHasher;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
+use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 
 use super::event::Event;
@@ -15,8 +20,9 @@ use crate::errors::StateError;
 #[pyclass(module = "seqmail", frozen)]
 pub struct EventSourcedStack {
     values: Vec<Py<EventSourced>>,
-    /// A copy of the values, unless there is only one.
     memory: Py<Memory>,
+    /// Whether `memory` is not the values' own.
+    is_copy: bool,
     is_finished: AtomicBool,
 }
 
@@ -54,25 +60,40 @@ impl EventSourcedStack {
     /// If `values` is empty, or its elements are not stackable with each other.
     pub fn gather(py: Python<'_>, values: Vec<Py<EventSourced>>) -> PyResult<Bound<'_, Self>> {
         assert!(values.iter().all(|value| value.get().is_stackable_with(values[0].get())));
-        let memory = match &values[..] {
-            [value] => value.get().memory.clone_ref(py),
-            _ => {
-                let rows = values.iter().map(|value| value.get().memory.get().get_bytes());
-                Py::new(py, Memory::concatenate(rows))?
-            }
+        let rows: SmallVec<[_; 16]> =
+            values.iter().map(|value| value.get().get_memory(py)).collect();
+        let (memory, is_copy) = match (&rows[..], Memory::join_rows(&rows)) {
+            ([row], _) => (row.clone().unbind(), false),
+            (_, Some(memory)) => (Py::new(py, memory)?, false),
+            (_, None) => (
+                Py::new(py, Memory::concatenate(rows.iter().map(|row| row.get().get_bytes())))?,
+                true,
+            ),
         };
-        Bound::new(py, Self { values, memory, is_finished: AtomicBool::new(false) })
+        Bound::new(py, Self { values, memory, is_copy, is_finished: AtomicBool::new(false) })
     }
 
     /// Fails after a change outside an event. Otherwise each value gets its row.
-    pub fn finish(&self) -> PyResult<()> {
+    pub fn finish(&self, py: Python<'_>) -> PyResult<()> {
         self.is_finished.store(true, Ordering::Relaxed);
-        let row_bytes = self.values[0].get().get_byte_count();
+        let (stack, row_bytes) = (self.memory.bind(py), self.values[0].get().get_byte_count());
+        let addresses: SmallVec<[_; 16]> = self.values.iter().map(Py::as_ptr).collect();
+        let stack_id = FxBuildHasher.hash_one(addresses);
+        // An allocation lives as long as any of its rows, so members that vary must not move to it.
+        let is_recurring =
+            |value: &Py<EventSourced>| value.get().lock_content().stack_id == stack_id;
+        let should_move = self.is_copy && self.values.iter().all(is_recurring);
         for (index, value) in self.values.iter().map(Py::get).enumerate() {
-            let row = &self.memory.get().get_bytes()[index * row_bytes..][..row_bytes];
-            value.check_bytes(row)?;
-            if self.values.len() > 1 {
-                value.memory.get().assign_bytes(row);
+            let moved =
+                should_move.then(|| Py::new(py, Memory::slice_row(stack, index, row_bytes)));
+            let row = &stack.get().get_bytes()[index * row_bytes..][..row_bytes];
+            let mut content = value.lock_content();
+            value.check_bytes(&content.log, row)?;
+            content.stack_id = stack_id;
+            match moved.transpose()? {
+                Some(memory) if !Memory::is_shared(py, &content.memory) => content.memory = memory,
+                _ if self.is_copy => content.memory.get().assign_bytes(row),
+                _ => {}
             }
         }
         Ok(())
