@@ -265,21 +265,23 @@ impl<'de, T: Pod + Deserialize<'de>> Deserialize<'de> for TrackedBuffer<T> {
 
 /// Makes `old` equal to `new`, which has the same length. `start` is their offset in the buffer.
 fn copy_differences(old: &mut [u8], new: &[u8], start: usize, dirty_ranges: &mut DirtyRanges) {
-    const BLOCK_BYTES: usize = 2048;
     const CELL_BYTES: usize = 16;
+    const BLOCK_BYTES: usize = CELL_BYTES * u64::BITS as usize;
     let blocks = old.chunks_mut(BLOCK_BYTES).zip(new.chunks(BLOCK_BYTES)).enumerate();
     for (block_index, (old, new)) in blocks.filter(|(_, (old, new))| old != new) {
         let (old_cells, old_rest) = old.as_chunks::<CELL_BYTES>();
         let (new_cells, new_rest) = new.as_chunks::<CELL_BYTES>();
-        let mut offset = start + block_index * BLOCK_BYTES;
-        for (old_cell, new_cell) in old_cells.iter().zip(new_cells) {
-            if old_cell != new_cell {
-                dirty_ranges.insert(offset..offset + CELL_BYTES);
-            }
-            offset += CELL_BYTES;
-        }
-        if old_rest != new_rest {
-            dirty_ranges.insert(offset..offset + new_rest.len());
+        // One bit for each cell that differs, so that a run of them costs one insertion.
+        let cells = old_cells.iter().zip(new_cells).rev();
+        let mut mask = cells
+            .fold(u64::from(old_rest != new_rest), |mask, (a, b)| mask << 1 | u64::from(a != b));
+        let offset = start + block_index * BLOCK_BYTES;
+        while mask != 0 {
+            let first_cell = mask.trailing_zeros();
+            let end_cell = first_cell + (mask >> first_cell).trailing_ones();
+            let end = new.len().min(end_cell as usize * CELL_BYTES);
+            dirty_ranges.insert(offset + first_cell as usize * CELL_BYTES..offset + end);
+            mask &= u64::MAX.unbounded_shl(end_cell);
         }
         old.copy_from_slice(new);
     }
