@@ -165,6 +165,10 @@ impl LoggedState {
         let input = reader.get_remainder();
         self.state_length = validate_patches(self.state_length, reader)?;
         let patches = &input[..input.len() - reader.get_remainder().len()];
+        if patches.len() > self.get_max_retained_bytes(jitter) {
+            self.apply_unlogged(patches, range.end_index);
+            return Ok(());
+        }
         let log_bytes = self.patches.len() + patches.len();
         if log_bytes > self.patches.capacity() {
             // Plain doubling would waste up to the log's size, in three replicas.
@@ -195,11 +199,31 @@ impl LoggedState {
         self.applied_offset = self.patches.len();
     }
 
+    /// For a validated list that no trim would retain, so that logging it would only add a copy.
+    fn apply_unlogged(&mut self, patches: &[u8], end_index: RecordIndex) {
+        self.apply_log();
+        apply_patches(Arc::make_mut(&mut self.bytes), &mut Reader::new(patches))
+            .expect("the patches are validated");
+        self.patches.clear();
+        self.entries.clear();
+        (self.applied_offset, self.floor_index) = (0, end_index);
+    }
+
+    /// Every log keeps this much, for a replica that lacks only the last few records.
+    #[inline]
+    fn get_batch_bytes(&self, jitter: u32) -> usize {
+        (self.state_length / 2048 + 256) * (8 + jitter as usize % 8)
+    }
+
+    #[inline]
+    fn get_max_retained_bytes(&self, jitter: u32) -> usize {
+        self.get_batch_bytes(jitter).max(self.state_length / 2)
+    }
+
     #[cold]
     fn trim_log(&mut self, standby_index: Option<RecordIndex>, jitter: u32) {
-        // Every log keeps this much, for a replica that lacks only the last few records.
-        let batch_bytes = (self.state_length / 2048 + 256) * (8 + jitter as usize % 8);
-        let max_retained_bytes = batch_bytes.max(self.state_length / 2);
+        let batch_bytes = self.get_batch_bytes(jitter);
+        let max_retained_bytes = self.get_max_retained_bytes(jitter);
         // Applying the log to a state that a transfer or a snapshot shares would copy the state.
         if Arc::strong_count(&self.bytes) == 1 || self.patches.len() > max_retained_bytes {
             self.apply_log();
