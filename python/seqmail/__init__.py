@@ -33,10 +33,10 @@ from seqmail._native import (
     ReplyTo,
     Run,
     StackContext,
+    StackedVotes,
     Timer,
 )
 from seqmail._reduction import Reduction
-from seqmail._stacks import StackedVotes
 from seqmail._start import Start
 from seqmail._startup_files import record_startup_files as _record_startup_files
 from seqmail._tables import read_table

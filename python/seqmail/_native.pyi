@@ -11,7 +11,6 @@ from typing_extensions import disjoint_base
 
 from seqmail._app import ActorType, App, Hooks
 from seqmail._reduction import Reduction
-from seqmail._stacks import StackedVotes
 from seqmail._streams import Streams
 
 __all__ = [
@@ -36,6 +35,7 @@ __all__ = [
     "Run",
     "Simulation",
     "StackContext",
+    "StackedVotes",
     "StateRecorder",
     "StreamMethod",
     "StreamScope",
@@ -149,6 +149,20 @@ class Context:
     def set_timer_at(self, timer_id: int, due: float, *, paced: bool = False) -> None: ...
     def wake_when_room(self, timer_id: int, recipient: Address) -> None: ...
     def cancel_timer(self, timer_id: int) -> None: ...
+
+@final
+class StackedVotes:
+    @property
+    def values(self) -> NDArray[Any]: ...
+    @property
+    def keys(self) -> NDArray[np.uint64]: ...
+    @property
+    def groups(self) -> NDArray[np.uint16]: ...
+    @property
+    def offsets(self) -> NDArray[np.int64] | None: ...
+    @property
+    def empty_senders(self) -> NDArray[np.uint64]: ...
+    def _select_rows(self, indexes: Sequence[int]) -> StackedVotes: ...
 
 @final
 class StackContext:

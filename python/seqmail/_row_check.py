@@ -10,8 +10,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from seqmail._native import Context, EventSourcedStack, StackContext
-from seqmail._stacks import StackDeclaration, StackedVotes
+from seqmail._native import Context, EventSourcedStack, StackContext, StackedVotes
+from seqmail._stacks import StackDeclaration
 
 # A library may round differently for another number of rows.
 _RELATIVE_TOLERANCE = 1e-3
@@ -63,7 +63,7 @@ class _CheckedCall:
         self._event_functions = {
             name: it.function for name, it in values.items() if type(it) is EventSourcedStack
         }
-        self._old_votes = _select_votes(votes, all_rows)
+        self._old_votes = votes._select_rows(all_rows)
         self._old_generators: dict[int, Any] = {}
         self._outputs: Outputs = {}
 
@@ -101,7 +101,7 @@ class _CheckedCall:
             )
         context = _RepeatingContext(self._context, self._old_generators, rows)
         try:
-            self._declaration.handler(context, state, _select_votes(self._old_votes, rows))
+            self._declaration.handler(context, state, self._old_votes._select_rows(rows))
         except Exception:
             # The handler may refuse repeated keys, and a real call reports any other error.
             return {}
@@ -188,7 +188,7 @@ class _RepeatingContext(_ContextProxy):
         pass
 
     def get_votes(self, actor_type: Any) -> StackedVotes:
-        return _select_votes(self._context.get_votes(actor_type), self._rows)
+        return self._context.get_votes(actor_type)._select_rows(self._rows)
 
 
 class _RecordingActorContext:
@@ -213,17 +213,6 @@ class _RepeatingActorContext:
 
 def _read_stack(stack: Any) -> Any:
     return stack.value if type(stack) in (EventSourcedStack, _EventSourcedCopy) else stack
-
-
-def _select_votes(votes: StackedVotes, rows: list[int]) -> StackedVotes:
-    """Returns copies of `rows`."""
-    old_indexes = votes.empty_senders[:, 0]
-    new_indexes, entries = np.nonzero(np.array(rows, np.uint64)[:, None] == old_indexes)
-    empty_senders = votes.empty_senders[entries]
-    empty_senders[:, 0] = new_indexes
-    offsets = None if votes.offsets is None else votes.offsets[rows]
-    keys, groups = votes.keys[rows], votes.groups[rows]
-    return StackedVotes(votes.values[rows], keys, groups, offsets, empty_senders)
 
 
 def _are_close(actual: Any, expected: Any, old: Any) -> bool:

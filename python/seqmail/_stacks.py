@@ -18,22 +18,6 @@ from seqmail._formats import Array
 from seqmail._streams import Streams
 
 
-@dataclasses.dataclass(frozen=True, slots=True)
-class StackedVotes:
-    """One step's votes for each actor of a stack. Row `i` of each array is that of actor `i`, as in
-    its `Batch`: sorted by voter, and without the empty votes.
-    """
-
-    # Of shape `(actors, votes, *shape)`. An actor's votes of varying length are concatenated.
-    values: NDArray[Any]
-    keys: NDArray[np.uint64]
-    groups: NDArray[np.uint16]
-    # Only if the votes vary in length: vote `j` is `values[i, offsets[i, j]:offsets[i, j + 1]]`.
-    offsets: NDArray[np.int64] | None
-    # One row for each empty vote: the actor's row index, and the voter's group and key
-    empty_senders: NDArray[np.uint64]
-
-
 @dataclasses.dataclass(frozen=True)
 class StackDeclaration:
     handler: Callable[..., object]

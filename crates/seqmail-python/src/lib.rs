@@ -31,6 +31,7 @@ mod start;
 mod state;
 mod step_limit;
 mod streams;
+mod sum;
 mod topology;
 mod turn_lock;
 mod write_protection;
@@ -68,7 +69,7 @@ mod _native {
     #[pymodule_export]
     use crate::simulation::Simulation;
     #[pymodule_export]
-    use crate::stack::StackContext;
+    use crate::stack::{StackContext, StackedVotes};
     #[pymodule_export]
     use crate::state::{
         EventSourced, EventSourcedStack, StateRecorder, add_global_containers, apply_set_layout,

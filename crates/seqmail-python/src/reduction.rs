@@ -14,6 +14,7 @@ use crate::format::Format;
 use crate::globals::check_globals_now;
 use crate::interpreter::attach_worker;
 use crate::settings::run_with_settings;
+use crate::sum::NativeSum;
 
 pub struct ReductionType {
     /// A `seqmail.Reduction`.
@@ -21,6 +22,7 @@ pub struct ReductionType {
     name: String,
     pub groups: ReductionGroups,
     pub format: Format,
+    sum: Option<NativeSum>,
 }
 
 impl ReductionType {
@@ -35,6 +37,7 @@ impl ReductionType {
                 recipients: get_group("recipient_group")?,
             },
             format: Format::new(&declaration.getattr("value")?)?,
+            sum: NativeSum::new(declaration)?,
         })
     }
 
@@ -71,8 +74,11 @@ impl Registry {
         for (index, ReductionType { name, groups, .. }) in self.reductions.iter().enumerate() {
             let registry = self.clone();
             let combine = move |values: &[&[u8]]| {
+                let reduction = &registry.reductions[index];
+                if let Some(sum) = reduction.sum.and_then(|sum| sum.try_add(values)) {
+                    return Ok(sum);
+                }
                 attach_worker(|py| {
-                    let reduction = &registry.reductions[index];
                     let result =
                         run_with_settings(py, false, || reduction.combine_values(py, values));
                     check_globals_now(py)?;

@@ -140,23 +140,18 @@ impl StackContext {
     fn get_votes<'py>(&self, actor_type: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
         let group = extract_group(actor_type)?;
         let format = self.registry.get_type(self.group)?.get_typed_vote_format(group)?;
-        // Building the arrays can run Python code, so the votes are copied first.
-        let (mut bytes, mut votes, mut offsets) = (Vec::new(), Vec::new(), vec![0]);
+        // Creating these objects starts no garbage collection, so no handler's code can run.
         self.use_turns(|turns| {
-            for turn in turns {
-                for (key, value) in turn.get_context().get_encoded_votes(group) {
-                    let start = bytes.len();
-                    bytes.extend_from_slice(value.unwrap_or_default());
-                    votes.push((ActorId { group, key }, value.map(|_| start..bytes.len())));
-                }
-                offsets.push(votes.len());
-            }
-        })?;
-        let rows = offsets.windows(2).map(|ends| {
-            let row = votes[ends[0]..ends[1]].iter();
-            row.map(|(sender, range)| (*sender, range.clone().map(|range| &bytes[range])))
-        });
-        VoteRows::collect(rows).build_stack(actor_type.py(), format, 0..self.keys.len())
+            let rows = turns.iter_mut().map(|turn| {
+                let votes = turn.get_context().get_encoded_votes(group);
+                votes.map(|(key, value)| (ActorId { group, key }, value))
+            });
+            VoteRows::collect(rows).build_stack(
+                actor_type.py(),
+                format,
+                (0..self.keys.len()).collect(),
+            )
+        })?
     }
 
     /// Like `Context.get_result`. All actors are at one step, so they have one result.
@@ -298,8 +293,7 @@ impl Drop for Loan<'_> {
         let turns = self.0.get().lock_turns().take();
         for mut turn in turns.into_iter().flatten() {
             if let Some(generator) = turn.own_context.take().and_then(|it| it.get().close()) {
-                turn.get_state().generator = Some(generator);
-                turn.get_state().require_capture();
+                turn.get_state().return_generator(generator);
             }
         }
     }

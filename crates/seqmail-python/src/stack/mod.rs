@@ -17,6 +17,7 @@ use smallvec::SmallVec;
 
 pub use self::context::StackContext;
 pub use self::declaration::StackDeclaration;
+pub use self::votes::StackedVotes;
 use self::votes::VoteRows;
 use crate::actor::{CHECKING_GLOBALS, DECODING, Failure, Loader, PythonActor};
 use crate::errors::is_caused_by_refusal;
@@ -149,7 +150,7 @@ fn run_stack(
 ) -> Result<(), Failure> {
     let actor_type = loader.get_type();
     members.iter().for_each(|member| member.state.prefetch_rows());
-    let rows = members.iter().map(|member| member.turn_index);
+    let rows = members.iter().map(|member| member.turn_index).collect();
     let votes = (votes.build_stack(py, &actor_type.vote_format, rows))
         .map_err(|error| Failure::new(DECODING, error))?;
     let actors: Vec<_> = members
@@ -205,6 +206,5 @@ fn call_handler<'py>(
             [&gathered[index], &state.getattr(name)?],
         )?;
     }
-    states.iter_mut().for_each(|state| state.count_step());
-    Ok(())
+    states.iter_mut().try_for_each(|state| state.finish_stacked_step(py))
 }

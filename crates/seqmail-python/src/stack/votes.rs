@@ -1,28 +1,105 @@
 //! The votes of several steps, which become one `seqmail.StackedVotes`.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use numpy::{PyArray1, PyArrayMethods};
+use numpy::{PyArray1, PyArray2, PyArrayMethods};
+use pyo3::exceptions::PyIndexError;
 use pyo3::prelude::*;
 use seqmail::ActorId;
 
 use crate::format::Format;
-use crate::interpreter::import_cached;
+
+/// One step's votes for each actor of a stack. Row `i` of each array is that of actor `i`, as in its
+/// `Batch`: sorted by voter, and without the empty votes.
+#[pyclass(module = "seqmail", frozen)]
+pub struct StackedVotes {
+    /// Of shape `(actors, votes, *shape)`. An actor's votes of varying length are concatenated.
+    #[pyo3(get)]
+    values: Py<PyAny>,
+    /// `None` unless the votes vary in length. Vote `j` is then
+    /// `values[i, offsets[i, j]:offsets[i, j + 1]]`.
+    #[pyo3(get)]
+    offsets: Option<Py<PyAny>>,
+    senders: Arc<Senders>,
+    /// In `senders.rows`.
+    row_indexes: Vec<usize>,
+}
 
 /// References to the received bytes, with one row for each step.
-#[derive(Default)]
 pub struct VoteRows<'a> {
-    rows: Vec<Row>,
-    senders: Vec<ActorId>,
+    senders: Arc<Senders>,
     values: Vec<&'a [u8]>,
-    empty_senders: Vec<ActorId>,
+}
+
+#[derive(Default)]
+struct Senders {
+    rows: Vec<Row>,
+    actors: Vec<ActorId>,
+    empty_actors: Vec<ActorId>,
 }
 
 struct Row {
-    /// In `senders` and `values`.
+    /// In `actors` and `values`.
     votes: Range<usize>,
     empty_votes: Range<usize>,
     byte_count: usize,
+}
+
+#[pymethods]
+impl StackedVotes {
+    /// The key of each vote's sender.
+    #[getter]
+    fn keys<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyArray2<u64>>> {
+        self.map_senders(py, |sender| sender.key)
+    }
+
+    /// The group of each vote's sender.
+    #[getter]
+    fn groups<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyArray2<u16>>> {
+        self.map_senders(py, |sender| sender.group)
+    }
+
+    /// One row for each empty vote: the actor's row index, and the voter's group and key.
+    #[getter]
+    fn empty_senders<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyArray2<u64>>> {
+        let mut fields = Vec::new();
+        for (index, row) in self.iter_rows().enumerate() {
+            for sender in &self.senders.empty_actors[row.empty_votes.clone()] {
+                fields.extend([index as u64, sender.group.into(), sender.key]);
+            }
+        }
+        PyArray1::from_slice(py, &fields).reshape([fields.len() / 3, 3])
+    }
+
+    /// Returns copies of the rows `indexes`.
+    fn _select_rows(&self, py: Python<'_>, indexes: Vec<usize>) -> PyResult<Self> {
+        let row_indexes = indexes.iter().map(|index| self.row_indexes.get(*index).copied());
+        let row_indexes = row_indexes.collect::<Option<_>>().filter(|_| !indexes.is_empty());
+        let select = |array: &Py<PyAny>| array.bind(py).get_item(&indexes).map(Bound::unbind);
+        Ok(Self {
+            row_indexes: row_indexes.ok_or_else(|| PyIndexError::new_err("invalid row indexes"))?,
+            values: select(&self.values)?,
+            offsets: self.offsets.as_ref().map(select).transpose()?,
+            senders: self.senders.clone(),
+        })
+    }
+}
+
+impl StackedVotes {
+    fn iter_rows(&self) -> impl Iterator<Item = &Row> {
+        self.row_indexes.iter().map(|index| &self.senders.rows[*index])
+    }
+
+    fn map_senders<'py, T: numpy::Element>(
+        &self,
+        py: Python<'py>,
+        get_field: fn(&ActorId) -> T,
+    ) -> PyResult<Bound<'py, PyArray2<T>>> {
+        let senders = self.iter_rows().flat_map(|row| &self.senders.actors[row.votes.clone()]);
+        let shape = [self.row_indexes.len(), self.senders.rows[self.row_indexes[0]].votes.len()];
+        PyArray1::from_iter(py, senders.map(get_field)).reshape(shape)
+    }
 }
 
 impl<'a> VoteRows<'a> {
@@ -30,35 +107,36 @@ impl<'a> VoteRows<'a> {
     pub fn collect<R: Iterator<Item = (ActorId, Option<&'a [u8]>)>>(
         rows: impl ExactSizeIterator<Item = R>,
     ) -> Self {
-        let (mut result, row_count) = (Self::default(), rows.len());
-        result.rows.reserve(row_count);
+        let (mut senders, mut values, row_count) = (Senders::default(), Vec::new(), rows.len());
+        senders.rows.reserve(row_count);
         for row in rows {
-            let (start, empty_start) = (result.values.len(), result.empty_senders.len());
+            let (start, empty_start) = (values.len(), senders.empty_actors.len());
             if start == 0 {
                 let capacity = row.size_hint().1.unwrap_or_default() * row_count;
-                result.senders.reserve(capacity);
-                result.values.reserve(capacity);
+                senders.actors.reserve(capacity);
+                values.reserve(capacity);
             }
             let mut byte_count = 0;
-            row.for_each(|(sender, value)| match value {
-                Some(value) => {
-                    byte_count += value.len();
-                    result.senders.push(sender);
-                    result.values.push(value);
+            for (sender, value) in row {
+                match value {
+                    Some(value) => {
+                        byte_count += value.len();
+                        senders.actors.push(sender);
+                        values.push(value);
+                    }
+                    None => senders.empty_actors.push(sender),
                 }
-                None => result.empty_senders.push(sender),
-            });
-            let votes = start..result.values.len();
-            let empty_votes = empty_start..result.empty_senders.len();
-            result.rows.push(Row { votes, empty_votes, byte_count });
+            }
+            let empty_votes = empty_start..senders.empty_actors.len();
+            senders.rows.push(Row { votes: start..values.len(), empty_votes, byte_count });
         }
-        result
+        Self { senders: Arc::new(senders), values }
     }
 
     /// Returns the number and the bytes of the row's votes that are not empty.
     #[inline]
     pub fn get_size(&self, row_index: usize) -> (usize, usize) {
-        let row = &self.rows[row_index];
+        let row = &self.senders.rows[row_index];
         (row.votes.len(), row.byte_count)
     }
 
@@ -67,36 +145,19 @@ impl<'a> VoteRows<'a> {
         &self,
         py: Python<'py>,
         format: &Format,
-        row_indexes: impl ExactSizeIterator<Item = usize> + Clone,
+        row_indexes: Vec<usize>,
     ) -> PyResult<Bound<'py, PyAny>> {
-        let rows = row_indexes.map(|index| &self.rows[index]);
-        let (row_count, first) = (rows.len(), rows.clone().next().expect("a stack has a member"));
-        let shape = [row_count, first.votes.len()];
-        let value_rows = rows.clone().map(|row| &self.values[row.votes.clone()]);
-        let values = format.decode_stack(py, value_rows.clone())?;
-        let (mut keys, mut groups) = (Vec::with_capacity(shape[0] * shape[1]), Vec::new());
-        groups.reserve(keys.capacity());
-        let (mut offsets, mut empty_senders) = (Vec::new(), Vec::new());
-        for (row_index, (row, parts)) in rows.zip(value_rows).enumerate() {
-            let senders = &self.senders[row.votes.clone()];
-            keys.extend(senders.iter().map(|sender| sender.key));
-            groups.extend(senders.iter().map(|sender| sender.group));
-            if let Some(ends) = format.find_row_ends(parts) {
-                offsets.extend(std::iter::once(0).chain(ends).map(|offset| offset as i64));
-            }
-            for sender in &self.empty_senders[row.empty_votes.clone()] {
-                empty_senders.extend([row_index as u64, sender.group.into(), sender.key]);
-            }
+        let rows =
+            row_indexes.iter().map(|index| &self.values[self.senders.rows[*index].votes.clone()]);
+        let values = format.decode_stack(py, rows.clone())?.into_any().unbind();
+        let mut offsets = Vec::new();
+        for ends in rows.map_while(|parts| format.find_row_ends(parts)) {
+            offsets.extend(std::iter::once(0).chain(ends).map(|offset| offset as i64));
         }
-        let offsets = (!offsets.is_empty())
-            .then(|| PyArray1::from_vec(py, offsets).reshape([shape[0], shape[1] + 1]));
-        let empty_shape = [empty_senders.len() / 3, 3];
-        import_cached!(py, "seqmail._stacks", "StackedVotes")?.call1((
-            values,
-            PyArray1::from_vec(py, keys).reshape(shape)?,
-            PyArray1::from_vec(py, groups).reshape(shape)?,
-            offsets.transpose()?,
-            PyArray1::from_vec(py, empty_senders).reshape(empty_shape)?,
-        ))
+        let shape = [row_indexes.len(), offsets.len() / row_indexes.len()];
+        let offsets = (!offsets.is_empty()).then(|| PyArray1::from_vec(py, offsets).reshape(shape));
+        let offsets = offsets.transpose()?.map(|offsets| offsets.into_any().unbind());
+        let votes = StackedVotes { values, offsets, senders: self.senders.clone(), row_indexes };
+        Ok(Bound::new(py, votes)?.into_any())
     }
 }

@@ -23,7 +23,7 @@ use std::sync::mpsc::{Receiver, sync_channel};
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyType};
-use seqmail::{ActorId, ReplayChecks, ReplaySample, SaveFormat, StateSaver};
+use seqmail::{ActorId, ReplayChecks, ReplaySample, SaveFormat, StateSaver, TrackedBuffer};
 use seqmail_core::format::codec::Reader;
 use seqmail_core::format::patch::apply_patches;
 
@@ -147,16 +147,25 @@ impl ActorState {
         let state = object.call_method0(intern!(py, "__getstate__"))?;
         let [generator, streams] = [&self.generator, &self.streams]
             .map(|value| value.as_ref().map(|value| value.bind(py)));
-        let mut content = self.snapshot.take_generators();
+        let content = self.snapshot.take_generators();
         let contents = Pickler::with_thread_local(py, |pickler| {
             pickler.capture(object, [generator, streams], &state, &mut self.snapshot)
         })?;
+        self.save_generators(py, content)?;
+        Ok((state, contents))
+    }
+
+    /// `content` is the result of `Snapshot::take_generators`.
+    #[inline]
+    fn save_generators(&mut self, py: Python<'_>, mut content: TrackedBuffer) -> PyResult<()> {
+        let [generator, streams] = [&self.generator, &self.streams]
+            .map(|value| value.as_ref().map(|value| value.bind(py)));
         if generator.is_some() || streams.is_some() {
             let layout = &mut self.generator_layout;
             GeneratorLayout::save_generators(py, layout, [generator, streams], &mut content)?;
             self.snapshot.set_generators(content);
         }
-        Ok((state, contents))
+        Ok(())
     }
 
     fn new(object: Py<PyAny>) -> Self {

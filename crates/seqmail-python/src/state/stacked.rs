@@ -27,6 +27,7 @@ pub struct StackedValues {
     replaced_arrays: Vec<(usize, Py<PyAny>)>,
     /// Whether the snapshot describes the actor as it is, and each value has its segment.
     is_captured: bool,
+    has_lent_generator: bool,
 }
 
 struct StackedValue {
@@ -63,9 +64,21 @@ impl ActorState {
         self.stacked.as_ref().is_some_and(|stacked| stacked.is_captured)
     }
 
-    /// Makes the next save call `capture`.
-    pub fn require_capture(&mut self) {
-        self.stacked.iter_mut().for_each(|stacked| stacked.is_captured = false);
+    /// Takes back `Context.random`, from which the handler may have drawn.
+    pub fn return_generator(&mut self, generator: Py<PyAny>) {
+        self.generator = Some(generator);
+        self.get_stacked_mut().has_lent_generator = true;
+    }
+
+    /// Call it after `scatter_stack`.
+    #[inline]
+    pub fn finish_stacked_step(&mut self, py: Python<'_>) -> PyResult<()> {
+        self.count_step();
+        if std::mem::take(&mut self.get_stacked_mut().has_lent_generator) && self.is_captured() {
+            let content = self.snapshot.take_generators();
+            self.save_generators(py, content)?;
+        }
+        Ok(())
     }
 
     /// Prepares the actor for a stack, and returns the bytes of its rows.
@@ -283,7 +296,13 @@ impl StackedValues {
             let extent = array::get_extent(array);
             values.push(StackedValue { object: Some(object.unbind()), extent, segment_index: 0 });
         }
-        Ok(Self { layouts: layouts.into(), values, replaced_arrays, is_captured: false })
+        Ok(Self {
+            layouts: layouts.into(),
+            values,
+            replaced_arrays,
+            is_captured: false,
+            has_lent_generator: false,
+        })
     }
 }
 
