@@ -151,7 +151,7 @@ impl FailureDetector {
     /// Call at the deadline.
     pub fn check_partners(&mut self, now: Instant, table: &Table, links: &Links) -> Vec<Action> {
         let (timeout, mut actions) = (self.get_timeout(now), Vec::new());
-        let ping_timeout = pings::get_timeout(timeout, self.own_delay.get());
+        let ping_timeout = pings::get_timeout(timeout, self.own_delay.get(), table.members.len());
         let max_gap = self.failure_timeout / STALL_DIVISOR;
         self.next_check_at = Instant::NEVER;
         for (&peer, partner) in &mut self.partners {
@@ -168,7 +168,7 @@ impl FailureDetector {
                 || (observation.disk_stalled_since.is_none()
                     && partner.is_echo_overdue(now, observation, timeout));
             if !mem::replace(&mut partner.is_silent, is_silent) && is_silent {
-                tracing::debug!(%peer, silence = ?(now - last_progress_at), ?ping_timeout, "a partner is silent");
+                tracing::info!(%peer, silence = ?(now - last_progress_at), ?ping_timeout, "a partner is silent");
                 actions.push(Action::ReportSilence(peer));
             }
         }

@@ -15,10 +15,13 @@ const PING_COUNT: u32 = 8;
 const MAX_PROMPT_PING_COUNT: u32 = 2;
 /// The part of the failure timeout that only a peer that answers pings gets, at most three quarters.
 const BUSY_PEER_ALLOWANCE: Duration = Duration::from_millis(600);
-/// The timeout is at least this multiple of this node's recent delay.
-const OWN_DELAY_FACTOR: u32 = 4;
-/// And this multiple of the peer's.
-const PEER_DELAY_FACTOR: u32 = 2;
+/// The longest stop of any healthy machine grows with their number, and so does the timeout.
+const TIMEOUT_PER_MEMBER: Duration = Duration::from_millis(1);
+const MAX_MEMBER_COUNT: usize = 200;
+/// The timeout is at least this multiple of this node's recent delay, and of the peer's.
+const DELAY_FACTOR: u32 = 2;
+/// A series starts with a tick. Up to this fraction of its timeout counts from when it was due.
+const BACKDATING_DIVISOR: u32 = 4;
 /// Several heartbeats.
 const GAP_PERIOD_TICK_COUNT: u32 = 8;
 /// Until a partner has answered once, it is pinged at this interval.
@@ -42,15 +45,22 @@ pub(super) struct Pings {
 struct Series {
     silent_since: Instant,
     started_at: Instant,
+    /// How long before `started_at` the silence became unusual.
+    overdue_time: Duration,
     sent_count: u32,
     /// `Instant::NEVER` once the series has expired.
     next_at: Instant,
 }
 
 /// Returns for how long pings must be unanswered. `own_delay` is this node's recent lateness.
-pub(super) fn get_timeout(failure_timeout: Duration, own_delay: Duration) -> Duration {
+pub(super) fn get_timeout(
+    failure_timeout: Duration,
+    own_delay: Duration,
+    member_count: usize,
+) -> Duration {
     let timeout = failure_timeout.saturating_sub(BUSY_PEER_ALLOWANCE).max(failure_timeout / 4);
-    timeout.max(own_delay * OWN_DELAY_FACTOR)
+    (timeout + TIMEOUT_PER_MEMBER * member_count.min(MAX_MEMBER_COUNT) as u32)
+        .max(own_delay * DELAY_FACTOR)
 }
 
 impl Pings {
@@ -80,6 +90,7 @@ impl Pings {
             self.series = Some(Series {
                 silent_since: last_progress_at,
                 started_at: now,
+                overdue_time: now - (last_progress_at + usual_gap),
                 sent_count: 0,
                 next_at: now,
             });
@@ -87,7 +98,8 @@ impl Pings {
         let Some(series) = self.series.as_mut().filter(|series| now >= series.next_at) else {
             return false;
         };
-        let timeout = timeout.max(self.delay.get() * PEER_DELAY_FACTOR);
+        let timeout = timeout.max(self.delay.get() * DELAY_FACTOR);
+        let timeout = timeout - series.overdue_time.min(timeout / BACKDATING_DIVISOR);
         if series.sent_count >= PING_COUNT && now - series.started_at >= timeout {
             series.next_at = Instant::NEVER;
             return false;
@@ -170,7 +182,7 @@ mod tests {
 
     #[test]
     fn only_a_peer_that_has_answered_and_then_stops_expires() {
-        assert_eq!(measure_expiry(&mut build_reachable(), 0, 1, false), Some(301));
+        assert_eq!(measure_expiry(&mut build_reachable(), 0, 1, false), Some(300));
         assert_eq!(measure_expiry(&mut build_reachable(), 0, 1, true), None);
         assert_eq!(measure_expiry(&mut Pings::default(), 0, 1, false), None);
     }
@@ -179,8 +191,24 @@ mod tests {
     fn node_that_is_late_itself_waits_longer() {
         assert_eq!(measure_expiry(&mut build_reachable(), 0, 150, false), Some(1350));
         let failure_timeout = Duration::from_millis(800);
-        assert_eq!(get_timeout(failure_timeout, Duration::ZERO), TIMEOUT);
-        assert_eq!(get_timeout(failure_timeout, USUAL_GAP), TIMEOUT * 2);
+        assert_eq!(get_timeout(failure_timeout, Duration::ZERO, 0), TIMEOUT);
+        assert_eq!(get_timeout(failure_timeout, TIMEOUT, 0), TIMEOUT * 2);
+    }
+
+    #[test]
+    fn timeout_counts_from_the_end_of_the_usual_gap() {
+        let mut pings = build_reachable();
+        let is_expired = |time: &u64| {
+            pings.poll_ping(to_instant(*time), Instant(0), USUAL_GAP, TIMEOUT);
+            pings.has_expired(Instant(0))
+        };
+        assert_eq!((140..400).find(is_expired), Some(300));
+    }
+
+    #[test]
+    fn timeout_grows_with_the_cluster_up_to_a_limit() {
+        let get_millis = |count| get_timeout(TIMEOUT * 4, Duration::ZERO, count).as_millis();
+        assert_eq!([8, 200, 2000].map(get_millis), [208, 400, 400]);
     }
 
     #[test]
@@ -190,7 +218,7 @@ mod tests {
             assert!(pings.poll_ping(to_instant(milliseconds), Instant(0), USUAL_GAP, TIMEOUT));
         }
         pings.handle_pong(to_instant(281));
-        assert_eq!(measure_expiry(&mut pings, 281, 1, false), Some(663));
+        assert_eq!(measure_expiry(&mut pings, 281, 1, false), Some(662));
     }
 
     #[test]
@@ -203,7 +231,7 @@ mod tests {
 
     #[test]
     fn longer_failure_timeout_keeps_its_meaning() {
-        let timeout = get_timeout(Duration::from_secs(20), Duration::ZERO);
+        let timeout = get_timeout(Duration::from_secs(20), Duration::ZERO, 0);
         assert_eq!(timeout, Duration::from_millis(19_400));
     }
 }
