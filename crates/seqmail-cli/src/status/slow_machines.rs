@@ -217,7 +217,7 @@ fn describe_slowness(
             return format!("machine {machine} has lost its shards for a slow {resource}");
         }
         _ if slowness.duration.is_zero() => {
-            return format!("machine {machine} is on probation after a slow {resource}");
+            return format!("machine {machine} runs fewer shards for a slow {resource}");
         }
         0 => "no shard waits for it".to_owned(),
         1 => "1 shard waits for it".to_owned(),

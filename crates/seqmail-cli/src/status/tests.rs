@@ -112,11 +112,10 @@ fn the_controllers_report_names_a_slow_machine_until_it_answers_itself() {
 #[test]
 fn a_machine_on_probation_is_only_a_note() {
     let mut fixture = Fixture::new(3);
-    let relief =
-        Relief { resource: SlowResource::Network, slowdown_percent: 300, primary_limit: 2 };
+    let relief = Relief { resource: SlowResource::Network, slowdown_percent: 300 };
     fixture.table.members.get_mut(&NodeId(3)).unwrap().relief = Some(relief);
     let verdict = fixture.build_report().verdict.to_string();
-    assert_eq!(verdict, "healthy: machine host3 is on probation after a slow network");
+    assert_eq!(verdict, "healthy: machine host3 runs fewer shards for a slow network");
 }
 
 #[test]

@@ -23,6 +23,7 @@ use bytes::Bytes;
 
 use self::eviction::{Evictions, LeaderView};
 use self::lost_nodes::LostNodes;
+pub(crate) use self::rebalance::SpeedInput;
 use self::rebalance::{MoveDecision, Rebalancer};
 use crate::config::NodeConfig;
 use crate::consensus::{Consensus, Output, StateMachine};
@@ -34,7 +35,6 @@ use crate::id::NodeId;
 use crate::journal::Lsn;
 use crate::link::{Links, NON_PARTNER_TIMEOUT_FACTOR};
 use crate::placement::{Assignment, Stored, Table, TableDelta};
-use crate::speed::SlowNodes;
 use crate::storage::Storage;
 use crate::time::Instant;
 
@@ -84,8 +84,6 @@ pub(crate) struct Controller {
     /// How long this node took to replay its journal.
     pub recovery_duration: Duration,
     rebalancer: Rebalancer,
-    /// As of the last tick.
-    slow_nodes: SlowNodes,
     is_plan_due: bool,
     next_plan_at: Instant,
     /// Until when the last plan waits for more reports.
@@ -275,11 +273,10 @@ impl Controller {
         &mut self,
         now: Instant,
         tables: &TableCopy,
-        slow_nodes: &SlowNodes,
+        speed: SpeedInput,
         config: &NodeConfig,
         links: &mut Links,
     ) {
-        self.slow_nodes = slow_nodes.iter().collect();
         self.update_lost_voters(now, tables, config, links);
         self.probe_other_generations(now, tables, config, links);
         let table = self.consensus.as_ref().and_then(Consensus::get_state);
@@ -291,8 +288,11 @@ impl Controller {
                 if is_paced { max_interval.max(REPORT_INTERVAL) } else { REPORT_INTERVAL };
             now - *received_at < interval * REPORT_LIFETIME_INTERVALS
         });
+        if let Some(table) = table.filter(|_| self.is_listed) {
+            self.rebalancer.handle_tick(now, table, speed, &config.timeouts);
+        }
         let is_settled = table.zip(self.settled_moves.as_ref()).is_some_and(|(table, moves)| {
-            *moves == self.rebalancer.decide_moves(now, table, slow_nodes, &config.timeouts)
+            *moves == self.rebalancer.decide_moves(now, table, &config.timeouts)
         });
         self.is_plan_due |= !is_settled || !self.reports.is_empty();
     }
@@ -420,7 +420,7 @@ impl Controller {
         {
             return;
         }
-        let moves = self.rebalancer.decide_moves(now, table, &self.slow_nodes, &config.timeouts);
+        let moves = self.rebalancer.decide_moves(now, table, &config.timeouts);
         let is_disk_hung = storage
             .get_write_started_at()
             .is_some_and(|since| now - since > config.timeouts.failure);
@@ -442,6 +442,13 @@ impl Controller {
         if self.deferred_until.is_none() {
             let interval = CHANGE_INTERVAL_PER_MEMBER * table.members.len() as u32;
             self.next_plan_at = self.next_plan_at.max(now + interval.min(MAX_CHANGE_INTERVAL));
+            tracing::debug!(
+                version = table.version + 1,
+                changed_count = delta.assignments.len(),
+                witness_change_count = delta.witnesses.len(),
+                paused_count = next.assignments.iter().filter(|it| !it.is_active()).count(),
+                "proposing a table"
+            );
             consensus.propose(delta.encode_stored());
         }
     }

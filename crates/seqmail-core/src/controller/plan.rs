@@ -64,10 +64,8 @@ pub(super) fn plan_table(
     }
     administration.iter().for_each(|request| apply_administration(&mut next, request));
     let has_same_members = next.members == table.members;
-    for (node_id, relief) in moves.relief_changes.iter().filter(|_| has_same_members) {
-        let member = next.members.get_mut(node_id).expect("a relief is decided for a member");
-        tracing::info!(address = member.address, ?relief, "changing the relief of a slow node");
-        member.relief = *relief;
+    if has_same_members {
+        moves.apply_speed_plan(&mut next);
     }
 
     let mut assignments = std::mem::take(&mut next.assignments);

@@ -15,7 +15,7 @@ use super::crash::{Crash, CrashMessage};
 use super::handshake::{Hello, NodeHello};
 use super::message::Message;
 use super::peer::*;
-use super::speed::SpeedMessage;
+use super::speed::{SpeedMessage, SpeedReport};
 use super::tag::{DeliveryKind, DeliveryTag};
 use super::waits::{FullQueue, Probe, Wait, WaitMessage};
 use super::{WIRE_VERSION, data, decode_value, encode_value};
@@ -199,7 +199,7 @@ impl Listing {
         self.add_enum(&[
             SpeedMessage::Probe { id: 1, speed },
             SpeedMessage::Reply { id: 1, speed, active_millis: 6 },
-            SpeedMessage::Report(slowness),
+            SpeedMessage::Report(Some(SpeedReport { speed, baseline: speed })),
         ]);
         self.add_enum(&SlowResource::ALL);
         self.add_enum(&[
@@ -557,11 +557,7 @@ fn build_table() -> Table {
     let member = Member {
         is_lost: false,
         drain_sequence: 17,
-        relief: Some(Relief {
-            resource: SlowResource::Disk,
-            slowdown_percent: 300,
-            primary_limit: 2,
-        }),
+        relief: Some(Relief { resource: SlowResource::Disk, slowdown_percent: 300 }),
         address: "h:1".into(),
         machine: "m".into(),
         rack: Some("r".into()),
@@ -577,6 +573,7 @@ fn build_table() -> Table {
             is_complete: true,
             change_version: Some(5),
         },
+        substitute: Some(NodeId(23)),
         unconfirmed_position: Some(END),
         forks: vec![Fork { position: BASE, epoch: EPOCH, declared_peer: Some(NODE) }],
         epoch: Epoch(3),

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::metrics::{NodeSpeed, Slowness};
+use crate::metrics::NodeSpeed;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum SpeedMessage {
@@ -11,5 +11,12 @@ pub enum SpeedMessage {
     /// The cluster counts as active for `active_millis` more.
     Reply { id: u8, speed: NodeSpeed, active_millis: u16 },
     /// For each member of the controller. `None` withdraws the sender's last report.
-    Report(Option<Slowness>),
+    Report(Option<SpeedReport>),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SpeedReport {
+    pub speed: NodeSpeed,
+    /// The lower quartile of the sender and its partners.
+    pub baseline: NodeSpeed,
 }

@@ -211,10 +211,12 @@ impl TableCopy {
     /// Pushes the table to the node's children in the tree, and from `is_source` also to the root.
     pub fn push_to_children(&self, node_id: NodeId, is_source: bool, links: &mut Links) {
         let Some(table) = &self.table else { return };
-        let members = table.members.iter().filter(|(_, member)| member.is_up);
-        let tree: Vec<_> = members.map(|(member_id, _)| *member_id).collect();
-        let first_child =
-            tree.binary_search(&node_id).map_or(tree.len(), |index| index * TREE_FAN_OUT + 1);
+        let mut members: Vec<_> = table.members.iter().filter(|(_, member)| member.is_up).collect();
+        // The slow nodes are leaves, because a move waits until every sender has its table.
+        members.sort_by_key(|(_, member)| member.relief.is_some());
+        let tree: Vec<_> = members.into_iter().map(|(member_id, _)| *member_id).collect();
+        let index = tree.iter().position(|member_id| *member_id == node_id);
+        let first_child = index.map_or(tree.len(), |index| index * TREE_FAN_OUT + 1);
         let children = tree.iter().skip(first_child).take(TREE_FAN_OUT);
         for &peer in children.chain(tree.first().filter(|root| is_source && **root != node_id)) {
             self.push_to(peer, links);

@@ -18,6 +18,7 @@ pub use self::delay::{Delay, DelayCause, Severity, WorstDelays};
 pub use self::histogram::Histogram;
 pub(crate) use self::phases::{Activity, PhaseClock, STEP_TRACE};
 pub use self::phases::{Phase, PhaseTimes};
+pub(crate) use self::speed::compute_quantile_speed;
 pub use self::speed::{NodeSpeed, SlowResource, Slowness, compute_median_speed};
 pub(crate) use self::step_graph::build_key_ranges;
 pub use self::step_graph::{DelayCondition, GroupSummary, resolve_conditional_delays};

@@ -57,17 +57,22 @@ impl SlowResource {
 
 /// Returns the lower median of each figure, so that of two nodes one can be slow.
 pub fn compute_median_speed(speeds: impl IntoIterator<Item = NodeSpeed>) -> NodeSpeed {
-    fn find_median<T: Copy + Default + Ord>(speeds: &[NodeSpeed], get: fn(&NodeSpeed) -> T) -> T {
-        let mut values: Vec<_> = speeds.iter().map(get).collect();
+    compute_quantile_speed(&Vec::from_iter(speeds), 2)
+}
+
+/// Returns the quantile `1 / divisor` of each figure, rounded down.
+pub(crate) fn compute_quantile_speed(speeds: &[NodeSpeed], divisor: usize) -> NodeSpeed {
+    fn find<T: Copy + Default + Ord>(values: impl Iterator<Item = T>, index: usize) -> T {
+        let mut values: Vec<_> = values.collect();
         values.sort_unstable();
-        values.get(values.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+        values.get(index).copied().unwrap_or_default()
     }
-    let speeds: Vec<_> = speeds.into_iter().collect();
+    let index = speeds.len().saturating_sub(1) / divisor;
     NodeSpeed {
-        cpu_wait_percent: find_median(&speeds, |speed| speed.cpu_wait_percent),
-        wake_delay: find_median(&speeds, |speed| speed.wake_delay),
-        write_latency: find_median(&speeds, |speed| speed.write_latency),
-        round_trip: find_median(&speeds, |speed| speed.round_trip),
+        cpu_wait_percent: find(speeds.iter().map(|speed| speed.cpu_wait_percent), index),
+        wake_delay: find(speeds.iter().map(|speed| speed.wake_delay), index),
+        write_latency: find(speeds.iter().map(|speed| speed.write_latency), index),
+        round_trip: find(speeds.iter().map(|speed| speed.round_trip), index),
         slowness: None,
     }
 }

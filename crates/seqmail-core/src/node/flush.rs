@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::Node;
 use super::divergence::{find_lost_records, read_disk_positions};
+use crate::controller::SpeedInput;
 use crate::controller::reporter::ReportInput;
 use crate::id::ShardId;
 use crate::metrics::Work;
@@ -100,8 +101,9 @@ impl Node {
             self.tables.conflicts.send_reports(now, table, &mut self.links, &self.storage);
         }
         self.request_voter_group_record();
-        let slow_nodes = self.speed.get_slow_nodes();
-        self.controller.handle_tick(now, &self.tables, slow_nodes, &self.config, &mut self.links);
+        let (slow_nodes, round_time) = (self.speed.get_slow_nodes(), self.speed.get_round_time());
+        let speed = SpeedInput { slow_nodes, round_time };
+        self.controller.handle_tick(now, &self.tables, speed, &self.config, &mut self.links);
         self.schedule.handle_tick(now);
         self.links.sender.max_deferred_bytes =
             if self.schedule.is_running_rounds(now) { self.config.limits.part_bytes } else { 0 };

@@ -9,7 +9,7 @@ use super::Node;
 use super::turn_summary::TurnSummary;
 use crate::format::peer::{LaneMessage, PeerMessage};
 use crate::id::{ActorId, NodeId, ShardId};
-use crate::metrics::{Activity, PhaseClock, RefusalCounts, Work, WorkCounts};
+use crate::metrics::{Activity, Phase, PhaseClock, RefusalCounts, Work, WorkCounts};
 use crate::metrics::{Counters, MAX_LISTED_ACTORS, MissingVote, NodeMetrics, SlowTurn};
 use crate::replication::CommitTimes;
 use crate::shard::summarize_groups;
@@ -142,6 +142,11 @@ impl Node {
 impl Meter {
     pub fn new(now: Instant) -> Self {
         Self { started_at: now, phases: PhaseClock::new(now), ..Self::default() }
+    }
+
+    /// Returns the total time in which the node has not waited for input.
+    pub fn get_path_time(&self) -> Duration {
+        self.phases.get_totals().durations[..Phase::Waiting as usize].iter().sum()
     }
 
     pub fn record_commit(&mut self, now: Instant, times: &CommitTimes) {

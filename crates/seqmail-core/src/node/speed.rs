@@ -4,7 +4,8 @@ use super::Node;
 use crate::format::peer::PeerMessage;
 use crate::format::speed::SpeedMessage;
 use crate::id::NodeId;
-use crate::speed::{CpuSample, PeriodInput, SlowNodes};
+use crate::metrics::Work;
+use crate::speed::{CpuSample, PeriodInput, RoundTotals, SlowNodes};
 
 impl Node {
     /// Call about once in each [`SPEED_PERIOD`](crate::speed::SPEED_PERIOD).
@@ -36,6 +37,10 @@ impl Node {
                 has_pending_work: has_uncommitted_record
                     || self.outbox.iter_awaited_peers().next().is_some(),
                 has_replica: self.shards.iter_ids().next().is_some(),
+                round_totals: RoundTotals {
+                    path_time: self.meter.get_path_time(),
+                    step_round_count: self.schedule.counts[Work::StepRound],
+                },
                 pending_write: self.storage.get_pending_write(),
             };
             if self.speed.finish_period(*now, table, input) {

@@ -19,6 +19,7 @@ impl Node {
         self.apply_assignments();
         let Some(table) = &self.tables.table else { return };
         let (node_id, is_joined) = (self.config.node_id, self.is_joined);
+        tracing::debug!(version = table.version, "applying a table");
         if is_joined {
             self.evidence.handle_table(table, &mut self.storage);
         }

@@ -150,6 +150,15 @@ impl FailureDomains {
         }
     }
 
+    /// Returns a key that divides the nodes into racks, or into runs of adjacent names.
+    pub(crate) fn get_domain(&self, node_id: NodeId) -> (Option<usize>, usize) {
+        let Location { machine_index, rack_index } = self.get_location(node_id);
+        match rack_index.filter(|_| self.rack_capacity > 1) {
+            Some(rack_index) => (Some(rack_index), 0),
+            None => (None, self.ranks[machine_index] / self.min_distance),
+        }
+    }
+
     pub(super) fn get_location(&self, node_id: NodeId) -> Location {
         let unknown = Location { machine_index: self.get_machine_count(), rack_index: None };
         self.locations.get(&node_id).copied().unwrap_or(unknown)

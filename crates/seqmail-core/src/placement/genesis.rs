@@ -95,6 +95,7 @@ fn build_assignment(ring: &Ring, shard: ShardId) -> Assignment {
         is_halted: false,
         home,
         witnesses: Default::default(),
+        substitute: None,
         unconfirmed_position: None,
         forks: Vec::new(),
     }

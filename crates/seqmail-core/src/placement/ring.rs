@@ -39,8 +39,7 @@ struct RingMember {
     is_up: bool,
     is_eligible: bool,
     has_rack: bool,
-    /// `None` unless the node is slow or on probation.
-    primary_limit: Option<u8>,
+    is_relieved: bool,
 }
 
 impl Ring {
@@ -70,7 +69,7 @@ impl Ring {
                 is_up: member.is_up,
                 is_eligible: table.is_eligible(*node_id),
                 has_rack: member.rack.is_some(),
-                primary_limit: member.relief.map(|relief| relief.primary_limit),
+                is_relieved: member.relief.is_some(),
             };
             (*node_id, entry)
         });
@@ -112,11 +111,7 @@ impl Ring {
     }
 
     pub fn is_slow(&self, node_id: NodeId) -> bool {
-        self.get_primary_limit(node_id).is_some()
-    }
-
-    pub fn get_primary_limit(&self, node_id: NodeId) -> Option<usize> {
-        self.members.get(&node_id)?.primary_limit.map(usize::from)
+        self.members.get(&node_id).is_some_and(|member| member.is_relieved)
     }
 
     pub fn is_same_machine(&self, left: NodeId, right: NodeId) -> bool {

@@ -49,14 +49,12 @@ pub struct Member {
     pub relief: Option<Relief>,
 }
 
-/// A slow node gets no replica and no other role that a faster node can take.
+/// A slow node runs its own shards that have no substitute, and gets no other role that a faster node can take.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Relief {
     pub resource: SlowResource,
     /// The time of a round with this node, as a percentage of that without, when it was relieved.
     pub slowdown_percent: u32,
-    /// How many shards it runs of those whose home it is. Zero until its probation.
-    pub primary_limit: u8,
 }
 
 /// The replicas of one shard.
@@ -85,6 +83,8 @@ pub struct Assignment {
     pub is_halted: bool,
     /// The primary while every node is up and equally fast.
     pub home: NodeId,
+    /// The primary while the home is too slow for this shard.
+    pub substitute: Option<NodeId>,
     pub witnesses: Witnesses,
     /// The end of the primary's copy, while that has restarted and waits to be confirmed.
     pub unconfirmed_position: Option<Position>,
@@ -179,7 +179,8 @@ impl Table {
     pub(crate) fn can_start_load_move(&self, node_id: NodeId) -> bool {
         let is_usable = |id| self.is_eligible(id) && self.members[&id].relief.is_none();
         let is_moving = |entry: &Assignment| {
-            (entry.home == node_id) != (entry.primary == Some(node_id)) && is_usable(entry.home)
+            let planned = entry.get_planned_primary();
+            (planned == node_id) != (entry.primary == Some(node_id)) && is_usable(planned)
         };
         is_usable(node_id) && !self.assignments.iter().any(is_moving)
     }
@@ -305,6 +306,11 @@ impl Assignment {
     /// Whether the current pair is recorded as complete, and so may release its commits.
     pub fn is_active(&self) -> bool {
         self.complete_epoch == self.epoch
+    }
+
+    /// Returns the primary while every node is up.
+    pub fn get_planned_primary(&self) -> NodeId {
+        self.substitute.unwrap_or(self.home)
     }
 
     /// Returns the replicas of the current epoch, or `None` while it lacks one.

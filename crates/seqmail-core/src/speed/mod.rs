@@ -2,11 +2,13 @@
 //! decides safety. `journal/design/slow-machines.md` has the reasons for each definition.
 //!
 //! A node measures its own CPU, disk and network, and learns the figures of about ten partners from
-//! its probes. It compares itself with their median, and only an outlier reports to the controller.
+//! its probes. An outlier against their median is *slow*. A node reports to the controller only while
+//! it is slower than their lower quartile, so equal machines send no report.
 
 mod cpu_window;
+mod path;
+mod reports;
 mod round_trips;
-mod slow_nodes;
 mod verdict;
 mod window;
 
@@ -16,14 +18,16 @@ use std::time::Duration;
 
 pub use self::cpu_window::CpuSample;
 use self::cpu_window::CpuWindow;
+use self::path::MIN_ROUND_TIME;
+pub(crate) use self::path::PathCost;
+pub use self::reports::SlowNodes;
+use self::reports::get_report_interval;
 use self::round_trips::RoundTrips;
-pub use self::slow_nodes::SlowNodes;
-use self::slow_nodes::get_report_interval;
 use self::verdict::{MIN_ADDED_DELAY, find_slowness};
 use self::window::{LatencyWindow, compute_trimmed_mean};
-use crate::format::speed::SpeedMessage;
+use crate::format::speed::{SpeedMessage, SpeedReport};
 use crate::id::NodeId;
-use crate::metrics::compute_median_speed;
+use crate::metrics::compute_quantile_speed;
 pub use crate::metrics::{NodeSpeed, SlowResource, Slowness};
 use crate::placement::Table;
 use crate::time::Instant;
@@ -32,6 +36,8 @@ use crate::time::Instant;
 pub const SPEED_PERIOD: Duration = Duration::from_millis(250);
 /// Every figure covers this many periods.
 const PERIOD_COUNT: usize = 8;
+/// The path of a round is the mean of this many periods.
+const ROUND_PERIOD_COUNT: usize = 40;
 /// The partners' figures are up to this much older than the node's own. If all machines slow down
 /// together, each is an outlier for that long.
 const CONFIRMATION_TIME: Duration = SPEED_PERIOD.saturating_mul(2);
@@ -61,7 +67,10 @@ pub(crate) struct SpeedMonitor {
     last_probe_at: Instant,
     /// Several recent round trips were far above the median.
     is_network_suspect: bool,
-    next_report_at: Instant,
+    /// `None` while the controller has no report of this node.
+    next_report_at: Option<Instant>,
+    /// The node's totals at the end of each recent period, oldest first.
+    round_totals: VecDeque<RoundTotals>,
     slow_nodes: SlowNodes,
     messages: VecDeque<(NodeId, SpeedMessage)>,
 }
@@ -72,11 +81,29 @@ pub(crate) struct PeriodInput {
     /// Whether a record is uncommitted, or a message is unacknowledged.
     pub has_pending_work: bool,
     pub has_replica: bool,
+    pub round_totals: RoundTotals,
     /// The start and the size of the outstanding journal write.
     pub pending_write: Option<(Instant, usize)>,
 }
 
+#[derive(Clone, Copy)]
+pub(crate) struct RoundTotals {
+    /// The time in which the node has not waited for input.
+    pub path_time: Duration,
+    pub step_round_count: u64,
+}
+
 impl SpeedMonitor {
+    /// Returns the node's recent path in a round of steps, or zero without steps.
+    pub fn get_round_time(&self) -> Duration {
+        let ends = self.round_totals.front().zip(self.round_totals.back());
+        let compute_mean = |(first, last): (&RoundTotals, &RoundTotals)| {
+            let round_count = last.step_round_count - first.step_round_count;
+            (last.path_time - first.path_time).checked_div(round_count as u32)
+        };
+        ends.and_then(compute_mean).unwrap_or_default()
+    }
+
     pub fn get_own_speed(&self) -> NodeSpeed {
         self.own_speed
     }
@@ -163,6 +190,10 @@ impl SpeedMonitor {
             table.is_up(*peer) && now - *received_at < PEER_SPEED_LIFETIME
         });
         self.slow_nodes.remove_expired_reports(now, table.members.len());
+        if self.round_totals.len() > ROUND_PERIOD_COUNT {
+            self.round_totals.pop_front();
+        }
+        self.round_totals.push_back(input.round_totals);
 
         let previous = self.own_speed.slowness;
         let (cpu_wait_percent, wake_delay) =
@@ -174,8 +205,10 @@ impl SpeedMonitor {
         let round_trip = self.round_trips.finish_period(now, is_slow);
         self.own_speed =
             NodeSpeed { cpu_wait_percent, wake_delay, write_latency, round_trip, slowness: None };
-        self.update_verdict(now);
-        self.send_report(now, table, previous);
+        let peers = self.peer_speeds.values().map(|(speed, _)| *speed);
+        let speeds: Vec<_> = peers.chain([self.own_speed]).collect();
+        self.update_verdict(now, compute_quantile_speed(&speeds, 2));
+        self.send_report(now, table, compute_quantile_speed(&speeds, 4), previous);
         let is_suspect = self.writes.get_latest() >= MIN_ADDED_DELAY / 2 || !input.has_replica;
         !has_written && is_suspect && self.is_cluster_active(now)
     }
@@ -189,9 +222,7 @@ impl SpeedMonitor {
         self.messages.pop_front()
     }
 
-    fn update_verdict(&mut self, now: Instant) {
-        let peers = self.peer_speeds.values().map(|(speed, _)| *speed);
-        let median = compute_median_speed(peers.chain([self.own_speed]));
+    fn update_verdict(&mut self, now: Instant, median: NodeSpeed) {
         let max_round_trip = (median.round_trip * 3).max(median.round_trip + MIN_ADDED_DELAY);
         self.is_network_suspect = self.round_trips.has_several_above(max_round_trip);
         let (previous, since) = self.outlier.map_or((None, now), |(it, since)| (Some(it), since));
@@ -202,13 +233,23 @@ impl SpeedMonitor {
         self.own_speed.slowness = slowness.filter(|it| it.duration >= CONFIRMATION_TIME);
     }
 
-    fn send_report(&mut self, now: Instant, table: &Table, previous: Option<Slowness>) {
+    fn send_report(
+        &mut self,
+        now: Instant,
+        table: &Table,
+        baseline: NodeSpeed,
+        previous: Option<Slowness>,
+    ) {
         let slowness = self.own_speed.slowness;
+        let report = Some(SpeedReport { speed: self.own_speed, baseline }).filter(|report| {
+            let is_slower = PathCost::from_report(report, MIN_ROUND_TIME) != PathCost::FAST;
+            slowness.is_some() || (is_slower && self.is_cluster_active(now))
+        });
         let is_changed = slowness.map(|it| it.resource) != previous.map(|it| it.resource);
-        if is_changed || (slowness.is_some() && now >= self.next_report_at) {
-            self.next_report_at = now + get_report_interval(table.members.len());
+        if is_changed || self.next_report_at.map_or(report.is_some(), |time| now >= time) {
+            self.next_report_at = report.map(|_| now + get_report_interval(table.members.len()));
             let members = table.controllers.iter().filter(|member| table.is_up(**member));
-            self.messages.extend(members.map(|member| (*member, SpeedMessage::Report(slowness))));
+            self.messages.extend(members.map(|member| (*member, SpeedMessage::Report(report))));
         }
     }
 }

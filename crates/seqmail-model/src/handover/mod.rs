@@ -188,8 +188,7 @@ impl HandoverModel {
     }
 
     fn change_speed(&self, state: &mut State) -> Option<()> {
-        let relief =
-            Relief { resource: SlowResource::Cpu, slowdown_percent: 300, primary_limit: 0 };
+        let relief = Relief { resource: SlowResource::Cpu, slowdown_percent: 300 };
         let (phase, relief) = match state.phase {
             Phase::Initial => (Phase::Slow, Some(relief)),
             Phase::Slow if self.has_return => (Phase::Recovered, None),
@@ -199,7 +198,11 @@ impl HandoverModel {
             state.delay_node(self.slow_index);
         }
         let mut table = Table::clone(&state.table);
-        table.members.get_mut(&get_node_id(self.slow_index))?.relief = relief;
+        let slow_node = get_node_id(self.slow_index);
+        table.members.get_mut(&slow_node)?.relief = relief;
+        for entry in table.assignments.iter_mut().filter(|entry| entry.home == slow_node) {
+            entry.substitute = relief.and(entry.backup);
+        }
         state.set_table(table);
         state.phase = phase;
         Some(())

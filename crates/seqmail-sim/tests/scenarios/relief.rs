@@ -120,7 +120,8 @@ fn drain_and_return_take_few_table_changes_and_short_pauses() {
         let pause = measure_longest_pause(world, |it| !has_role(it, node) && is_redundant(it))?;
         assert!(pause <= millis(25), "{pause:?}");
         // The request with the move, the new pairs, and the filled standbys, with the witnesses' floors.
-        assert!(world.get_table().version - version <= 5);
+        let change_count = world.get_table().version - version;
+        assert!(change_count <= 5, "{change_count}");
         let version = world.get_table().version;
         world.lift(&Fault::Drain(node))?;
         let is_back = |world: &World| list_roles(world) == initial_roles && is_redundant(world);

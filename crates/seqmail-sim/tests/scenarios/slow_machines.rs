@@ -150,9 +150,7 @@ fn a_machine_without_roles_is_still_measured() {
     assert_measured_without_roles(&[SLOWDOWNS[0], SLOWDOWNS[2]]);
 }
 
-/// See docs/known-issues.md.
 #[test]
-#[should_panic(expected = "right: [(5, Network)]")]
 fn packet_loss_of_a_machine_without_roles_is_still_measured() {
     assert_measured_without_roles(&SLOWDOWNS[4..]);
 }

@@ -7,8 +7,10 @@ use crate::id::ShardId;
 use crate::placement::{ShardHealth, Table, TableDelta};
 use crate::time::Instant;
 
-/// How long a paused shard's report waits for those of the others.
-const TAKEOVER_WAIT: Duration = Duration::from_millis(10);
+/// How long a paused shard's report waits for those of the others. Each change that ends a pause makes
+/// every node compile its routes again, and steps continue only after the last.
+const MIN_TAKEOVER_WAIT: Duration = Duration::from_millis(10);
+const TAKEOVER_WAIT_PER_MEMBER: Duration = Duration::from_micros(500);
 /// How long a shard that commits waits for the others' standbys.
 const FILL_WAIT: Duration = Duration::from_secs(1);
 
@@ -16,13 +18,15 @@ const FILL_WAIT: Duration = Duration::from_secs(1);
 pub(super) struct Batch {
     shards: Vec<ShardId>,
     started_at: Instant,
-    /// Since when a takeover, and a filled standby or a witness's floor, has been reported and not recorded.
+    /// Since when a takeover has been reported and not recorded.
     takeover_reported_at: Option<Instant>,
-    fill_reported_at: Option<Instant>,
 }
 
 impl Batch {
-    pub fn new(now: Instant, shards: Vec<ShardId>) -> Self {
+    /// `delta` moves `shards`, and the batch includes those whose witnesses it replaces.
+    pub fn new(now: Instant, mut shards: Vec<ShardId>, delta: &TableDelta) -> Self {
+        shards.extend(delta.witnesses.iter().map(|(shard, ..)| *shard));
+        shards.sort_unstable();
         Self { shards, started_at: now, ..Self::default() }
     }
 
@@ -53,16 +57,16 @@ impl Batch {
                 entry.epoch == previous.epoch && self.shards.binary_search(shard).is_ok();
             has_takeover |= !previous.is_active();
         }
-        let (reported_at, wait, awaited) = match has_takeover {
-            true => (&mut self.takeover_reported_at, TAKEOVER_WAIT, ShardHealth::Recovering),
-            false => (&mut self.fill_reported_at, FILL_WAIT / 4, ShardHealth::Repairing),
+        let wait = MIN_TAKEOVER_WAIT.max(TAKEOVER_WAIT_PER_MEMBER * table.members.len() as u32);
+        let (deadline, awaited) = match has_takeover {
+            true => (*self.takeover_reported_at.get_or_insert(now) + wait, ShardHealth::Recovering),
+            false => (self.started_at + FILL_WAIT, ShardHealth::Repairing),
         };
-        let deadline = *reported_at.get_or_insert(now) + wait;
         let is_awaited = |health| health == awaited || health == ShardHealth::Recovering;
         if is_progress && now < deadline && self.iter_health(next).any(is_awaited) {
             return Some(deadline);
         }
-        (self.takeover_reported_at, self.fill_reported_at) = (None, None);
+        self.takeover_reported_at = None;
         self.shards.retain(|shard| {
             next.assignments[shard.to_index()].get_health() != ShardHealth::Redundant
         });

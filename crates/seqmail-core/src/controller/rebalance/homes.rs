@@ -34,7 +34,7 @@ pub(in crate::controller) fn update_homes(
         && largest.len() > count + 1
         && let Some(index) = largest.pop()
     {
-        assignments[index].home = recipient;
+        (assignments[index].home, assignments[index].substitute) = (recipient, None);
         homes.entry(recipient).or_default().push(index);
     }
 }
@@ -50,6 +50,7 @@ pub(in crate::controller) fn accept_overload_report(
     if primary.into_iter().chain([target]).all(|node_id| table.can_start_load_move(node_id))
         && table.assignments.iter().filter(|entry| entry.home == home).count() > 1
     {
-        table.assignments[shard.to_index()].home = target;
+        let entry = &mut table.assignments[shard.to_index()];
+        (entry.home, entry.substitute) = (target, None);
     }
 }

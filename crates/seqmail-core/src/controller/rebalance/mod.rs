@@ -1,16 +1,20 @@
 //! The one planner of moves. It covers a node that is slow, overloaded, draining, new or back from
 //! a failure, and replicas that share a rack. No decision here affects safety.
 //!
-//! The table says where shards belong: each shard's home, and each member's drain and relief.
-//! [`Rebalancer`] decides the reliefs and the timing, and [`move_replicas`] takes every shard that
+//! The table says where shards belong: each shard's home and substitute, and each member's drain and
+//! relief. [`Rebalancer`] decides the substitutes, the reliefs and the timing, and [`move_replicas`] takes every shard that
 //! is elsewhere one step. `journal/design/placement-by-speed.md` has the reasons for the rules.
 
 mod arrivals;
 mod batch;
+mod batch_cost;
 mod homes;
 mod primaries;
-mod relief;
+mod regret;
+mod shares;
+mod speed_planner;
 mod steps;
+mod substitutes;
 #[cfg(test)]
 mod tests;
 
@@ -21,16 +25,16 @@ use self::arrivals::Arrivals;
 use self::batch::Batch;
 pub(super) use self::homes::{accept_overload_report, update_homes};
 use self::primaries::choose_primaries;
-use self::relief::Reliefs;
+pub(crate) use self::speed_planner::SpeedInput;
+use self::speed_planner::{SpeedPlan, SpeedPlanner};
 use self::steps::choose_step;
 use crate::config::Timeouts;
 use crate::id::{NodeId, ShardId};
 use crate::placement::ring::Ring;
-use crate::placement::{Assignment, Relief, SHARDS_PER_NODE, ShardHealth, Table, TableDelta};
-use crate::speed::SlowNodes;
+use crate::placement::{Assignment, SHARDS_PER_NODE, ShardHealth, Table, TableDelta};
 use crate::time::Instant;
 
-/// At most this fraction of the nodes is relieved, and as many wait for their shards after a return.
+/// This fraction of the nodes can be relieved whatever their racks, or wait for their shards after a return.
 const BUDGET_DIVISOR: usize = 5;
 /// Shards move only once the table has been unchanged for this long, for each member. Every node
 /// reads the whole table after a change, so moves could otherwise overload them.
@@ -43,7 +47,7 @@ const BATCH_DIVISOR: usize = 4;
 #[derive(Default)]
 pub(super) struct Rebalancer {
     arrivals: Arrivals,
-    reliefs: Reliefs,
+    speed_planner: SpeedPlanner,
     batch: Batch,
     last_change_at: Instant,
 }
@@ -51,7 +55,7 @@ pub(super) struct Rebalancer {
 /// What the next table may move. The default moves nothing.
 #[derive(Default, PartialEq)]
 pub(super) struct MoveDecision {
-    pub relief_changes: Vec<(NodeId, Option<Relief>)>,
+    pub speed_plan: Option<SpeedPlan>,
     pub may_move: bool,
     /// Otherwise shards move only off a slow or draining node, or to another primary.
     pub is_membership_stable: bool,
@@ -63,29 +67,31 @@ impl Rebalancer {
     /// Call with each committed version.
     pub fn handle_table(&mut self, now: Instant, table: &Table, timeouts: &Timeouts) {
         self.arrivals.handle_table(now, table, timeouts.rebalance_delay);
-        self.reliefs.handle_table(now, table, timeouts.overload);
+        self.speed_planner.handle_table(now, table, timeouts.overload);
         self.last_change_at = now;
     }
 
-    pub fn decide_moves(
-        &self,
+    pub fn handle_tick(
+        &mut self,
         now: Instant,
         table: &Table,
-        slow_nodes: &SlowNodes,
+        input: SpeedInput,
         timeouts: &Timeouts,
-    ) -> MoveDecision {
+    ) {
+        self.speed_planner.handle_tick(now, table, input, timeouts.overload);
+    }
+
+    pub fn decide_moves(&self, now: Instant, table: &Table, timeouts: &Timeouts) -> MoveDecision {
         let (member_count, delay) = (table.members.len(), timeouts.rebalance_delay);
         // A change of the members would restart the query for an unconfirmed replica.
-        let relief_changes = match table.has_unconfirmed_replica() {
-            true => Vec::new(),
-            false => self.reliefs.decide_changes(now, table, slow_nodes, timeouts.overload),
-        };
+        let speed_plan =
+            self.speed_planner.plan.clone().filter(|_| !table.has_unconfirmed_replica());
         let is_quiet = now - self.last_change_at >= MOVE_INTERVAL_PER_MEMBER * member_count as u32;
         let max_delayed_count = (member_count / BUDGET_DIVISOR).max(1);
         let is_batch_running = self.batch.has_health(now, table, |it| it != ShardHealth::Redundant);
         MoveDecision {
-            may_move: !relief_changes.is_empty() || (is_quiet && !is_batch_running),
-            relief_changes,
+            may_move: speed_plan.is_some() || (is_quiet && !is_batch_running),
+            speed_plan,
             is_membership_stable: !self.arrivals.is_membership_changing(now, delay),
             delayed_nodes: self.arrivals.list_delayed_nodes(now, delay, max_delayed_count),
         }
@@ -104,15 +110,36 @@ impl Rebalancer {
         delta: &TableDelta,
         moved_shards: Vec<ShardId>,
     ) -> Option<Instant> {
-        if moved_shards.is_empty() {
+        // A drain replaces the node's witness roles before its shards move.
+        let is_drain = !delta.members.is_empty() && delta.assignments.is_empty();
+        if moved_shards.is_empty() && !is_drain {
             return self.batch.poll_deadline(now, table, next, delta);
         }
-        self.batch = Batch::new(now, moved_shards);
+        self.batch = Batch::new(now, moved_shards, delta);
         None
     }
 }
 
 impl MoveDecision {
+    /// Records the reliefs and the substitutes of the plan, if there is one.
+    pub fn apply_speed_plan(&self, table: &mut Table) {
+        let Some(SpeedPlan { reliefs, substitutes }) = &self.speed_plan else { return };
+        for (node_id, relief) in reliefs {
+            let member = table.members.get_mut(node_id).expect("a relief is decided for a member");
+            if member.relief != *relief {
+                tracing::info!(
+                    address = member.address,
+                    ?relief,
+                    "changing the relief of a slow node"
+                );
+                member.relief = *relief;
+            }
+        }
+        for (entry, substitute) in table.assignments.iter_mut().zip(substitutes) {
+            entry.substitute = *substitute;
+        }
+    }
+
     fn is_delayed(&self, node_id: NodeId) -> bool {
         self.delayed_nodes.contains(&node_id)
     }

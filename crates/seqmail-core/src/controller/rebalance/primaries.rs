@@ -1,5 +1,5 @@
-//! Chooses the primary of each shard: its home if that may run it, and otherwise a node that has a
-//! copy and few other such *displaced* shards.
+//! Chooses the primary of each shard: its substitute or its home if that may run it, and otherwise a
+//! node that has a copy and few other such *displaced* shards.
 
 use rustc_hash::FxHashMap;
 
@@ -25,17 +25,16 @@ pub(super) fn choose_primaries(
 ) -> Vec<Option<NodeId>> {
     let mut primaries = Vec::with_capacity(assignments.len());
     let mut displaced_indexes = Vec::new();
-    let [mut home_counts, mut displaced_counts] = <[FxHashMap<NodeId, usize>; 2]>::default();
-    for (index, &Assignment { home, primary, .. }) in assignments.iter().enumerate() {
-        let is_usable =
-            ring.is_eligible(home) && (primary == Some(home) || !decision.is_delayed(home));
-        let is_within_limit = |limit| {
-            let count = home_counts.entry(home).or_default();
-            *count += 1;
-            *count <= limit
+    let mut displaced_counts = FxHashMap::<NodeId, usize>::default();
+    for (index, &Assignment { home, substitute, primary, .. }) in assignments.iter().enumerate() {
+        let is_usable = |id: &NodeId| {
+            ring.is_eligible(*id) && (primary == Some(*id) || !decision.is_delayed(*id))
         };
-        if is_usable && ring.get_primary_limit(home).is_none_or(is_within_limit) {
-            primaries.push(Some(home));
+        // A relieved node runs only the shards that its plan has left there.
+        let own = Some(home).filter(|id| substitute.is_none() || !ring.is_slow(*id));
+        let substitute = substitute.filter(|id| !ring.is_slow(*id));
+        if let Some(planned) = substitute.into_iter().chain(own).find(is_usable) {
+            primaries.push(Some(planned));
         } else {
             let primary = primary.filter(|node_id| ring.is_preferred(*node_id));
             primary.into_iter().for_each(|id| *displaced_counts.entry(id).or_default() += 1);

@@ -5,12 +5,15 @@ use std::collections::BTreeMap;
 use super::*;
 use crate::controller::eviction::EvictionDecision;
 use crate::controller::plan::plan_table;
+use crate::format::speed::SpeedReport;
 use crate::id::Incarnation;
-use crate::metrics::{SlowResource, Slowness};
+use crate::metrics::{NodeSpeed, SlowResource, Slowness};
 use crate::placement::{Member, Separation, build_genesis_table};
+use crate::speed::{PathCost, SlowNodes};
 use crate::types::NodeHello;
 
 const TICK: Duration = Duration::from_millis(250);
+const ROUND_TIME: Duration = Duration::from_millis(100);
 
 struct Cluster {
     table: Table,
@@ -19,9 +22,9 @@ struct Cluster {
     resource: SlowResource,
     /// The factor of each slow node, by its machine number.
     factor_percents: BTreeMap<u64, u32>,
-    verdict_duration: Duration,
     /// The table changes that have moved a shard.
     phase_count: usize,
+    plan_count: usize,
 }
 
 /// The node of machine `number` has the id `number + 1`.
@@ -44,21 +47,29 @@ fn list_roles(table: &Table) -> Vec<[Option<NodeId>; 3]> {
     table.assignments.iter().map(|entry| [entry.primary, entry.backup, entry.standby]).collect()
 }
 
+/// A round takes 100 ms, and has two writes and five round trips.
+fn build_report(resource: SlowResource, factor_percent: u32) -> SpeedReport {
+    let added_time = Duration::from_millis(u64::from(factor_percent) - 100);
+    let (added_delay, duration) = Default::default();
+    let slowness = Slowness { resource, factor_percent, added_delay, duration };
+    let mut speed =
+        NodeSpeed { slowness: (factor_percent >= 150).then_some(slowness), ..Default::default() };
+    match resource {
+        SlowResource::Cpu => speed.cpu_wait_percent = (100 - 10_000 / factor_percent) as u8,
+        SlowResource::Disk => speed.write_latency = added_time / 2,
+        SlowResource::Network => speed.round_trip = added_time / 5,
+    }
+    SpeedReport { speed, baseline: NodeSpeed::default() }
+}
+
 impl Cluster {
     fn new(machine_count: u64, rack_count: Option<u64>) -> Self {
         let hellos: Vec<_> = (0..machine_count).map(|it| build_hello(it, rack_count)).collect();
         let table = build_genesis_table(&hellos).unwrap();
-        let (rebalancer, now, factor_percents) = Default::default();
-        let (resource, verdict_duration) = (SlowResource::Cpu, Duration::MAX);
-        let mut cluster = Self {
-            table,
-            rebalancer,
-            now,
-            resource,
-            factor_percents,
-            verdict_duration,
-            phase_count: 0,
-        };
+        let (rebalancer, now, factor_percents, phase_count, plan_count) = Default::default();
+        let resource = SlowResource::Cpu;
+        let mut cluster =
+            Self { table, rebalancer, now, resource, factor_percents, phase_count, plan_count };
         cluster.update_table(|_| {});
         cluster
     }
@@ -78,15 +89,16 @@ impl Cluster {
         let end = self.now + Duration::from_secs(seconds);
         while self.now < end {
             self.now = self.now + TICK;
-            let build_slowness = |(number, &factor_percent): (&u64, _)| {
-                let (added_delay, duration) =
-                    (Duration::from_micros(200) * (factor_percent - 100), self.verdict_duration);
-                let resource = self.resource;
-                (get_node_id(*number), Slowness { resource, factor_percent, added_delay, duration })
-            };
-            let slow_nodes = self.factor_percents.iter().map(build_slowness).collect();
             let Self { table, rebalancer, now, .. } = self;
-            let moves = rebalancer.decide_moves(*now, table, &slow_nodes, &Timeouts::default());
+            let mut slow_nodes = SlowNodes::default();
+            for (number, factor_percent) in &self.factor_percents {
+                let report = build_report(self.resource, *factor_percent);
+                slow_nodes.record_report(*now, get_node_id(*number), Some(report));
+            }
+            let input = SpeedInput { slow_nodes: &slow_nodes, round_time: ROUND_TIME };
+            rebalancer.handle_tick(*now, table, input, &Timeouts::default());
+            let moves = rebalancer.decide_moves(*now, table, &Timeouts::default());
+            self.plan_count += usize::from(moves.speed_plan.is_some());
             let (next, moved_shards) =
                 plan_table(table, &[], &EvictionDecision::default(), &[], &[], &moves);
             if next != *table {
@@ -136,47 +148,66 @@ fn slow_machine_loses_every_role_in_one_change_and_returns_through_probation() {
     assert_eq!(cluster.count_max_primaries(), 9);
     assert!(!cluster.table.controllers.contains(&get_node_id(controller)));
     cluster.factor_percents.clear();
-    cluster.run_for(3);
+    cluster.run_for(12);
     assert_eq!(cluster.count_roles(controller), [2, 0, 0]);
-    cluster.run_for(5);
+    cluster.run_for(10);
     assert_eq!(list_roles(&cluster.table), initial_roles);
 }
 
 #[test]
 fn machine_that_is_slow_only_under_load_gets_ever_fewer_tries_and_returns_within_a_minute() {
     let mut cluster = Cluster::new(12, None);
-    let mut loaded_seconds = Vec::new();
+    let (mut try_seconds, mut was_loaded) = (Vec::new(), false);
     for second in 0..200 {
         let is_loaded = cluster.count_roles(5)[0] > 4;
         cluster.factor_percents = is_loaded.then_some((5, 300)).into_iter().collect();
-        loaded_seconds.extend(is_loaded.then_some(second));
+        try_seconds.extend((is_loaded && !was_loaded).then_some(second));
+        was_loaded = is_loaded;
         cluster.run_for(1);
     }
-    let intervals: Vec<_> = loaded_seconds.windows(2).map(|pair| pair[1] - pair[0]).collect();
-    assert_eq!(intervals, [16, 26, 46, 46, 46]);
+    let intervals: Vec<_> = try_seconds.windows(2).map(|pair| pair[1] - pair[0]).collect();
+    assert_eq!(intervals, [22, 32, 42, 42, 42]);
 }
 
 #[test]
-fn only_the_slowest_fifth_is_relieved_and_only_if_the_slowest_that_remains_is_faster() {
-    for (factor_percents, expected) in [
-        (&[400, 300, 160][..], &[0, 1][..]),
-        (&[300, 300, 300], &[]),
-        (&[900, 300, 300], &[0]),
-        (&[300; 12], &[]),
-        (&[115], &[]),
+fn nodes_are_relieved_only_if_the_longest_path_gets_shorter() {
+    use SlowResource::{Cpu, Disk};
+    for (resource, factor_percents, expected) in [
+        (Cpu, &[400, 300, 300][..], &[0, 4, 8][..]),
+        (Disk, &[300; 4], &[0, 1, 4, 8]),
+        (Disk, &[300; 5], &[]),
+        (Disk, &[900, 300, 300, 300, 300], &[0]),
+        (Cpu, &[300; 12], &[]),
+        (Cpu, &[115], &[]),
     ] {
         let mut cluster = Cluster::new(12, None);
-        cluster.factor_percents = (0..).zip(factor_percents.iter().copied()).collect();
+        cluster.resource = resource;
+        // Three adjacent machines are a failure domain.
+        let numbers = [0, 4, 8, 1, 2, 3, 5, 6, 7, 9, 10, 11];
+        cluster.factor_percents =
+            numbers.into_iter().zip(factor_percents.iter().copied()).collect();
         cluster.run_for(30);
         assert_eq!(cluster.list_relieved(), expected, "{factor_percents:?}");
-        assert_eq!(cluster.phase_count == 0, expected.is_empty(), "{factor_percents:?}");
+        assert_eq!(cluster.plan_count, usize::from(!expected.is_empty()), "{factor_percents:?}");
     }
+}
+
+#[test]
+fn shares_follow_the_speeds_and_only_the_fast_nodes_receive() {
+    let mut cluster = Cluster::new(10, None);
+    cluster.factor_percents = [(0, 160), (2, 180), (4, 400), (6, 120)].into();
+    cluster.run_for(60);
+    let counts = [0, 2, 4].map(|number| cluster.count_roles(number));
+    assert_eq!(counts, [[4, 0, 0], [2, 0, 0], [0; 3]]);
+    assert_eq!((cluster.count_roles(6)[0], cluster.count_max_primaries()), (8, 11));
+    assert_eq!(cluster.plan_count, 1);
 }
 
 #[test]
 fn much_slower_machine_replaces_a_relieved_one() {
-    let mut cluster = Cluster::new(6, None);
-    for (number, factor_percent, expected) in [(1, 200, 1), (2, 250, 1), (3, 900, 3)] {
+    let mut cluster = Cluster::new(5, None);
+    cluster.resource = SlowResource::Disk;
+    for (number, factor_percent, expected) in [(1, 200, 1), (2, 210, 1), (3, 900, 3)] {
         cluster.factor_percents.insert(number, factor_percent);
         cluster.run_for(10);
         assert_eq!(cluster.list_relieved(), [expected]);
@@ -185,38 +216,18 @@ fn much_slower_machine_replaces_a_relieved_one() {
 }
 
 #[test]
-fn shard_that_fills_every_link_does_not_circle() {
+fn shard_that_fills_every_link_moves_ever_less_often() {
     let mut cluster = Cluster::new(6, None);
     cluster.resource = SlowResource::Network;
-    let mut primaries = Vec::new();
-    for second in 0..9 {
-        let primary = cluster.table.assignments[7].primary.unwrap().0 - 1;
-        primaries.push(primary);
-        // Its queue keeps growing.
-        cluster.factor_percents = [(primary, 200 << second)].into();
+    let mut move_seconds = Vec::new();
+    for second in 0..200 {
+        let get_primary = |cluster: &Cluster| cluster.table.assignments[7].primary.unwrap().0 - 1;
+        let primary = get_primary(&cluster);
+        cluster.factor_percents = [(primary, 300)].into();
         cluster.run_for(1);
+        move_seconds.extend((get_primary(&cluster) != primary).then_some(second));
     }
-    primaries.dedup();
-    assert_eq!(primaries.len(), 2, "{primaries:?}");
-}
-
-#[test]
-fn short_network_verdicts_stop_rotating_reliefs_and_a_long_one_still_counts() {
-    let mut cluster = Cluster::new(6, None);
-    (cluster.resource, cluster.verdict_duration) = (SlowResource::Network, Duration::from_secs(3));
-    let mut relieved = Vec::new();
-    for number in 0..6 {
-        cluster.factor_percents = [(number, 300)].into();
-        cluster.run_for(3);
-        relieved.extend(cluster.list_relieved());
-        cluster.factor_percents.clear();
-        cluster.run_for(20);
-    }
-    assert_eq!(relieved, [0, 1, 2]);
-    (cluster.factor_percents, cluster.verdict_duration) =
-        ([(5, 300)].into(), Duration::from_secs(10));
-    cluster.run_for(1);
-    assert_eq!(cluster.list_relieved(), [5]);
+    assert_eq!(move_seconds, [1, 11, 21, 41, 61, 91, 121, 151, 181]);
 }
 
 #[test]
@@ -236,7 +247,7 @@ fn changing_slow_sets_keep_racks_separated_and_primaries_balanced() {
                 numbers.iter().all(|number| cluster.count_roles(*number) == [0; 3]),
                 "{context}"
             );
-            assert!(cluster.count_max_primaries() <= 11, "{context}");
+            assert!(cluster.count_max_primaries() <= 10, "{context}");
             let phase_count = cluster.phase_count;
             cluster.run_for(2);
             assert_eq!(cluster.phase_count, phase_count, "{context}");
@@ -245,6 +256,36 @@ fn changing_slow_sets_keep_racks_separated_and_primaries_balanced() {
         cluster.run_for(55);
         assert_eq!(list_roles(&cluster.table), initial_roles);
     }
+}
+
+/// Each machine loses up to two thirds of its time, by a random walk. Most lose little.
+#[test]
+fn noisy_machines_get_few_plans_that_shorten_the_longest_path() {
+    const MACHINE_COUNT: u64 = 60;
+    const SECOND_COUNT: usize = 120;
+    let mut random = fastrand::Rng::with_seed(1);
+    let mut cluster = Cluster::new(MACHINE_COUNT, None);
+    let mut levels: Vec<f64> = (0..MACHINE_COUNT).map(|_| random.f64()).collect();
+    let (mut static_time, mut planned_time) = (0.0, 0.0);
+    for _ in 0..SECOND_COUNT {
+        levels.iter_mut().for_each(|it| *it = (*it + (random.f64() - 0.5) / 12.0).clamp(0.0, 1.0));
+        let factors = levels.iter().map(|level| 1.0 + 2.0 * level.powi(6));
+        let costs: Vec<_> =
+            factors.map(|cpu_factor| PathCost { cpu_factor, ..PathCost::FAST }).collect();
+        cluster.factor_percents =
+            (0..).zip(&costs).map(|(id, it)| (id, (100.0 * it.cpu_factor) as u32)).collect();
+        static_time += costs.iter().map(|cost| cost.cpu_factor).fold(0.0, f64::max);
+        let loads = (0..MACHINE_COUNT).map(|number| cluster.count_roles(number)[0] as f64 / 8.0);
+        planned_time +=
+            costs.iter().zip(loads).map(|(it, load)| it.predict_path(load)).fold(0.0, f64::max);
+        cluster.run_for(1);
+    }
+    assert!(planned_time < 0.55 * static_time, "{planned_time} against {static_time}");
+    let Cluster { plan_count, phase_count, .. } = cluster;
+    assert!(
+        plan_count <= SECOND_COUNT / 8 && phase_count <= 4 * plan_count,
+        "{plan_count}, {phase_count}"
+    );
 }
 
 #[test]
@@ -283,10 +324,9 @@ fn node_that_keeps_being_evicted_waits_longer_each_time() {
             table.members.get_mut(&get_node_id(0)).unwrap().join_version = table.version + 1;
         });
         let is_delayed = |seconds: &u64| {
-            let (now, slow_nodes) =
-                (cluster.now + Duration::from_secs(*seconds), SlowNodes::default());
+            let now = cluster.now + Duration::from_secs(*seconds);
             let Cluster { rebalancer, table, .. } = &cluster;
-            let moves = rebalancer.decide_moves(now, table, &slow_nodes, &Timeouts::default());
+            let moves = rebalancer.decide_moves(now, table, &Timeouts::default());
             moves.is_delayed(get_node_id(0))
         };
         waits.push((0..).take_while(is_delayed).count());

@@ -63,6 +63,7 @@ impl From<AssignmentVersion3> for Assignment {
                 change_version: entry.witness_change_version,
                 ..Witnesses::new([entry.witness, None])
             },
+            substitute: None,
             unconfirmed_position: entry.unconfirmed_position,
             forks: entry.forks.into_iter().map(Into::into).collect(),
         }

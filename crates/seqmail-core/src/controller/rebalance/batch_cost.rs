@@ -1,0 +1,59 @@
+//! Measures for how long the moves of a plan stop the steps.
+
+use std::time::Duration;
+
+use crate::placement::{ShardHealth, Table};
+use crate::time::Instant;
+
+/// A batch is over once every shard has been redundant for this long, which is the window of a node's figures.
+const SETTLING_TIME: Duration = Duration::from_secs(2);
+/// A batch counts as over after this many periods, even if a copy never ends.
+const MAX_PERIOD_COUNT: u32 = 2;
+
+#[derive(Default)]
+pub(super) struct BatchCost {
+    started_at: Option<Instant>,
+    /// When the batch last had an unfinished shard. `None` while it has one.
+    finished_at: Option<Instant>,
+    paused_since: Option<Instant>,
+    pause_time: Duration,
+    pause_count: u32,
+}
+
+impl BatchCost {
+    pub fn handle_table(&mut self, now: Instant, table: &Table, is_new_plan: bool) {
+        if is_new_plan {
+            *self = Self { started_at: Some(now), ..Self::default() };
+        }
+        if self.started_at.is_none() || self.finished_at.is_some_and(|it| now - it >= SETTLING_TIME)
+        {
+            return;
+        }
+        let has_health = |health| table.assignments.iter().any(|it| it.get_health() == health);
+        if has_health(ShardHealth::Recovering) {
+            self.paused_since.get_or_insert(now);
+        } else if let Some(since) = self.paused_since.take() {
+            (self.pause_time, self.pause_count) =
+                (self.pause_time + (now - since), self.pause_count + 1);
+        }
+        let is_finished = self.paused_since.is_none() && !has_health(ShardHealth::Repairing);
+        self.finished_at = is_finished.then(|| self.finished_at.unwrap_or(now));
+    }
+
+    /// Returns the cost of the last batch. Each pause also repeats or splits a round.
+    pub fn estimate(&self, round_time: Duration) -> Duration {
+        self.pause_time + round_time * self.pause_count.max(1)
+    }
+
+    /// Returns the time since the last plan.
+    pub fn get_age(&self, now: Instant) -> Duration {
+        self.started_at.map_or(Duration::MAX, |time| now - time)
+    }
+
+    /// Returns the time of the last plan, while its moves affect the nodes' figures.
+    pub fn get_running_since(&self, now: Instant, period: Duration) -> Option<Instant> {
+        let is_over = self.get_age(now) >= period.saturating_mul(MAX_PERIOD_COUNT)
+            || self.finished_at.is_some_and(|time| now - time >= SETTLING_TIME);
+        self.started_at.filter(|_| !is_over)
+    }
+}

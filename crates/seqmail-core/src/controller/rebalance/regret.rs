@@ -1,0 +1,64 @@
+//! The time that the cluster has lost without the best plan. A plan is applied once that has repaid
+//! its moves, which is the rule of the ski rental problem.
+
+use std::time::Duration;
+
+/// A smaller share of the time is within the error of a prediction, and reduces the regret.
+const MIN_GAIN: f64 = 0.08;
+/// A plan needs this multiple of a batch's cost as regret, and at least this fraction of a period,
+/// which neither one stall nor the skew between the reports of equally slow nodes reaches.
+const REPAYMENT_FACTOR: u32 = 2;
+const MIN_REGRET_DIVISOR: u32 = 8;
+/// Each useless plan in a row doubles the regret that the next one needs.
+const MAX_DOUBLING_COUNT: u32 = 6;
+
+#[derive(Debug, Default)]
+pub(super) struct Regret {
+    lost_seconds: f64,
+    /// The share of the time that the best plan would have saved in the last sample.
+    gain: f64,
+    step_time: f64,
+    /// The step time before the last repaid plan, until that plan has saved `awaited_seconds`. A shard
+    /// that fills any link makes its next node slow too, and its move saves nothing.
+    previous_step_time: Option<f64>,
+    awaited_seconds: f64,
+    useless_plan_count: u32,
+}
+
+impl Regret {
+    /// The times are those of a step with the current shares, and with the best ones.
+    pub fn add_sample(&mut self, elapsed: Duration, step_time: f64, best_step_time: f64) {
+        (self.step_time, self.gain) = (step_time, 1.0 - best_step_time / step_time);
+        let added_seconds = (self.gain - MIN_GAIN) * elapsed.as_secs_f64();
+        self.lost_seconds = (self.lost_seconds + added_seconds).max(0.0);
+    }
+
+    /// Call after `add_sample`, unless a batch is running.
+    pub fn evaluate_last_plan(&mut self, elapsed: Duration) {
+        let Some(previous) = self.previous_step_time else { return };
+        self.awaited_seconds -= (1.0 - self.step_time / previous).max(0.0) * elapsed.as_secs_f64();
+        if self.awaited_seconds <= 0.0 {
+            (self.previous_step_time, self.useless_plan_count) = (None, 0);
+        }
+    }
+
+    pub fn is_repaid(&self, batch_cost: Duration, period: Duration) -> bool {
+        let doubling_count = self.useless_plan_count.min(MAX_DOUBLING_COUNT);
+        let min_seconds = compute_price(batch_cost, period) * f64::from(1 << doubling_count);
+        self.gain > MIN_GAIN && self.lost_seconds >= min_seconds
+    }
+
+    /// Call when the table has a new plan.
+    pub fn handle_plan(&mut self, batch_cost: Duration, period: Duration) {
+        if self.gain > MIN_GAIN {
+            self.previous_step_time = Some(self.step_time);
+            self.awaited_seconds = compute_price(batch_cost, period) / 2.0;
+            self.useless_plan_count += 1;
+        }
+        (self.lost_seconds, self.gain) = (0.0, 0.0);
+    }
+}
+
+fn compute_price(batch_cost: Duration, period: Duration) -> f64 {
+    (batch_cost * REPAYMENT_FACTOR).max(period / MIN_REGRET_DIVISOR).as_secs_f64()
+}

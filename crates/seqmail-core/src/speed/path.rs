@@ -1,0 +1,77 @@
+//! Predicts a node's *path*: the time from its first input of a round until its output has arrived.
+//! A step takes as long as the longest path. The unit is that of a fast node with its own shards.
+
+use std::time::Duration;
+
+use super::SlowResource;
+use crate::format::speed::SpeedReport;
+
+/// A shorter round counts as this long, so that the noise in short latencies moves nothing.
+pub(crate) const MIN_ROUND_TIME: Duration = Duration::from_millis(100);
+/// A round waits for so many writes, and round trips or wake-ups.
+const ROUND_WRITE_COUNT: u32 = 2;
+const ROUND_HOP_COUNT: u32 = 5;
+/// The share of a path that does not depend on the node's shards: a frame for each peer, and the commit.
+const FIXED_SHARE: f64 = 0.55;
+/// The share of a path that is the work of the backup and the witness.
+const REPLICA_SHARE: f64 = 0.25;
+/// A node whose path is longer by less counts as fast.
+const MIN_EXCESS: f64 = 0.1;
+
+/// How much slower than a fast node a node is.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct PathCost {
+    /// Multiplies the time of all work.
+    pub cpu_factor: f64,
+    /// Added to the path, however few shards the node has.
+    pub delay: f64,
+    pub resource: SlowResource,
+}
+
+impl PathCost {
+    pub const FAST: Self = Self { cpu_factor: 1.0, delay: 0.0, resource: SlowResource::Cpu };
+
+    /// `round_time` is the path of a fast node.
+    pub fn from_report(report: &SpeedReport, round_time: Duration) -> Self {
+        let SpeedReport { speed, baseline } = report;
+        // Among machines that all wait for most of the time, the ratio of what remains is noise.
+        let added_percent = speed.cpu_wait_percent.saturating_sub(baseline.cpu_wait_percent);
+        let cpu_factor = 100.0 / f64::from(100 - added_percent.min(99));
+        // A stop also delays the write or the probe that it interrupts, so only the largest counts.
+        let (delay, resource) = [
+            (speed.wake_delay, baseline.wake_delay, ROUND_HOP_COUNT, SlowResource::Cpu),
+            (speed.write_latency, baseline.write_latency, ROUND_WRITE_COUNT, SlowResource::Disk),
+            (speed.round_trip, baseline.round_trip, ROUND_HOP_COUNT, SlowResource::Network),
+        ]
+        .map(|(own, fast, count, resource)| (own.saturating_sub(fast) * count, resource))
+        .into_iter()
+        .fold((Duration::ZERO, SlowResource::Cpu), Ord::max);
+        let delay = delay.div_duration_f64(round_time.max(MIN_ROUND_TIME));
+        let largest = if delay > cpu_factor - 1.0 { resource } else { SlowResource::Cpu };
+        let resource = speed.slowness.map_or(largest, |slowness| slowness.resource);
+        let cost = Self { cpu_factor, delay, resource };
+        if cost.get_slowdown() < 1.0 + MIN_EXCESS { Self::FAST } else { cost }
+    }
+
+    /// Returns the path with the node's own shards.
+    pub fn get_slowdown(self) -> f64 {
+        self.cpu_factor + self.delay
+    }
+
+    /// `load` is 1 for the node's own shards.
+    pub fn predict_path(self, load: f64) -> f64 {
+        match load > 0.0 {
+            true => self.cpu_factor * (FIXED_SHARE + (1.0 - FIXED_SHARE) * load) + self.delay,
+            false => 0.0,
+        }
+    }
+
+    /// Returns the path of a fast node whose backup or witness this node is.
+    pub fn predict_partner_path(self) -> f64 {
+        1.0 + REPLICA_SHARE * (self.cpu_factor - 1.0) + self.delay
+    }
+
+    pub fn select_slower(self, other: Self) -> Self {
+        if other.get_slowdown() > self.get_slowdown() { other } else { self }
+    }
+}
