@@ -37,7 +37,10 @@ const TIMEOUT_COMMIT_COUNT: u32 = 4;
 const TIMEOUT_PER_PEER: Duration = Duration::from_micros(500);
 const MIN_TIMEOUT: Duration = Duration::from_millis(2);
 /// A step waits no longer than a split would cost, which is a second frame on every link.
-const MAX_STEP_TIMEOUT_PER_PEER: Duration = Duration::from_millis(25);
+const MAX_STEP_TIMEOUT_PER_PEER: Duration = Duration::from_millis(50);
+/// Votes wait at most this long for the count of their step. That count is too high once a shard has
+/// left, or an actor has dropped a voter.
+const MAX_VOTE_WAIT: Duration = Duration::from_millis(16);
 /// Timers fire whether or not their last messages have arrived, so a wait in their round saves work and
 /// costs latency. It lasts at most this long, or this long for each peer if that is more.
 const MAX_TIMER_TIMEOUT: Duration = Duration::from_millis(16);
@@ -176,7 +179,7 @@ impl Schedule {
     pub fn get_arrival_deadline(&self, received_count: u64, has_ordinary_message: bool) -> Instant {
         let Some(since) = self.arrival_pending_since else { return Instant::NEVER };
         if !has_ordinary_message && self.steps.are_votes_missing(received_count) {
-            since + self.steps.get_arrival_timeout(self.get_step_timeouts())
+            since + self.get_peer_timeout().min(MAX_VOTE_WAIT)
         } else if self.is_step_round {
             since
         } else {

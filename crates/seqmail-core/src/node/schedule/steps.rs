@@ -14,7 +14,7 @@ use crate::shard::{CohortId, CohortState, Rank};
 use crate::time::{Instant, Now};
 
 /// The timeout is this multiple of `History::step_interval`.
-const TIMEOUT_INTERVAL_COUNT: u32 = 3;
+const TIMEOUT_INTERVAL_COUNT: u32 = 4;
 /// The share of `History::step_interval` that is forgotten in each step.
 const INTERVAL_DECAY_DIVISOR: u32 = 32;
 /// A timeout that recurs when the ranks expire multiplies their lifetime by this, up to the maximum.
@@ -55,12 +55,6 @@ struct History {
     /// Ranks return to 0 at each multiple of this many steps.
     rank_lifetime: u64,
     timeout_step: Option<StepNumber>,
-}
-
-impl TimeoutRange {
-    fn clamp(self, timeout: Duration) -> Duration {
-        timeout.min(self.max).max(self.min)
-    }
 }
 
 impl History {
@@ -123,14 +117,11 @@ impl StepWaits {
         if state.is_complete() {
             now.monotonic
         } else {
-            *since + range.clamp(self.get_expected_wait(id) * TIMEOUT_INTERVAL_COUNT)
+            *since
+                + (self.get_expected_wait(id) * TIMEOUT_INTERVAL_COUNT)
+                    .min(range.max)
+                    .max(range.min)
         }
-    }
-
-    /// Returns how long votes wait for the rest of their step before a pass finds the ready actors.
-    pub fn get_arrival_timeout(&self, range: TimeoutRange) -> Duration {
-        let waits = self.thresholds.keys().map(|(id, _)| self.get_expected_wait(*id));
-        range.clamp(waits.min().unwrap_or_default())
     }
 
     /// Call when the held actors of cohort `id` run, or it has none.

@@ -133,9 +133,10 @@ fn timers_wait_for_the_end_of_a_round_of_timers() {
 #[test]
 fn votes_wait_until_they_can_complete_a_step_and_ordinary_messages_do_not() {
     let mut schedule = build_schedule();
+    run_steps(&mut schedule, 0..2, 500);
     start_step(&mut schedule, 1000, 500);
     assert_eq!(receive_frames(&mut schedule, 1010, 0..1), 1010);
-    assert_eq!(schedule.get_arrival_deadline(499, false), to_instant(1010 + TIMEOUT));
+    assert_eq!(schedule.get_arrival_deadline(499, false), to_instant(1026));
     assert_eq!(schedule.get_arrival_deadline(500, false), to_instant(1010));
 }
 
@@ -149,7 +150,7 @@ fn cohort_runs_when_it_is_complete_or_after_one_timeout() {
 
 #[test]
 fn step_timeout_follows_the_steps_up_to_the_cost_of_a_split() {
-    for (interval, expected) in [(5, TIMEOUT), (25, 75), (500, 200)] {
+    for (interval, expected) in [(5, TIMEOUT), (25, 100), (500, 400)] {
         let mut schedule = build_schedule();
         let id = run_steps(&mut schedule, 1..3, interval);
         assert_eq!(poll_cohort_time(&mut schedule, 3000, id, INCOMPLETE), 3000 + expected);
@@ -159,12 +160,13 @@ fn step_timeout_follows_the_steps_up_to_the_cost_of_a_split() {
 #[test]
 fn step_timeout_grows_with_the_peers() {
     // The first three have the lower bound, and the others the upper bound.
-    let cases = [(5, 8, TIMEOUT), (10, 40, 46), (10, 199, 125), (500, 40, 1000), (2000, 199, 4975)];
+    let cases =
+        [(5, 8, TIMEOUT), (10, 40, 46), (10, 199, 125), (1000, 40, 2000), (3000, 199, 9950)];
     for (interval, peer_count, expected) in cases {
         let mut schedule = build_schedule();
         receive_frames(&mut schedule, 900, 0..peer_count);
         let id = run_steps(&mut schedule, 1..3, interval);
-        assert_eq!(poll_cohort_time(&mut schedule, 6000, id, INCOMPLETE), 6000 + expected);
+        assert_eq!(poll_cohort_time(&mut schedule, 8000, id, INCOMPLETE), 8000 + expected);
     }
 }
 
@@ -175,12 +177,12 @@ fn one_step_in_64_has_the_least_timeout() {
         let id = run_steps(&mut schedule, step - 2..step, 50);
         poll_cohort_time(&mut schedule, 9000, id, INCOMPLETE) - 9000
     };
-    assert_eq!([32, 33, 34, 97].map(get_timeout), [150, TIMEOUT, 150, TIMEOUT]);
+    assert_eq!([32, 33, 34, 97].map(get_timeout), [200, TIMEOUT, 200, TIMEOUT]);
 }
 
 #[test]
 fn timeouts_lengthen_the_next_one_only_if_ranks_have_not_prevented_them() {
-    for (timeout_steps, expected) in [(4..6, TIMEOUT), (4..7, 180)] {
+    for (timeout_steps, expected) in [(4..6, TIMEOUT), (4..7, 240)] {
         let mut schedule = build_schedule();
         for step in 4..7 {
             let (now, is_timeout) = (to_instant(step * 60), timeout_steps.contains(&step));
