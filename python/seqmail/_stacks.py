@@ -25,14 +25,17 @@ class StackDeclaration:
     # Its slots are `names`, so that an assignment to any other attribute fails.
     state_class: type
     has_own_getstate: bool
+    should_pad_votes: bool
 
 
-def declare_stack(actor_class: Any, stacked: Iterable[str] | None) -> StackDeclaration | None:
+def declare_stack(
+    actor_class: Any, stacked: Iterable[str] | None, pad_votes: bool
+) -> StackDeclaration | None:
     """Returns `None` for a class without `handle_steps`."""
     name = actor_class.__name__
     if not hasattr(actor_class, "handle_steps"):
-        if stacked is not None:
-            raise TypeError(f"{name} declares stacked attributes, and has no handle_steps method")
+        if stacked is not None or pad_votes:
+            raise TypeError(f"{name} declares stacked or pad_votes, and has no handle_steps method")
         return None
     if hasattr(actor_class, "handle_step"):
         raise TypeError(f"{name} must have either handle_step or handle_steps, not both")
@@ -60,7 +63,7 @@ def declare_stack(actor_class: Any, stacked: Iterable[str] | None) -> StackDecla
             raise TypeError(f"the stacked {name}.{attribute} must not be a property or a method")
     state_class = type(f"stacked state of {name}", (), {"__slots__": names})
     has_own_getstate = actor_class.__getstate__ is not object.__getstate__
-    return StackDeclaration(handler, names, state_class, has_own_getstate)
+    return StackDeclaration(handler, names, state_class, has_own_getstate, pad_votes)
 
 
 def copy_attribute(actor: object, name: str, value: Any) -> NDArray[Any]:

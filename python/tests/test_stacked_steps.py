@@ -39,7 +39,7 @@ class Source:
 
     def handle(self, context: Context, sender: Address, step_count: int) -> None:
         for step in range(self.step, step_count):
-            for cls in (Single, Stacked):
+            for cls in TOTALS:
                 context.send_vote(cls, KEYS[::2], np.arange(step % 3))
                 context.send_vote(cls, KEYS[1::2], [step])
         self.step = step_count
@@ -83,38 +83,50 @@ class Single(Module):
             context.send_vote(Single, self.recipients, np.sin(self.weights[:, 0]))
 
 
-@app.actor(
-    3, vote=VOTE, vote_formats={Source: TRACE}, stacked=["weights", "step_count", "checksum"]
-)
+STACKED: dict[str, Any] = {
+    "vote": VOTE,
+    "vote_formats": {Source: TRACE},
+    "stacked": ["weights", "step_count", "checksum"],
+}
+
+
+@app.actor(3, **STACKED)
 class Stacked(Module):
-    @staticmethod
-    def handle_steps(context: StackContext, state: Any, votes: StackedVotes) -> None:
+    @classmethod
+    def handle_steps(cls, context: StackContext, state: Any, votes: StackedVotes) -> None:
         # The arrays of earlier calls no longer belong to any actor.
         for array in retained:
             array[...] = 99
         retained[:] = [state.weights, state.checksum, votes.values]
         keys, step, trace = context.keys.astype(int), context.step, context.get_votes(Source)
-        vote_count = votes.values.shape[1]
+        assert ((votes.groups != 0).sum(axis=1) == votes.counts).all()
+        assert votes.values.shape[1] in ((1, 2, 4) if cls is Padded else votes.counts)
+        vote_count = votes.counts.astype(np.float32)[:, None, None]
         state.weights = state.weights / 2 + votes.values.sum(axis=1)[..., None] / (vote_count + 1)
         assert trace.offsets is not None
         state.checksum += votes.keys.sum(axis=1).astype(int) + trace.values.sum(axis=1)
-        state.checksum += trace.offsets[:, -1] + int(context.get_result(TOTALS[Stacked]) or 0)
+        state.checksum += trace.offsets[:, -1] + int(context.get_result(TOTALS[cls]) or 0)
         rows, _, empty_keys = votes.empty_senders.astype(int).T
         np.add.at(state.checksum, rows, empty_keys)
         state.step_count += 1
-        context.contribute(TOTALS[Stacked], state.checksum % 100, is_empty=keys % 5 == 0)
+        context.contribute(TOTALS[cls], state.checksum % 100, is_empty=keys % 5 == 0)
         voters = [list_voters(key, min(step + 1, STEP_COUNT - 1)) for key in keys]
         sources = np.zeros((len(keys), 1), int)
-        context.set_voters({Stacked: voters, Source: sources}, reductions=[TOTALS[Stacked]])
+        context.set_voters({cls: voters, Source: sources}, reductions=[TOTALS[cls]])
         next_votes = np.sin(state.weights[:, :, 0])
-        context.send_vote(Stacked, "recipients", next_votes, is_empty=(keys + step) % 4 == 0)
+        context.send_vote(cls, "recipients", next_votes, is_empty=(keys + step) % 4 == 0)
         if len(context) > 1:
             context[-1].emit("observer", len(context))
 
 
+@app.actor(11, pad_votes=True, **STACKED)
+class Padded(Stacked):
+    pass
+
+
 TOTALS: dict[type, seqmail.Reduction] = {
     cls: app.add_reduction(group, cls, combine=np.add, value=seqmail.Array(np.int64))
-    for group, cls in [(4, Single), (5, Stacked)]
+    for group, cls in [(4, Single), (5, Stacked), (12, Padded)]
 }
 
 
@@ -124,7 +136,7 @@ def test_stacked_steps_equal_single_steps_through_faults() -> None:
 
         def run_to_step(step_count: int) -> None:
             client.send(Address(Source, 0), step_count)
-            for cls in (Single, Stacked):
+            for cls in TOTALS:
                 cluster.wait_until(
                     lambda cls=cls: all(  # type: ignore[misc]
                         actor and actor.step_count == step_count
@@ -149,9 +161,10 @@ def test_stacked_steps_equal_single_steps_through_faults() -> None:
         run_to_step(16)
         cluster.restart_all()
         run_to_step(STEP_COUNT)
-        for single, stacked in zip(*(client.read_many(cls, KEYS) for cls in TOTALS), strict=True):
-            assert (stacked.checksum, stacked.name) == (single.checksum, single.name)
-            assert stacked.weights.tobytes() == single.weights.tobytes()
+        for single, *others in zip(*(client.read_many(cls, KEYS) for cls in TOTALS), strict=True):
+            for other in others:
+                assert (other.checksum, other.name) == (single.checksum, single.name)
+                assert other.weights.tobytes() == single.weights.tobytes()
         assert "module 7" in cluster.run_command("inspect", "Stacked/7").stdout
         assert "warning: " not in cluster.format_logs(1000)
 

@@ -50,14 +50,13 @@ pub fn concatenate_bytes<'a, 'py>(
             ptr::null_mut(),
         );
         let array: Array<'py> = Bound::from_owned_ptr_or_err(py, pointer)?.cast_into_unchecked();
-        let (data, mut offset) = (get_fields(&array).data.cast::<u8>(), 0);
-        let byte_count = get_byte_count(&array);
-        for part in parts {
+        let (data, byte_count) = (get_fields(&array).data.cast::<u8>(), get_byte_count(&array));
+        let end = parts.into_iter().fold(0, |offset, part| {
             assert!(part.len() <= byte_count - offset);
             ptr::copy_nonoverlapping(part.as_ptr(), data.add(offset), part.len());
-            offset += part.len();
-        }
-        assert_eq!(offset, byte_count);
+            offset + part.len()
+        });
+        assert_eq!(end, byte_count);
         Ok(array)
     }
 }

@@ -123,11 +123,22 @@ impl Format {
         values.iter().zip(is_empty).map(encode).collect::<PyResult<_>>().map(EncodedStack::Values)
     }
 
-    /// Like `decode_all` for each of `rows`, which have equal numbers of bytes, in one array.
+    /// Returns `None` unless all values have one length.
+    #[inline]
+    pub fn get_value_bytes(&self) -> Option<usize> {
+        match self {
+            Self::Array(format) if !format.is_variable => Some(format.row_bytes),
+            _ => None,
+        }
+    }
+
+    /// Like `decode_all` for each of `rows`, in one array. They have equal numbers of bytes once
+    /// values of zeros have extended them to `width` values.
     pub fn decode_stack<'a, 'py>(
         &self,
         py: Python<'py>,
         rows: impl ExactSizeIterator<Item = &'a [&'a [u8]]> + Clone,
+        width: usize,
     ) -> PyResult<Array<'py>> {
         let Self::Array(format) = self else {
             return Err(PyTypeError::new_err(
@@ -135,9 +146,17 @@ impl Format {
             ));
         };
         let value_count = format.count_rows(rows.clone().flatten().copied())?;
-        let mut shape = SmallVec::<[usize; 4]>::from_slice(&[rows.len(), value_count / rows.len()]);
+        let get_padding_count = |row: &[&[u8]]| width - row.len();
+        let length =
+            (value_count + rows.clone().map(get_padding_count).sum::<usize>()) / rows.len();
+        let mut shape = SmallVec::<[usize; 4]>::from_slice(&[rows.len(), length]);
         shape.extend_from_slice(&format.row_shape);
-        concatenate_bytes(format.dtype.bind(py), &shape, rows.flatten().copied())
+        let zeros =
+            vec![0; rows.clone().map(get_padding_count).max().unwrap_or(0) * format.row_bytes];
+        let parts = rows.flat_map(|row| {
+            row.iter().copied().chain([&zeros[..get_padding_count(row) * format.row_bytes]])
+        });
+        concatenate_bytes(format.dtype.bind(py), &shape, parts)
     }
 
     pub fn decode<'py>(&self, py: Python<'py>, bytes: &[u8]) -> PyResult<Bound<'py, PyAny>> {

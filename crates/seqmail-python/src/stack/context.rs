@@ -11,11 +11,11 @@ use seqmail::{ActorId, SendError};
 use seqmail_core::id::GroupId;
 use seqmail_core::reduction::{get_combiner_key, get_distributor_key};
 
-use super::Member;
 use super::key_rows::KeyRows;
 use super::votes::VoteRows;
+use super::{Member, StackDeclaration};
 use crate::address::extract_group;
-use crate::application::Registry;
+use crate::application::{ActorType, Registry};
 use crate::context::Context;
 use crate::errors::convert_refusals;
 use crate::state::ActorState;
@@ -139,7 +139,8 @@ impl StackContext {
     /// Returns the votes from `actor_type`, which has an `Array` in the class's `vote_formats`.
     fn get_votes<'py>(&self, actor_type: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
         let group = extract_group(actor_type)?;
-        let format = self.registry.get_type(self.group)?.get_typed_vote_format(group)?;
+        let (own_type, stack) = self.get_declarations()?;
+        let format = own_type.get_typed_vote_format(group)?;
         // Creating these objects starts no garbage collection, so no handler's code can run.
         self.use_turns(|turns| {
             let rows = turns.iter_mut().map(|turn| {
@@ -148,6 +149,7 @@ impl StackContext {
             });
             VoteRows::collect(rows).build_stack(
                 actor_type.py(),
+                stack,
                 format,
                 (0..self.keys.len()).collect(),
             )
@@ -197,16 +199,17 @@ impl StackContext {
         Ok(run(&loan.0))
     }
 
+    fn get_declarations(&self) -> PyResult<(&ActorType, &StackDeclaration)> {
+        let actor_type = self.registry.get_type(self.group)?;
+        Ok((actor_type, actor_type.stack.as_ref().expect("the class has handle_steps")))
+    }
+
     fn extract_key_rows(&self, keys: &Bound<'_, PyAny>) -> PyResult<KeyRows> {
         let Ok(name) = keys.cast::<PyString>() else {
             return KeyRows::extract(keys, self.keys.len());
         };
-        let (py, stack) = (keys.py(), self.registry.get_type(self.group)?.stack.as_ref());
-        if stack
-            .iter()
-            .flat_map(|it| &it.names)
-            .any(|other| name.as_any().eq(other).unwrap_or(false))
-        {
+        let (py, (_, stack)) = (keys.py(), self.get_declarations()?);
+        if stack.names.iter().any(|other| name.as_any().eq(other).unwrap_or(false)) {
             return Err(PyValueError::new_err(format!(
                 "{name} is a stacked attribute, so pass state.{name} as keys"
             )));

@@ -9,6 +9,7 @@ use pyo3::types::PyString;
 
 use super::StackContext;
 use crate::budget::Budget;
+use crate::format::Format;
 use crate::interpreter::import_cached;
 
 pub struct StackDeclaration {
@@ -20,6 +21,7 @@ pub struct StackDeclaration {
     pub names: Vec<Py<PyString>>,
     /// Its result may depend on the stacked attributes, so every save must call it.
     pub has_own_getstate: bool,
+    should_pad_votes: bool,
     check_budget: Budget,
     /// Set once the handler has mixed rows. Smaller stacks would hide that, so every later call fails.
     row_error: OnceLock<String>,
@@ -39,6 +41,7 @@ impl StackDeclaration {
             state_class: declaration.getattr("state_class")?.unbind(),
             names: names.collect(),
             has_own_getstate: declaration.getattr("has_own_getstate")?.extract()?,
+            should_pad_votes: declaration.getattr("should_pad_votes")?.extract()?,
             check_budget: Budget::new(100),
             row_error: OnceLock::new(),
             needs_single_rows: AtomicBool::new(false),
@@ -50,6 +53,19 @@ impl StackDeclaration {
     /// Whether the handler's results have depended on the number of rows.
     pub fn needs_single_rows(&self) -> bool {
         self.needs_single_rows.load(Ordering::Relaxed)
+    }
+
+    /// Takes and returns the number and the bytes of an actor's votes that are not empty. The result
+    /// depends on no other actor, so neither does the rounding of a sum over the padded votes.
+    #[inline]
+    pub fn pad_vote_size(&self, format: &Format, size: (usize, usize)) -> (usize, usize) {
+        match format.get_value_bytes().filter(|_| self.should_pad_votes) {
+            Some(value_bytes) => {
+                let width = size.0.next_power_of_two();
+                (width, width * value_bytes)
+            }
+            None => size,
+        }
     }
 
     /// Returns an object with an empty slot for each of `names`.

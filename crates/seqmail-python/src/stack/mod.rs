@@ -1,7 +1,7 @@
 //! Runs the steps of many actors in one call of their class's `handle_steps`.
 //!
 //! A *stack* is the actors of one call. They are at the same step, and their attributes and votes have
-//! equal shapes, so that every array is rectangular and none needs padding.
+//! equal shapes, so that every array is rectangular.
 
 mod context;
 mod declaration;
@@ -46,7 +46,7 @@ struct Member<'t, 'a> {
 #[derive(PartialEq)]
 struct Signature {
     step: u64,
-    /// The number and the bytes of the votes that are not empty, and then those of each voter group
+    /// The padded number and bytes of the votes that are not empty, and then those of each voter group
     /// with its own format.
     vote_sizes: SmallVec<[(usize, usize); 3]>,
 }
@@ -117,12 +117,14 @@ fn partition_turns<'t, 'a>(
                 continue;
             }
         };
-        let typed_groups = loader.get_type().typed_vote_formats.keys();
-        let typed_sizes = typed_groups.map(|group| {
+        let typed_sizes = loader.get_type().typed_vote_formats.iter().map(|(group, format)| {
             let values = context.get_encoded_votes(*group).filter_map(|(_, value)| value);
-            values.fold((0, 0), |(count, bytes), value| (count + 1, bytes + value.len()))
+            let size =
+                values.fold((0, 0), |(count, bytes), value| (count + 1, bytes + value.len()));
+            stack.pad_vote_size(format, size)
         });
-        let vote_sizes = std::iter::once(votes.get_size(turn_index)).chain(typed_sizes).collect();
+        let size = stack.pad_vote_size(&loader.get_type().vote_format, votes.get_size(turn_index));
+        let vote_sizes = std::iter::once(size).chain(typed_sizes).collect();
         let signature = Signature { step, vote_sizes };
         let partition = partitions.iter_mut().find(|partition| {
             partition.signature == signature && state.unify_layouts(py, partition.members[0].state)
@@ -151,7 +153,7 @@ fn run_stack(
     let actor_type = loader.get_type();
     members.iter().for_each(|member| member.state.prefetch_rows());
     let rows = members.iter().map(|member| member.turn_index).collect();
-    let votes = (votes.build_stack(py, &actor_type.vote_format, rows))
+    let votes = (votes.build_stack(py, stack, &actor_type.vote_format, rows))
         .map_err(|error| Failure::new(DECODING, error))?;
     let actors: Vec<_> = members
         .iter()

@@ -8,6 +8,7 @@ use pyo3::exceptions::PyIndexError;
 use pyo3::prelude::*;
 use seqmail::ActorId;
 
+use super::StackDeclaration;
 use crate::format::Format;
 
 /// One step's votes for each actor of a stack. Row `i` of each array is that of actor `i`, as in its
@@ -24,6 +25,8 @@ pub struct StackedVotes {
     senders: Arc<Senders>,
     /// In `senders.rows`.
     row_indexes: Vec<usize>,
+    /// The number of votes in each row, with its padding.
+    width: usize,
 }
 
 /// References to the received bytes, with one row for each step.
@@ -48,13 +51,19 @@ struct Row {
 
 #[pymethods]
 impl StackedVotes {
-    /// The key of each vote's sender.
+    /// The number of each actor's votes, without the padding.
+    #[getter]
+    fn counts<'py>(&self, py: Python<'py>) -> Bound<'py, PyArray1<i64>> {
+        PyArray1::from_iter(py, self.iter_rows().map(|row| row.votes.len() as i64))
+    }
+
+    /// The key of each vote's sender, and 0 for padding.
     #[getter]
     fn keys<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyArray2<u64>>> {
         self.map_senders(py, |sender| sender.key)
     }
 
-    /// The group of each vote's sender.
+    /// The group of each vote's sender, and 0 for padding.
     #[getter]
     fn groups<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyArray2<u16>>> {
         self.map_senders(py, |sender| sender.group)
@@ -82,6 +91,7 @@ impl StackedVotes {
             values: select(&self.values)?,
             offsets: self.offsets.as_ref().map(select).transpose()?,
             senders: self.senders.clone(),
+            width: self.width,
         })
     }
 }
@@ -91,14 +101,17 @@ impl StackedVotes {
         self.row_indexes.iter().map(|index| &self.senders.rows[*index])
     }
 
-    fn map_senders<'py, T: numpy::Element>(
+    fn map_senders<'py, T: numpy::Element + Copy + Default>(
         &self,
         py: Python<'py>,
         get_field: fn(&ActorId) -> T,
     ) -> PyResult<Bound<'py, PyArray2<T>>> {
-        let senders = self.iter_rows().flat_map(|row| &self.senders.actors[row.votes.clone()]);
-        let shape = [self.row_indexes.len(), self.senders.rows[self.row_indexes[0]].votes.len()];
-        PyArray1::from_iter(py, senders.map(get_field)).reshape(shape)
+        let mut fields = Vec::with_capacity(self.row_indexes.len() * self.width);
+        for (index, row) in self.iter_rows().enumerate() {
+            fields.extend(self.senders.actors[row.votes.clone()].iter().map(get_field));
+            fields.resize((index + 1) * self.width, T::default());
+        }
+        PyArray1::from_vec(py, fields).reshape([self.row_indexes.len(), self.width])
     }
 }
 
@@ -140,16 +153,18 @@ impl<'a> VoteRows<'a> {
         (row.votes.len(), row.byte_count)
     }
 
-    /// `row_indexes` names at least one row, and all have the same size.
+    /// `row_indexes` names at least one row, and all have the same padded size.
     pub fn build_stack<'py>(
         &self,
         py: Python<'py>,
+        stack: &StackDeclaration,
         format: &Format,
         row_indexes: Vec<usize>,
     ) -> PyResult<Bound<'py, PyAny>> {
         let rows =
             row_indexes.iter().map(|index| &self.values[self.senders.rows[*index].votes.clone()]);
-        let values = format.decode_stack(py, rows.clone())?.into_any().unbind();
+        let (width, _) = stack.pad_vote_size(format, self.get_size(row_indexes[0]));
+        let values = format.decode_stack(py, rows.clone(), width)?.into_any().unbind();
         let mut offsets = Vec::new();
         for ends in rows.map_while(|parts| format.find_row_ends(parts)) {
             offsets.extend(std::iter::once(0).chain(ends).map(|offset| offset as i64));
@@ -157,7 +172,8 @@ impl<'a> VoteRows<'a> {
         let shape = [row_indexes.len(), offsets.len() / row_indexes.len()];
         let offsets = (!offsets.is_empty()).then(|| PyArray1::from_vec(py, offsets).reshape(shape));
         let offsets = offsets.transpose()?.map(|offsets| offsets.into_any().unbind());
-        let votes = StackedVotes { values, offsets, senders: self.senders.clone(), row_indexes };
+        let votes =
+            StackedVotes { values, offsets, senders: self.senders.clone(), row_indexes, width };
         Ok(Bound::new(py, votes)?.into_any())
     }
 }
