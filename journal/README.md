@@ -72,7 +72,8 @@ describe today's system.
 | [wake-ups](design/wake-ups.md) | Fewer wake-ups, frames and journal writes in a tick | partly superseded by [direct-journal-writes](design/direct-journal-writes.md) and [memory-reserve](design/memory-reserve.md) |
 | [input-table](design/input-table.md) | Received messages in their recipients' rows, and votes in planes | current |
 | [commit-schedule](design/commit-schedule.md) | One commit schedule for timers and cohorts of step actors | partly superseded by [rounds](design/rounds.md) |
-| [rounds](design/rounds.md) | Each stage of a round starts when its input is complete; why noise caused a collapse | current |
+| [rounds](design/rounds.md) | Each stage of a round starts when its input is complete; why noise caused a collapse | partly superseded by [pipelined-steps](design/pipelined-steps.md) |
+| [pipelined-steps](design/pipelined-steps.md) | A step stays one round under jitter, and a node that is behind merges steps | current |
 | [flow-control](design/flow-control.md) | Parking, pauses and holds for slow actors | current |
 | [backlog-cost](design/backlog-cost.md) | Why a backlog multiplied journal writes, and the timer throttle | current |
 | [bursts-and-multicasts](design/bursts-and-multicasts.md) | Output bursts, large multicasts and quadratic costs | partly superseded by [bugs/checkpoints/restore-copies-shared-votes](bugs/checkpoints/restore-copies-shared-votes.md) |

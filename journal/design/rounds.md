@@ -1,3 +1,5 @@
+> Partly superseded by [pipelined-steps](pipelined-steps.md).
+
 # Rounds: each stage starts when its input is complete
 
 Supersedes sections 1 and 2 of [commit-schedule](commit-schedule.md), and the write wait and timer period of [wake-ups](wake-ups.md).
