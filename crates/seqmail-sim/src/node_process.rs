@@ -202,7 +202,9 @@ impl NodeProcess {
         if fallback_probability > 0.0 && environment.rng.draw_bool(fallback_probability) {
             run.node.force_route_fallback(environment.rng.u64(..));
         }
-        run.node.flush();
+        if event_count == 0 || run.node.has_ready_turn() || !run.node.try_partial_flush() {
+            run.node.flush();
+        }
         // The lane would be sent again, so no other checker would notice.
         let rejected_count = run.node.get_work_counts()[Work::RejectedSection];
         ensure!(rejected_count == 0, Integrity, "a node has rejected a section of a lane");

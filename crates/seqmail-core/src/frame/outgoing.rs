@@ -17,6 +17,8 @@ const COPIED_BUFFER: u32 = u32::MAX;
 
 #[derive(Clone, Debug, Default)]
 pub struct Frame {
+    /// No commit waits for it, so the frames of other connections may go first.
+    pub is_bulk: bool,
     copied: Vec<u8>,
     buffers: Vec<Bytes>,
     ranges: Vec<BufferRange>,
@@ -201,7 +203,7 @@ impl FramePool {
             frame.copied.clear();
             frame.buffers.clear();
             frame.ranges.clear();
-            self.frames.push(Frame { next_index: 0, length: 0, ..frame });
+            self.frames.push(Frame { is_bulk: false, next_index: 0, length: 0, ..frame });
         }
     }
 }

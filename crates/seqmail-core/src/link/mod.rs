@@ -200,8 +200,8 @@ impl Links {
         };
         self.flush_control(now, &header);
         let mut indexes = mem::take(&mut self.peer_buffer);
-        self.sender.take_due_peers(now, &mut indexes);
-        for index in indexes.drain(..) {
+        let urgent_count = self.sender.take_due_peers(now, &mut indexes);
+        for (rank, index) in indexes.drain(..).enumerate() {
             self.extend_links(index);
             let (link, queue) = (&mut self.links[index.to_index()], self.sender.get_queue(index));
             let peer = queue.peer;
@@ -216,7 +216,7 @@ impl Links {
             let is_echo_requested = link.unanswered_since.is_some();
             let header =
                 established.progress.complete_header(FrameHeader { is_echo_requested, ..header });
-            self.sender.send_batch(now, index, &header, &encode_floors(peer));
+            self.sender.send_batch(now, index, &header, &encode_floors(peer), rank >= urgent_count);
         }
         self.peer_buffer = indexes;
     }
@@ -226,7 +226,7 @@ impl Links {
             match action {
                 ControlAction::Dial(peer) => self.dial_control(now, peer),
                 ControlAction::Send(connection, builder) => {
-                    self.sender.send_peer_frame(connection, builder, header, &[]);
+                    self.sender.send_peer_frame(connection, builder, header, &[], false);
                 }
             }
         }

@@ -5,7 +5,6 @@
 //! machine that keeps writing small frames has no time left to drain its backlog, so sweeps get
 //! rarer as the node's commits slow down. `journal/design/lab-scale.md` has the measurements.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::peer_set::{PeerIndex, PeerSet};
@@ -21,9 +20,6 @@ const FRAMES_PER_COMMIT_LATENCY: u32 = 100;
 const BURST: Duration = Duration::from_millis(10);
 /// Each commit moves the estimate of the median by this fraction of its value.
 const MEDIAN_STEP_DIVISOR: u32 = 8;
-/// A sweep leaves in slices of this many frames. Between them the node reads its sockets, so its
-/// primaries' records do not wait for the whole sweep.
-const SLICE_FRAME_COUNT: usize = 32;
 
 /// Each node starts at its successor, so that no receiver gets every node's frame at once.
 pub(super) fn get_sweep_rank(node_id: NodeId, peer: NodeId) -> u64 {
@@ -33,8 +29,6 @@ pub(super) fn get_sweep_rank(node_id: NodeId, peer: NodeId) -> u64 {
 pub(crate) struct FramePacer {
     /// The peers of the next sweep.
     waiting: PeerSet,
-    /// The rest of the current sweep.
-    sweep: VecDeque<PeerIndex>,
     /// An estimate of the median, which one slow backup does not move.
     commit_latency: Duration,
     /// In microseconds, because the cost of a frame varies.
@@ -45,7 +39,6 @@ impl Default for FramePacer {
     fn default() -> Self {
         Self {
             waiting: PeerSet::default(),
-            sweep: VecDeque::new(),
             commit_latency: Duration::ZERO,
             budget: RateLimit::new(1_000_000, BURST),
         }
@@ -63,9 +56,9 @@ impl FramePacer {
         self.commit_latency
     }
 
-    /// Returns when the next sweep may start. `Instant::NEVER` while one is in progress.
+    /// Returns when the next sweep may start.
     pub fn get_next_sweep(&self) -> Instant {
-        if self.sweep.is_empty() { self.budget.get_ready_at() } else { Instant::NEVER }
+        self.budget.get_ready_at()
     }
 
     /// Cancels the wait for earlier sweeps. Call it for frames that no later ones can join, such as
@@ -85,32 +78,25 @@ impl FramePacer {
 
     /// Returns when `take_due_peers` has a result.
     pub(super) fn get_deadline(&self) -> Instant {
-        match (self.sweep.is_empty(), self.waiting.get_members().is_empty()) {
-            (false, _) => Instant(0),
-            (true, false) => self.budget.get_ready_at(),
-            (true, true) => Instant::NEVER,
-        }
+        if self.waiting.get_members().is_empty() { Instant::NEVER } else { self.get_next_sweep() }
     }
 
-    /// Returns the peers to write to now. A sweep has them in ascending order of `get_rank`.
+    /// If a sweep is due, appends those of its peers to `peers` that `has_messages` accepts.
     pub(super) fn take_due_peers(
         &mut self,
         now: Instant,
-        get_rank: impl Fn(PeerIndex) -> u64,
-    ) -> impl Iterator<Item = PeerIndex> {
-        if self.sweep.is_empty() && now >= self.get_deadline() {
-            self.start_sweep(now, get_rank);
+        peers: &mut Vec<PeerIndex>,
+        has_messages: impl Fn(&PeerIndex) -> bool,
+    ) {
+        if now < self.get_deadline() {
+            return;
         }
-        self.sweep.drain(..self.sweep.len().min(SLICE_FRAME_COUNT))
-    }
-
-    fn start_sweep(&mut self, now: Instant, get_rank: impl Fn(PeerIndex) -> u64) {
-        self.sweep.extend(self.waiting.get_members());
-        self.waiting.clear();
-        self.sweep.make_contiguous().sort_unstable_by_key(|peer| get_rank(*peer));
+        let members = self.waiting.get_members();
+        peers.extend(members.iter().copied().filter(has_messages));
         let interval = (self.commit_latency / FRAMES_PER_COMMIT_LATENCY)
             .clamp(MIN_FRAME_INTERVAL, MAX_FRAME_INTERVAL);
-        self.budget.charge(now, (interval * self.sweep.len() as u32).as_micros() as usize);
+        self.budget.charge(now, (interval * members.len() as u32).as_micros() as usize);
+        self.waiting.clear();
     }
 }
 
@@ -120,20 +106,17 @@ mod tests {
 
     /// The node is peer 150.
     fn take_peers(pacer: &mut FramePacer, now: Instant) -> Vec<u32> {
-        let get_rank = |peer: PeerIndex| get_sweep_rank(NodeId(150), NodeId(peer.0.into()));
-        pacer.take_due_peers(now, get_rank).map(|peer| peer.0).collect()
+        let mut peers = Vec::new();
+        pacer.take_due_peers(now, &mut peers, |_| true);
+        peers.sort_by_key(|peer| get_sweep_rank(NodeId(150), NodeId(peer.0.into())));
+        peers.iter().map(|peer| peer.0).collect()
     }
 
     /// Returns the order of one sweep to 200 peers.
     fn run_sweep(pacer: &mut FramePacer) -> Vec<u32> {
         (0..=200).filter(|id| *id != 150).for_each(|id| pacer.add_peer(PeerIndex(id)));
-        let mut order = Vec::new();
-        while pacer.get_deadline() != Instant::NEVER {
-            let peers = take_peers(pacer, pacer.get_deadline());
-            assert!((1..=SLICE_FRAME_COUNT).contains(&peers.len()));
-            order.extend(peers);
-            assert_eq!(pacer.get_next_sweep() == Instant::NEVER, order.len() < 200);
-        }
+        let order = take_peers(pacer, pacer.get_deadline());
+        assert_eq!(pacer.get_deadline(), Instant::NEVER);
         order
     }
 

@@ -318,13 +318,16 @@ impl Sender {
     }
 
     /// Appends the peers to write to now. Commits wait for the frames that are not paced, so those go first.
-    pub(super) fn take_due_peers(&mut self, now: Instant, peers: &mut Vec<PeerIndex>) {
+    /// Returns their number.
+    pub(super) fn take_due_peers(&mut self, now: Instant, peers: &mut Vec<PeerIndex>) -> usize {
         let Self { due, pacer, queues, node_id, .. } = self;
         peers.extend(due.get_members().iter().inspect(|index| pacer.remove_peer(**index)));
-        let get_rank = |index: PeerIndex| get_sweep_rank(*node_id, queues[index.to_index()].peer);
-        let paced = pacer.take_due_peers(now, get_rank);
-        peers.extend(paced.filter(|it| !due.contains(*it) && queues[it.to_index()].has_messages()));
+        let get_rank = |index: &PeerIndex| get_sweep_rank(*node_id, queues[index.to_index()].peer);
+        let urgent_count = peers.len();
+        pacer.take_due_peers(now, peers, |index| queues[index.to_index()].has_messages());
+        peers[urgent_count..].sort_unstable_by_key(get_rank);
         due.clear();
+        urgent_count
     }
 
     /// Without `address`, the transport has accepted the connection.
@@ -392,14 +395,15 @@ impl Sender {
         index: PeerIndex,
         header: &FrameHeader,
         mut floors: &[u8],
+        is_bulk: bool,
     ) {
         let queue = &mut self.queues[index.to_index()];
         let mut connection = queue.connection.take().expect("the link is established");
         let mut byte_count = 0;
         queue.last_sent_at = now;
         for builder in queue.batch.take_frames(&mut self.pool) {
-            byte_count +=
-                self.send_peer_frame(connection.id, builder, header, mem::take(&mut floors));
+            let floors = mem::take(&mut floors);
+            byte_count += self.send_peer_frame(connection.id, builder, header, floors, is_bulk);
         }
         connection.transit.record_sent_bytes(now, byte_count);
         self.queues[index.to_index()].connection = Some(connection);
@@ -412,9 +416,11 @@ impl Sender {
         builder: FrameBuilder,
         header: &FrameHeader,
         floors: &[u8],
+        is_bulk: bool,
     ) -> usize {
         let (ack_bytes, message_bytes) = (builder.ack_bytes, builder.get_length());
-        let frame = builder.finish(header, floors);
+        let mut frame = builder.finish(header, floors);
+        frame.is_bulk = is_bulk;
         let frame_bytes = frame.get_length();
         let has_only_acks = ack_bytes > 0 && ack_bytes == message_bytes;
         self.traffic.total_bytes += frame_bytes as u64;

@@ -181,9 +181,15 @@ impl Node {
     /// Starts the next journal write, unless its entries can share a later one.
     pub(super) fn write_journal(&mut self) {
         let now = self.now;
+        self.write_deadline = Instant::NEVER;
         let Some((priority, since)) = self.storage.poll_priority(now) else { return };
         let write_at = self.schedule.get_write_deadline(now, priority, since);
-        if self.is_due(write_at) {
+        let is_large = priority == Priority::Record
+            && self.schedule.is_write_large(self.storage.get_queued_bytes());
+        if now < write_at && !is_large {
+            self.write_deadline = write_at;
+        } else {
+            self.is_control_write = priority == Priority::Immediate;
             self.meter.work_counts[Work::JournalWrite] += 1;
             self.meter.work_counts[Work::WitnessWrite] += u64::from(priority == Priority::Commit);
             self.schedule.handle_write_started();
@@ -341,7 +347,7 @@ impl Node {
         self.iter_active_hosts().any(ShardHost::has_blocked_sender)
     }
 
-    fn iter_active_hosts(&self) -> impl Iterator<Item = &ShardHost> {
+    pub(super) fn iter_active_hosts(&self) -> impl Iterator<Item = &ShardHost> {
         self.shards.iter_active().filter_map(|local| local.host.as_deref())
     }
 }

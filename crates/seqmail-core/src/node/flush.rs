@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::Node;
 use super::divergence::{find_lost_records, read_disk_positions};
+use super::partial_flush::PendingInputs;
 use crate::controller::SpeedInput;
 use crate::controller::reporter::ReportInput;
 use crate::id::ShardId;
@@ -66,17 +67,21 @@ impl Node {
         self.wake_actors();
         self.truncate_journal();
         self.load.record_flush(now, self.is_busy());
-        let is_disk_stalled = self.is_disk_stalled();
-        let Self { links, evidence, .. } = self;
-        let is_joined = self.is_joined;
-        links.flush(now, self.tables.table.as_ref(), is_disk_stalled, |peer| {
-            if is_joined { evidence.floors.encode_for_peer(peer) } else { Vec::new() }
-        });
+        self.flush_links();
         self.write_journal();
         self.record_activity();
         self.shards.find_idle_shards(&self.config.limits);
         self.deadline =
             self.deadline.min(self.controller.get_deadline()).min(self.links.get_deadline());
+        self.pending_inputs = PendingInputs::default();
+    }
+
+    pub(super) fn flush_links(&mut self) {
+        let (is_disk_stalled, is_joined) = (self.is_disk_stalled(), self.is_joined);
+        let Self { now, links, evidence, .. } = self;
+        links.flush(*now, self.tables.table.as_ref(), is_disk_stalled, |peer| {
+            if is_joined { evidence.floors.encode_for_peer(peer) } else { Vec::new() }
+        });
     }
 
     fn handle_tick(&mut self) {
@@ -190,7 +195,16 @@ impl Node {
             log.has_open_record().then(|| unchanged.unwrap_or((log.is_awaited(), now)));
         let Some((is_awaited, open_since)) = local.open_since else { return };
         let delay = self.schedule.get_seal_delay(now, shard, is_awaited, is_busy);
-        if now - open_since >= delay || local.is_record_full(&self.config.limits) {
+        if now - open_since >= delay
+            || local.is_record_full(&self.config.limits)
+            || (is_awaited
+                && self.schedule.poll_early_seal(
+                    now,
+                    shard,
+                    log.get_open_bytes(),
+                    self.received_count,
+                ))
+        {
             local.open_since = None;
             self.update_replica(shard, |replica| replica.seal_record(now));
             self.meter.work_counts[Work::Record] += 1;

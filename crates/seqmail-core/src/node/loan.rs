@@ -104,6 +104,7 @@ impl Node {
 
     /// Call [`Node::flush`] soon afterwards.
     pub fn end_loan(&mut self, loan: ShardLoan) {
+        self.pending_inputs.needs_full_flush = true;
         self.shards.end_loan(loan.shard, &loan.slot);
         loan.summaries.iter().for_each(|summary| self.record_summary(summary));
         for (actor, duration) in loan.durations {

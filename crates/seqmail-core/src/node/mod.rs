@@ -18,6 +18,7 @@ mod lendable;
 mod load;
 mod loan;
 mod metrics;
+mod partial_flush;
 mod partners;
 mod pause;
 mod peers;
@@ -50,6 +51,7 @@ use self::imports::ShardImport;
 use self::load::LoadMeter;
 use self::loan::DeferredAck;
 use self::metrics::Meter;
+use self::partial_flush::PendingInputs;
 use self::schedule::Schedule;
 use self::shards::Shards;
 use self::snapshots::ClientSnapshots;
@@ -70,6 +72,7 @@ use crate::id::{ConnectionId, Epoch, Incarnation, NodeId, ShardId, Slot};
 use crate::io::{Frame, FrameBytes, NetworkCommand, NetworkEvent};
 use crate::journal::{JournalWrite, SegmentSource};
 use crate::link::{LinkEvent, Links, Origin};
+use crate::metrics::STEP_TRACE;
 use crate::outbox::Outbox;
 use crate::placement::{RunState, Table};
 use crate::rate_limit::RateLimit;
@@ -166,7 +169,13 @@ pub struct Node {
     snapshots: BTreeMap<ConnectionId, ClientSnapshots>,
     imports: BTreeMap<ShardId, ShardImport>,
     last_tick_at: Instant,
+    pending_inputs: PendingInputs,
+    /// The outstanding journal write has an entry of the control plane, or of a repair.
+    is_control_write: bool,
+    /// When a full flush is due. A partial one suffices at the other two.
     deadline: Instant,
+    witness_deadline: Instant,
+    write_deadline: Instant,
     outputs: VecDeque<Output>,
 }
 
@@ -253,7 +262,11 @@ impl Node {
             snapshots: BTreeMap::new(),
             imports: BTreeMap::new(),
             last_tick_at: now.monotonic,
+            pending_inputs: PendingInputs::default(),
+            is_control_write: false,
             deadline: now.monotonic,
+            witness_deadline: Instant::NEVER,
+            write_deadline: Instant::NEVER,
             outputs: VecDeque::new(),
             config,
         };
@@ -288,10 +301,13 @@ impl Node {
         let Self { now, links, .. } = self;
         match event {
             NetworkEvent::Drained { connection, byte_count } => {
-                self.handle_drained(connection, byte_count);
+                self.pending_inputs.needs_full_flush |= self.handle_drained(connection, byte_count);
             }
             NetworkEvent::Receiving { connection } => links.handle_receiving(*now, connection),
-            NetworkEvent::Closed { connection, reason } => links.handle_closed(connection, &reason),
+            NetworkEvent::Closed { connection, reason } => {
+                self.pending_inputs.needs_full_flush = true;
+                links.handle_closed(connection, &reason)
+            }
             NetworkEvent::Received { connection, frame } => {
                 return self.handle_frame(connection, (&frame).into());
             }
@@ -302,7 +318,10 @@ impl Node {
     /// Like [`NetworkEvent::Received`], for a frame that may be in a buffer of the transport.
     pub fn handle_frame(&mut self, connection: ConnectionId, frame: FrameBytes<'_>) {
         let table = self.tables.table.as_ref();
-        let result = match self.links.identify_frame(self.now, connection, &frame, table) {
+        let origin = self.links.identify_frame(self.now, connection, &frame, table);
+        self.pending_inputs.needs_full_flush |=
+            !self.is_joined || !matches!(origin, Some(Origin::Peer(_)));
+        let result = match origin {
             Some(Origin::Peer(peer)) => self.handle_peer_frame(peer, frame),
             Some(Origin::Control(peer)) => self.handle_control_frame(peer, frame),
             Some(Origin::Client) => self.receive_client_frame(connection, frame),
@@ -326,14 +345,24 @@ impl Node {
 
     /// Reports that the outstanding [`Output::Write`] is durable.
     pub fn handle_journal_synced(&mut self) {
-        self.speed.record_write(self.now, self.storage.get_pending_write());
+        let write = self.storage.get_pending_write();
+        self.speed.record_write(self.now, write);
+        if let Some((started_at, byte_count)) = write {
+            let micros = (self.now - started_at).as_micros();
+            tracing::trace!(target: STEP_TRACE, now = self.now.0, micros, byte_count, "write");
+            self.schedule.record_write_duration(self.now - started_at);
+        }
         self.storage.handle_synced(self.now);
         let durable_end = self.storage.get_durable_end();
         // A lent shard learns of it at its next flush.
         self.shards.activate(|summary| summary.has_unsynced_update);
-        for shard in self.shards.list_active_ids() {
+        let shards = self.shards.list_active_ids();
+        for &shard in &shards {
             self.update_replica(shard, |replica| replica.handle_synced(durable_end));
         }
+        self.pending_inputs.shards.extend(shards);
+        self.pending_inputs.has_commit_input = true;
+        self.pending_inputs.needs_full_flush |= self.is_control_write;
     }
 
     /// The turns of a lent shard do not count.
@@ -346,6 +375,7 @@ impl Node {
     #[inline]
     pub fn start_turns(&mut self, batch: &mut TurnBatch) -> bool {
         let Some(admission) = &self.admission else { return false };
+        self.pending_inputs.needs_full_flush = true;
         // Only the crash of a single turn names its actor.
         let (limits, may_batch) = (&self.config.limits, !self.crashes.has_suspects());
         let has_started =
@@ -359,6 +389,7 @@ impl Node {
     /// if the table no longer allows them.
     #[inline]
     pub fn finish_turns(&mut self, batch: &mut TurnBatch) {
+        self.pending_inputs.needs_full_flush = true;
         self.meter.running_batch_count = self.meter.running_batch_count.saturating_sub(1);
         let (now, owner) = (self.get_now(), batch.get_turns()[0].owner);
         let suspects = self.crashes.has_suspects().then(|| self.crashes.list_survivors(batch));
@@ -394,7 +425,7 @@ impl Node {
 
     /// Returns when to flush again if nothing else happens. Valid after [`Node::flush`].
     pub fn get_deadline(&self) -> Instant {
-        self.deadline
+        self.deadline.min(self.witness_deadline).min(self.write_deadline)
     }
 
     /// Whether so many of a round's frames are missing that the next few cannot complete it.
@@ -462,6 +493,7 @@ impl Node {
 
     fn handle_link_events(&mut self) {
         while let Some(event) = self.links.events.pop_front() {
+            self.pending_inputs.needs_full_flush = true;
             match event {
                 LinkEvent::Reset(peer) => {
                     self.fenced_peers.remove(&peer);

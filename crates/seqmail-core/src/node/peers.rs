@@ -79,6 +79,7 @@ impl Node {
         if usize::from(header.graph_count) > self.known_graph_count {
             self.known_graph_count = header.graph_count.into();
             self.update_admission();
+            self.pending_inputs.needs_full_flush = true;
         }
         // A run of deltas is acted on once.
         let mut messages = messages.peekable();
@@ -117,6 +118,7 @@ impl Node {
         body: FrameBytes<'_>,
     ) -> Result<(), DecodeError> {
         self.meter.count_message(&message);
+        self.pending_inputs.add_message(&message);
         match message {
             PeerMessage::Lane(LaneMessage::Data { table_version }) => {
                 self.receive_data(peer, table_version, body)?

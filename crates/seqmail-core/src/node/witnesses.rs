@@ -1,5 +1,7 @@
 //! Connects both sides of the witness protocol to the node's replicas, journal and links.
 
+use std::time::Duration;
+
 use super::Node;
 use crate::format::peer::{EvidenceMessage, PeerMessage};
 use crate::id::NodeId;
@@ -11,18 +13,20 @@ impl Node {
     pub(super) fn flush_witnesses(&mut self) {
         let Self { now, evidence, witness_requests, storage, links, .. } = self;
         let may_wait = self.schedule.is_running_rounds(*now);
-        let write_at = evidence.answer_witness_requests(*now, may_wait, storage, &mut links.sender);
-        self.deadline = self.deadline.min(write_at);
+        let max_wait = if may_wait { self.schedule.get_sharing_wait() } else { Duration::ZERO };
+        let write_at = evidence.answer_witness_requests(*now, max_wait, storage, &mut links.sender);
+        self.witness_deadline = write_at;
         let table = self.tables.table.as_ref().filter(|_| self.is_joined);
         let Some(table) = table.filter(|_| !witness_requests.is_idle()) else { return };
         let unreplicated = (self.shards.iter_present().filter(|_| may_wait))
             .filter_map(|local| Some((local.id, local.replica.get_unreplicated_since()?)));
-        let release_at = witness_requests.release_positions(*now, unreplicated);
+        let release_at =
+            witness_requests.release_positions(*now, self.schedule.get_early_seals(), unreplicated);
         for (witness, floors) in witness_requests.poll_requests(*now, table) {
             self.meter.work_counts[Work::SentWitnessRequest] += 1;
             links.sender.send(witness, PeerMessage::Evidence(EvidenceMessage::StoreFloors(floors)));
         }
-        self.deadline = self.deadline.min(release_at).min(witness_requests.get_deadline(*now));
+        self.witness_deadline = write_at.min(release_at).min(witness_requests.get_deadline(*now));
     }
 
     pub(super) fn handle_floors_stored(&mut self, witness: NodeId, floors: FloorList) {

@@ -100,11 +100,11 @@ impl Evidence {
         self.answers.add_request(now, self.stored_lsn.unwrap_or_default(), primary, floors);
     }
 
-    /// Returns when to call again. With `may_wait`, the requests of several primaries share a write.
+    /// Returns when to call again. A request waits up to `max_wait` to share a write with another.
     pub fn answer_witness_requests(
         &mut self,
         now: Instant,
-        may_wait: bool,
+        max_wait: Duration,
         storage: &mut Storage,
         sender: &mut Sender,
     ) -> Instant {
@@ -112,7 +112,7 @@ impl Evidence {
             let message = EvidenceMessage::FloorsStored(floors);
             sender.send(primary, PeerMessage::Evidence(message));
         }
-        let write_at = self.answers.poll_write_time(now, may_wait);
+        let write_at = self.answers.poll_write_time(now, max_wait);
         if write_at > now {
             return write_at;
         }

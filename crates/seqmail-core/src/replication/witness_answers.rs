@@ -1,10 +1,9 @@
 //! A witness's side of a commit: it answers each request once its floors are on disk.
 //!
 //! A node serves a few primaries, whose rounds coincide. A request waits briefly for those that came
-//! with its primary's previous one, so that they share a journal write.
+//! with its primary's previous one and have not come since, so that they share a journal write.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::mem;
 use std::time::Duration;
 
 use super::witness_requests::FloorList;
@@ -20,12 +19,11 @@ pub(super) struct WitnessAnswers {
     unsynced: VecDeque<(Lsn, NodeId, FloorList)>,
     /// A request has arrived since the last write was asked for.
     needs_write: bool,
-    group: BTreeSet<NodeId>,
-    group_end: Instant,
+    group_start: Instant,
     /// The primaries that the current group still expects.
     missing: BTreeSet<NodeId>,
-    /// Each primary's previous group.
-    previous_groups: BTreeMap<NodeId, BTreeSet<NodeId>>,
+    /// The start of each primary's last group.
+    last_groups: BTreeMap<NodeId, Instant>,
 }
 
 impl WitnessAnswers {
@@ -33,23 +31,24 @@ impl WitnessAnswers {
     pub fn add_request(&mut self, now: Instant, lsn: Lsn, primary: NodeId, floors: FloorList) {
         self.unsynced.push_back((lsn, primary, floors));
         self.needs_write = true;
-        if now >= self.group_end {
-            let group = mem::take(&mut self.group);
-            self.previous_groups.extend(group.iter().map(|node_id| (*node_id, group.clone())));
-            self.missing = self.previous_groups.remove(&primary).unwrap_or_default();
-            self.group_end = now + GROUP_DURATION;
+        if now - self.group_start >= GROUP_DURATION {
+            let previous = self.last_groups.get(&primary);
+            let members = self.last_groups.iter().filter(|(_, group)| Some(*group) == previous);
+            self.missing = members.map(|(node_id, _)| *node_id).collect();
+            self.group_start = now;
         }
-        self.group.insert(primary);
+        self.last_groups.insert(primary, self.group_start);
         self.missing.remove(&primary);
     }
 
     /// Returns when to start a write, which counts as started if that is not after `now`.
-    pub fn poll_write_time(&mut self, now: Instant, may_wait: bool) -> Instant {
+    pub fn poll_write_time(&mut self, now: Instant, max_wait: Duration) -> Instant {
         if !self.needs_write || self.unsynced.is_empty() {
             return Instant::NEVER;
         }
-        self.needs_write = may_wait && !self.missing.is_empty() && now < self.group_end;
-        if self.needs_write { self.group_end } else { now }
+        let end = self.group_start + max_wait.min(GROUP_DURATION);
+        self.needs_write = !self.missing.is_empty() && now < end;
+        if self.needs_write { end } else { now }
     }
 
     /// Returns the next request that the entries before `durable_end` cover, with its primary.
@@ -60,7 +59,7 @@ impl WitnessAnswers {
 
     pub fn handle_link_reset(&mut self, peer: NodeId) {
         self.unsynced.retain(|(_, primary, _)| *primary != peer);
-        self.previous_groups.remove(&peer);
+        self.last_groups.remove(&peer);
     }
 }
 
@@ -74,7 +73,7 @@ mod tests {
         let add_request = |&(milliseconds, primary): &(u64, u64)| {
             let now = Instant(milliseconds * 1000);
             answers.add_request(now, Lsn(milliseconds), NodeId(primary), Vec::new());
-            (answers.poll_write_time(now, true) - now).as_millis()
+            (answers.poll_write_time(now, Duration::MAX) - now).as_millis()
         };
         requests.iter().map(add_request).collect()
     }
@@ -88,6 +87,11 @@ mod tests {
     #[test]
     fn primaries_that_are_out_of_phase_do_not_wait_for_each_other() {
         assert_eq!(list_waits(&[(100, 1), (106, 2), (200, 1), (206, 2)]), [0; 4]);
+    }
+
+    #[test]
+    fn late_primary_does_not_wait_for_those_that_have_come() {
+        assert_eq!(list_waits(&[(100, 1), (101, 2), (200, 1), (220, 2)]), [0, 0, 4, 0]);
     }
 
     #[test]

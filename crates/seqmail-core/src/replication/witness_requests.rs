@@ -4,6 +4,7 @@
 //! witness is late, they also go to the second, and the first answer commits them.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crate::id::{NodeId, Position, ShardId};
@@ -24,6 +25,8 @@ pub(crate) struct WitnessRequests {
     /// Replicated positions that wait for the rest of their round.
     held: BTreeMap<ShardId, Position>,
     held_since: Instant,
+    /// When the oldest of their records was sealed.
+    held_sealed_at: Instant,
     /// Positions that have been released for sending, until they commit.
     uncommitted: BTreeMap<ShardId, Position>,
     witnesses: BTreeMap<NodeId, Witness>,
@@ -68,8 +71,10 @@ impl WitnessRequests {
         replication_time: Duration,
     ) {
         if self.held.is_empty() {
-            self.held_since = now;
+            (self.held_since, self.held_sealed_at) = (now, now);
         }
+        let sealed_at = Instant(now.0.saturating_sub(replication_time.as_micros() as u64));
+        self.held_sealed_at = self.held_sealed_at.min(sealed_at);
         self.held.insert(shard, position);
         self.replication_times.insert(shard, replication_time);
         self.typical_replication.record(replication_time);
@@ -81,18 +86,25 @@ impl WitnessRequests {
     }
 
     /// Releases the held positions unless their round has a record that is expected soon. `unreplicated`
-    /// has the seal time of each shard's oldest record that lacks a disk. Returns when to call again.
+    /// has the seal time of each shard's oldest record that lacks a disk, and `round_seals` those of
+    /// a round that seals its records one by one. Returns when to call again.
     pub fn release_positions(
         &mut self,
         now: Instant,
+        round_seals: Option<RangeInclusive<Instant>>,
         unreplicated: impl Iterator<Item = (ShardId, Instant)>,
     ) -> Instant {
         if self.held.is_empty() {
             return Instant::NEVER;
         }
+        let round_end =
+            round_seals.filter(|it| it.contains(&self.held_sealed_at)).map(|it| *it.end());
+        if let Some(round_end) = round_end.filter(|end| now < *end) {
+            return round_end;
+        }
         let timeout = self.typical_replication.get_timeout();
         let is_expected = |(shard, sealed_at): &(ShardId, Instant)| {
-            *sealed_at < self.held_since
+            (*sealed_at < self.held_since || Some(*sealed_at) <= round_end)
                 && self.replication_times.get(shard).is_some_and(|time| *time < timeout)
         };
         let end = unreplicated.filter(is_expected).map(|(_, sealed_at)| sealed_at + timeout).max();

@@ -297,6 +297,11 @@ impl ShardHost {
         self.flow.poll_rejected_peer()
     }
 
+    /// Whether `publish_committed_output` has a message for a sender, apart from acks.
+    pub fn has_flow_message(&self) -> bool {
+        self.flow.iter_recipients().next().is_some()
+    }
+
     /// Whether a commit that is under way will acknowledge a section.
     pub fn has_uncommitted_acks(&self) -> bool {
         !self.acks.is_empty()

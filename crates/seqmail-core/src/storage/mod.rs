@@ -160,6 +160,11 @@ impl Storage {
         self.last_table_lsn.is_none_or(|lsn| self.is_durable(lsn))
     }
 
+    /// Returns the size of the entries that are not durable.
+    pub fn get_queued_bytes(&self) -> usize {
+        self.journal.get_queued_bytes()
+    }
+
     pub fn get_retained_bytes(&self) -> u64 {
         self.journal.get_retained_bytes()
     }

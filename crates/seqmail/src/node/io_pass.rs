@@ -1,5 +1,6 @@
 //! One exchange between the core and the sockets and disk.
 
+use std::mem;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -10,6 +11,7 @@ use seqmail_core::format::{decode_value, encode_value};
 use seqmail_core::id::ConnectionId;
 use seqmail_core::io::{Frame, FrameBytes, NetworkEvent};
 use seqmail_core::node::{Node as Core, Output};
+use seqmail_core::time;
 
 use super::NodeError;
 use super::checkpoint_files::FileWork;
@@ -24,6 +26,10 @@ use crate::transport::{EventSink, Pinger, Transport};
 
 /// Timers are due by the wall clock, which can step during a poll.
 const MAX_POLL_TIMEOUT: Duration = Duration::from_secs(1);
+/// Ready turns wait this long for the sockets' work.
+const MAX_PASS_DURATION: Duration = Duration::from_millis(1);
+/// Or this long for the node's own frames, which other nodes' turns are waiting for.
+const MAX_SWEEP_DURATION: Duration = Duration::from_millis(16);
 
 /// Everything that one thread at a time needs for an I/O pass.
 pub(super) struct Io {
@@ -46,12 +52,16 @@ struct Inputs {
     events: Vec<NetworkEvent>,
     spent_frames: Vec<Frame>,
     answers: Vec<(ConnectionId, RequestId, Bytes)>,
+    /// Something has been delivered that a partial flush does not cover.
+    needs_full_flush: bool,
 }
 
 /// Locks the core for the frames of each read, and lets other reports wait.
 struct CoreSink<'a> {
     runtime: &'a Runtime,
     inputs: &'a mut Inputs,
+    /// The core has been given the time since the poll's wait.
+    has_time: bool,
 }
 
 impl Io {
@@ -82,64 +92,114 @@ impl Io {
         self.transport.get_waker()
     }
 
-    /// Executes the core's outputs, waits for input unless a turn is ready, and feeds it to the core.
+    /// Flushes the core, executes its outputs and feeds it input, until it needs a full flush again or
+    /// has a ready turn.
     pub fn run_pass<'a>(
         &mut self,
         runtime: &'a Arc<Runtime>,
         mut state: StateGuard<'a>,
     ) -> Result<StateGuard<'a>, Stopped> {
-        state.core.set_time(runtime.clock.get_now());
-        let mut timeout = self.execute_outputs(runtime, state);
-        // Writes report their progress, which the core must see before the poll may block.
-        if !timeout.is_zero() && !self.inputs.is_empty() {
-            let mut state = runtime.lock_state()?;
-            if self.inputs.deliver_to(&mut state.core) {
-                timeout = self.execute_outputs(runtime, state);
+        let now = runtime.clock.get_now();
+        let mut busy_since = now.monotonic;
+        state.core.set_time(now);
+        loop {
+            self.inputs.needs_full_flush = false;
+            state.core.flush();
+            let has_ready_turn = state.must_skip_poll();
+            let is_dispatch_due = has_ready_turn && state.scheduler.has_global_lock();
+            loop {
+                let (now, has_waited);
+                (state, now, has_waited) = self.exchange_once(runtime, state, has_ready_turn)?;
+                if has_waited {
+                    busy_since = now;
+                }
+                let max_duration = match self.transport.has_bulk_write() {
+                    true => MAX_SWEEP_DURATION,
+                    false => MAX_PASS_DURATION,
+                };
+                let may_end = is_dispatch_due
+                    || !self.transport.has_queued_work()
+                    || now - busy_since >= max_duration;
+                if may_end && has_ready_turn {
+                    return Ok(state);
+                }
+                if self.inputs.needs_full_flush
+                    || state.must_skip_poll() != has_ready_turn
+                    || !state.core.try_partial_flush()
+                {
+                    if may_end {
+                        return Ok(state);
+                    }
+                    break;
+                }
             }
         }
-        if !self.inputs.is_empty() {
-            timeout = Duration::ZERO;
+    }
+
+    /// Executes the core's outputs, polls once, and feeds the input to the core. Also returns the time,
+    /// and whether the poll was allowed to block.
+    fn exchange_once<'a>(
+        &mut self,
+        runtime: &'a Arc<Runtime>,
+        mut state: StateGuard<'a>,
+        has_ready_turn: bool,
+    ) -> Result<(StateGuard<'a>, time::Instant, bool), Stopped> {
+        let deadline = (!has_ready_turn).then(|| state.core.get_deadline());
+        state.is_poll_blocking = deadline.is_some();
+        self.execute_outputs(runtime, state);
+        let mut may_block = deadline.is_some() && !self.transport.has_queued_work();
+        // Writes report their progress, which the core must see before the poll may block.
+        if may_block && !self.inputs.is_empty() {
+            self.inputs.deliver_to(&mut runtime.lock_state()?.core);
+            may_block = !self.inputs.needs_full_flush;
         }
-        let output_end = runtime.clock.get_monotonic();
-        (self.transport.poll(Some(timeout), &mut CoreSink { runtime, inputs: &mut self.inputs }))
+        let (output_end, is_sweeping) =
+            (runtime.clock.get_monotonic(), self.transport.has_bulk_write());
+        let timeout = deadline.filter(|_| may_block).map_or(Duration::ZERO, |it| it - output_end);
+        let sink = &mut CoreSink { runtime, inputs: &mut self.inputs, has_time: false };
+        (self.transport.poll(Some(timeout.min(MAX_POLL_TIMEOUT)), sink))
             .map_err(|error| runtime.fail(NodeError::Network(error)))?;
         let completion = (self.disk.poll_completion().transpose())
             .map_err(|error| runtime.fail(NodeError::Disk(error)))?;
 
         let mut state = runtime.lock_state()?;
-        state.is_poll_blocking = false;
-        state.core.record_output_end(output_end);
-        state.core.set_time(runtime.clock.get_now());
+        let is_interrupted = !mem::take(&mut state.is_poll_blocking) && deadline.is_some();
+        let now = runtime.clock.get_now();
+        state.core.record_output_end(if is_sweeping { now.monotonic } else { output_end });
+        state.core.set_time(now);
         self.inputs.deliver_to(&mut state.core);
-        self.pinger.iter().flat_map(Pinger::iter_pongs).for_each(|it| state.core.handle_pong(it));
-        self.transport.adopt_connections(|| state.core.accept_connection());
+        self.inputs.needs_full_flush |= is_interrupted;
+        for pong in self.pinger.iter().flat_map(Pinger::iter_pongs) {
+            state.core.handle_pong(pong);
+        }
+        self.transport.adopt_connections(|| {
+            self.inputs.needs_full_flush = true;
+            state.core.accept_connection()
+        });
         if completion.is_some() {
             state.core.handle_journal_synced();
         }
-        Ok(state)
+        Ok((state, now.monotonic, may_block))
     }
 
-    /// Releases the lock before any I/O. Returns how long a poll may wait.
-    fn execute_outputs(&mut self, runtime: &Arc<Runtime>, mut state: StateGuard<'_>) -> Duration {
-        state.core.flush();
+    /// Releases the lock before any I/O.
+    fn execute_outputs(&mut self, runtime: &Arc<Runtime>, mut state: StateGuard<'_>) {
         self.table_feed.publish_table(&state.core);
         self.creation_feed.publish_creation(&state.core);
         self.outputs.extend(std::iter::from_fn(|| state.core.poll_output()));
         state.scheduler.is_saturated =
-            self.transport.poll_saturation(std::mem::take(&mut state.loan_time));
+            self.transport.poll_saturation(mem::take(&mut state.loan_time));
         if state.is_lending() {
             let ready_count = state.core.count_ready_shards();
             state.scheduler.dispatch_loans(ready_count);
             runtime.wake_workers(&mut state);
         }
-        let deadline = (!state.must_skip_poll()).then(|| state.core.get_deadline());
         self.transport.allow_deferral(state.core.is_awaiting_many_frames());
-        state.is_poll_blocking = deadline.is_some();
         let cleared_crashes = state.core.take_cleared_crashes();
         drop(state);
         cleared_crashes.iter().for_each(|crash| runtime.markers.remove_crash(crash));
 
-        let mut outputs = std::mem::take(&mut self.outputs);
+        let mut outputs = mem::take(&mut self.outputs);
         for output in outputs.drain(..) {
             match output {
                 Output::Network(command) => self.transport.execute(command),
@@ -156,10 +216,7 @@ impl Io {
             }
         }
         self.outputs = outputs;
-        self.transport.flush(&mut CoreSink { runtime, inputs: &mut self.inputs });
-        deadline.map_or(Duration::ZERO, |deadline| {
-            (deadline - runtime.clock.get_monotonic()).min(MAX_POLL_TIMEOUT)
-        })
+        self.transport.flush(&mut CoreSink { runtime, inputs: &mut self.inputs, has_time: false });
     }
 
     fn measure_usage(&self) -> Usage {
@@ -214,22 +271,20 @@ impl Inputs {
         self.events.is_empty() && self.answers.is_empty()
     }
 
-    /// Returns whether any input can give the core work.
-    fn deliver_to(&mut self, core: &mut Core) -> bool {
+    fn deliver_to(&mut self, core: &mut Core) {
         self.spent_frames.drain(..).for_each(|frame| core.recycle_frame(frame));
-        let mut is_flush_due = !self.answers.is_empty();
+        self.needs_full_flush |= !self.answers.is_empty();
         for event in self.events.drain(..) {
             if let NetworkEvent::Drained { connection, byte_count } = event {
-                is_flush_due |= core.handle_drained(connection, byte_count);
+                self.needs_full_flush |= core.handle_drained(connection, byte_count);
             } else {
+                self.needs_full_flush |= !matches!(event, NetworkEvent::Receiving { .. });
                 core.handle_network_event(event);
-                is_flush_due = true;
             }
         }
         for (connection, request_id, body) in self.answers.drain(..) {
             core.answer_query(connection, request_id, body);
         }
-        is_flush_due
     }
 }
 
@@ -245,8 +300,9 @@ impl EventSink for CoreSink<'_> {
     ) {
         // The node is stopping, and the core gets no later input either.
         let Ok(mut state) = self.runtime.lock_state() else { return };
-        state.is_poll_blocking = false;
-        state.core.set_time(self.runtime.clock.get_now());
+        if !mem::replace(&mut self.has_time, true) {
+            state.core.set_time(self.runtime.clock.get_now());
+        }
         self.inputs.deliver_to(&mut state.core);
         frames.for_each(|frame| state.core.handle_frame(connection, frame));
     }

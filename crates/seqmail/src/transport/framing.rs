@@ -12,9 +12,8 @@ use super::MAX_IDLE_CAPACITY;
 const HEADER_BYTES: usize = 4;
 /// The most address space that a header reserves. A longer frame grows as its bytes arrive.
 const MAX_RESERVATION_BYTES: usize = 1 << 20;
-/// A longer frame gets its own buffer at once. It would not stay in the cache, and is often a record,
-/// which its receiver keeps.
-const MAX_BORROWED_BYTES: usize = 128 << 10;
+/// A longer frame gets its own buffer at once. It has messages or a record, which its receiver keeps.
+const MAX_BORROWED_BYTES: usize = 1 << 10;
 
 /// The outgoing frames of one connection, consumed as a byte stream.
 #[derive(Default)]
@@ -24,18 +23,21 @@ pub struct FrameQueue {
     is_started: bool,
     /// The sum over the frames.
     length: usize,
+    urgent_count: usize,
     drained_bytes: usize,
 }
 
 impl FrameQueue {
     pub fn push_frame(&mut self, frame: Frame) {
         self.length += frame.get_length();
+        self.urgent_count += usize::from(!frame.is_bulk);
         self.frames.push_back(frame);
     }
 
     /// No byte of `newer` has been popped.
     pub fn append(&mut self, mut newer: Self) {
         self.length += newer.length;
+        self.urgent_count += newer.urgent_count;
         self.frames.append(&mut newer.frames);
     }
 
@@ -45,6 +47,11 @@ impl FrameQueue {
 
     pub fn is_empty(&self) -> bool {
         self.frames.is_empty()
+    }
+
+    /// Whether it has frames, and only bulk ones.
+    pub fn is_bulk(&self) -> bool {
+        self.urgent_count == 0 && !self.is_empty()
     }
 
     /// Moves the next bytes of the stream to the start of `output`, and returns their number.
@@ -72,6 +79,7 @@ impl FrameQueue {
                 break;
             }
             self.is_started = false;
+            self.urgent_count -= usize::from(!frame.is_bulk);
             spent_frames.extend(self.frames.pop_front());
         }
         Ok(offset)
@@ -86,7 +94,7 @@ impl FrameQueue {
     }
 }
 
-/// The frames that one read has completed. Most share one buffer, which every read reuses.
+/// The frames that one read has completed. The short ones share one buffer, which every read reuses.
 #[derive(Default)]
 pub struct FrameList {
     buffer: Vec<u8>,

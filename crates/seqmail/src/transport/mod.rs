@@ -1,7 +1,8 @@
 //! Framed, mutually authenticated connections on one readiness loop.
 //!
 //! Connections take turns: each gets one read or one write of bounded size, then goes to the back
-//! of its queue. `journal/design/transport.md` has the measurements behind the design.
+//! of its queue. Bulk work runs in short slices, behind the urgent work, because a node that sends or
+//! receives a round is also the backup or witness of a later node. `journal/design/transport.md` has the measurements behind the design.
 
 mod admission;
 #[cfg(any(test, feature = "fuzzing"))]
@@ -26,6 +27,7 @@ mod stream;
 #[cfg(test)]
 mod tests;
 pub mod tls;
+mod work_queue;
 
 /// What `job_pool` is built on. Its tests in `seqmail-model` substitute their own.
 mod sync {
@@ -33,7 +35,7 @@ mod sync {
     pub use std::thread;
 }
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -61,10 +63,15 @@ use self::saturation::Saturation;
 use self::setup::Limits;
 use self::stream::{Readiness, Scratch, Stream};
 use self::tls::TlsConfig;
+use self::work_queue::{Priority, WorkQueue};
 use crate::cluster_file::ClusterFile;
 
 /// After this long, `poll` and `flush` leave the remaining work to the next `poll`.
 const TIME_SLICE: Duration = Duration::from_millis(1);
+/// How long bulk work delays urgent work, and the reverse, unless either is saturated.
+const BULK_SLICE: Duration = Duration::from_micros(250);
+/// The peers wait for this node's frames, whereas its input is of no use until it is complete.
+const BULK_WRITES_PER_READ: usize = 8;
 
 /// The capacity, in elements, that a connection's empty queues keep after a burst.
 const MAX_IDLE_CAPACITY: usize = 256;
@@ -86,8 +93,10 @@ pub struct Transport {
     limits: Limits,
     connections: Slab<Connection>,
     indexes: FxHashMap<ConnectionId, usize>,
-    read_queue: VecDeque<usize>,
-    write_queue: VecDeque<usize>,
+    read_queue: WorkQueue,
+    write_queue: WorkQueue,
+    bulk_waiting_since: Instant,
+    bulk_write_count: usize,
     /// The deadlines of the dialed connections that have not finished their handshake.
     outbound_deadlines: BTreeSet<(Instant, usize)>,
     /// The same for accepted connections, which also orders them by age.
@@ -127,8 +136,10 @@ impl Transport {
             limits: Limits::new(descriptor_limit.try_into().unwrap_or(usize::MAX)),
             connections: Slab::new(),
             indexes: FxHashMap::default(),
-            read_queue: VecDeque::new(),
-            write_queue: VecDeque::new(),
+            read_queue: WorkQueue::default(),
+            write_queue: WorkQueue::default(),
+            bulk_waiting_since: Instant::now(),
+            bulk_write_count: 0,
             outbound_deadlines: BTreeSet::new(),
             inbound_deadlines: BTreeSet::new(),
             unadopted: Vec::new(),
@@ -180,22 +191,21 @@ impl Transport {
         }
     }
 
-    /// Writes to every connection that has queued frames: once, and more while `TIME_SLICE` lasts.
+    /// Writes to every connection that has urgent frames: once, and more while `TIME_SLICE` lasts.
     pub fn flush(&mut self, events: &mut impl EventSink) {
-        if self.write_queue.is_empty() {
-            return;
+        for _ in 0..self.write_queue.get_length(Priority::Urgent) {
+            self.write_next(Priority::Urgent, events);
         }
-        let end = Instant::now() + TIME_SLICE;
-        for _ in 0..self.write_queue.len() {
-            self.write_next(events);
-        }
-        while !self.write_queue.is_empty() && Instant::now() < end {
-            self.write_next(events);
+        let mut end = None;
+        while self.write_queue.get_length(Priority::Urgent) > 0
+            && Instant::now() < *end.get_or_insert_with(|| Instant::now() + TIME_SLICE)
+        {
+            self.write_next(Priority::Urgent, events);
         }
     }
 
     /// Waits up to `timeout`, rounded up to a millisecond, unless work is pending. Then accepts,
-    /// reads and writes for up to `TIME_SLICE`. It may return early and without events.
+    /// reads and writes for a short time. It may return early and without events.
     pub fn poll(
         &mut self,
         timeout: Option<Duration>,
@@ -206,35 +216,33 @@ impl Transport {
         let start = self.poller.wait(wait_start, timeout)?;
         if timeout != Some(Duration::ZERO) {
             self.saturation.blocked_time += start - wait_start;
+            self.bulk_waiting_since = start;
         }
-        self.handle_readiness(start);
+        let is_woken = self.handle_readiness(start);
         self.take_back_connections(start, events);
         self.update_pool(start);
         while let Some(resolution) = self.resolver.poll_resolution() {
             self.handle_resolution(resolution, events);
         }
-        let mut now = start;
-        loop {
-            let is_accept_due = self.get_accept_deadline().is_some_and(|deadline| deadline <= now);
-            let listener = self.listener.as_mut().filter(|_| is_accept_due);
-            let socket = listener.and_then(|listener| listener.accept_socket(now));
-            if socket.is_none() && !self.has_queued_work() {
-                break;
-            }
-            if let Some(socket) = socket
-                && let Err(reason) = self.start_inbound(socket, now, events)
-            {
-                tracing::debug!(?reason, "cannot set up an inbound connection");
-            }
-            self.read_next(now, events);
-            self.write_next(events);
-            now = Instant::now();
-            if now >= start + TIME_SLICE {
-                break;
-            }
+        let has_urgent_input = is_woken || self.read_queue.get_length(Priority::Urgent) > 0;
+        let mut now = self.run_urgent_work(start, events);
+        let bulk_wait = now - self.bulk_waiting_since;
+        if !has_urgent_input || bulk_wait >= BULK_SLICE {
+            now = self.run_bulk_work(now, bulk_wait.clamp(BULK_SLICE, TIME_SLICE), events);
+            self.bulk_waiting_since = now;
         }
         self.handle_timeouts(now, events);
         Ok(())
+    }
+
+    /// Whether the next `poll` has something to read or write.
+    pub fn has_queued_work(&self) -> bool {
+        !self.read_queue.is_empty() || !self.write_queue.is_empty()
+    }
+
+    /// Whether a socket has room for a queued bulk frame.
+    pub fn has_bulk_write(&self) -> bool {
+        self.write_queue.get_length(Priority::Bulk) > 0
     }
 
     /// Calls `allocate_id` for each inbound connection that has finished its handshake. Call it
@@ -248,8 +256,47 @@ impl Transport {
         }
     }
 
-    fn has_queued_work(&self) -> bool {
-        !self.read_queue.is_empty() || !self.write_queue.is_empty()
+    /// Returns the time at which it has ended.
+    fn run_urgent_work(&mut self, start: Instant, events: &mut impl EventSink) -> Instant {
+        let mut now = start;
+        while now < start + TIME_SLICE {
+            let is_accept_due = self.get_accept_deadline().is_some_and(|deadline| deadline <= now);
+            let listener = self.listener.as_mut().filter(|_| is_accept_due);
+            let socket = listener.and_then(|listener| listener.accept_socket(now));
+            let has_accepted = socket.is_some();
+            if let Some(socket) = socket
+                && let Err(reason) = self.start_inbound(socket, now, events)
+            {
+                tracing::debug!(?reason, "cannot set up an inbound connection");
+            }
+            let has_read = self.read_next(Priority::Urgent, now, events);
+            if !(self.write_next(Priority::Urgent, events) || has_read || has_accepted) {
+                break;
+            }
+            now = Instant::now();
+        }
+        now
+    }
+
+    /// Returns the time at which it has ended.
+    fn run_bulk_work(
+        &mut self,
+        start: Instant,
+        duration: Duration,
+        events: &mut impl EventSink,
+    ) -> Instant {
+        let mut now = start;
+        while now < start + duration {
+            let has_written = self.write_next(Priority::Bulk, events);
+            self.bulk_write_count += usize::from(has_written);
+            let may_read =
+                !has_written || self.bulk_write_count.is_multiple_of(BULK_WRITES_PER_READ);
+            if !((may_read && self.read_next(Priority::Bulk, now, events)) || has_written) {
+                break;
+            }
+            now = Instant::now();
+        }
+        now
     }
 
     fn get_max_wait(&self) -> Option<Duration> {
@@ -262,9 +309,11 @@ impl Transport {
     }
 
     /// Only records readiness. No connection closes here, so no event reaches a reused index.
-    fn handle_readiness(&mut self, now: Instant) {
+    /// Returns whether the waker was called.
+    fn handle_readiness(&mut self, now: Instant) -> bool {
         let mut ready_tokens = std::mem::take(&mut self.ready_tokens);
         ready_tokens.extend(self.poller.iter_events().map(|event| (event.token(), event.into())));
+        let is_woken = ready_tokens.iter().any(|(token, _)| *token == WAKER_TOKEN);
         for (token @ Token(index), new_readiness) in ready_tokens.drain(..) {
             if let (LISTENER_TOKEN, Some(listener)) = (token, &mut self.listener) {
                 listener.handle_event(now);
@@ -280,16 +329,18 @@ impl Transport {
             }
         }
         self.ready_tokens = ready_tokens;
+        is_woken
     }
 
-    fn read_next(&mut self, now: Instant, events: &mut impl EventSink) {
-        let Some(index) = self.read_queue.pop_front() else { return };
-        self.connections[index].is_read_queued = false;
+    /// Returns false if no connection has `priority`.
+    fn read_next(&mut self, priority: Priority, now: Instant, events: &mut impl EventSink) -> bool {
+        let Some(index) = self.read_queue.pop(priority) else { return false };
         self.try_lend_connection(index);
-        let connection = &mut self.connections[index];
-        let State::Connected(stream) = &mut connection.state else { return };
-        let result = stream.read_batch(&mut self.scratch);
-        self.finish_read(index, result, now, events);
+        if let State::Connected(stream) = &mut self.connections[index].state {
+            let result = stream.read_batch(&mut self.scratch);
+            self.finish_read(index, result, now, events);
+        }
+        true
     }
 
     /// Reports the frames that reads have completed, and their `result`.
@@ -333,14 +384,15 @@ impl Transport {
         self.schedule_connection(index);
     }
 
-    fn write_next(&mut self, events: &mut impl EventSink) {
-        let Some(index) = self.write_queue.pop_front() else { return };
-        self.connections[index].is_write_queued = false;
+    /// Returns false if no connection has `priority`.
+    fn write_next(&mut self, priority: Priority, events: &mut impl EventSink) -> bool {
+        let Some(index) = self.write_queue.pop(priority) else { return false };
         self.try_lend_connection(index);
         match self.advance_dial(index).and_then(|()| self.write_connection(index, events)) {
             Ok(()) => self.schedule_connection(index),
             Err(reason) => self.fail_connection(index, reason, events),
         }
+        true
     }
 
     fn write_connection(
@@ -388,13 +440,12 @@ impl Transport {
             Some(_) => stream.can_read() || !connection.incoming.is_empty(),
             None => stream.can_read() && stream.is_handshaking(),
         };
-        if can_read && !connection.is_read_queued {
-            connection.is_read_queued = true;
-            self.read_queue.push_back(index);
+        let to_priority = |is_bulk| if is_bulk { Priority::Bulk } else { Priority::Urgent };
+        if can_read {
+            self.read_queue.push(index, to_priority(connection.is_deferrable));
         }
-        if stream.can_write(&connection.outgoing) && !connection.is_write_queued {
-            connection.is_write_queued = true;
-            self.write_queue.push_back(index);
+        if stream.can_write(&connection.outgoing) {
+            self.write_queue.push(index, to_priority(connection.outgoing.is_bulk()));
         }
     }
 
@@ -414,12 +465,8 @@ impl Transport {
             Some(id) => drop(self.indexes.remove(&id)),
             None => self.unadopted.retain(|&other| other != index),
         }
-        if connection.is_read_queued {
-            self.read_queue.retain(|&other| other != index);
-        }
-        if connection.is_write_queued {
-            self.write_queue.retain(|&other| other != index);
-        }
+        self.read_queue.remove(index);
+        self.write_queue.remove(index);
     }
 }
 
@@ -436,8 +483,6 @@ struct Connection {
     incoming: Vec<Bytes>,
     /// Applied before the next write.
     is_deferrable: bool,
-    is_read_queued: bool,
-    is_write_queued: bool,
 }
 
 impl Connection {
@@ -450,8 +495,6 @@ impl Connection {
             outgoing: FrameQueue::default(),
             incoming: Vec::new(),
             is_deferrable: false,
-            is_read_queued: false,
-            is_write_queued: false,
         }
     }
 

@@ -54,9 +54,7 @@ impl Transport {
     }
 
     pub(super) fn schedule_write(&mut self, index: usize) {
-        if !std::mem::replace(&mut self.connections[index].is_write_queued, true) {
-            self.write_queue.push_back(index);
-        }
+        self.write_queue.push(index, super::Priority::Urgent);
     }
 
     pub(super) fn advance_dial(&mut self, index: usize) -> Result<(), CloseReason> {

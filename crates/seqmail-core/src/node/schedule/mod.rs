@@ -15,6 +15,7 @@ mod timer_slack;
 
 use std::collections::VecDeque;
 use std::mem;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -53,6 +54,12 @@ const DELIVERIES_PER_TURN: usize = 16;
 const MIN_WAIT: Duration = Duration::from_millis(1);
 /// A journal write that waits for one primary delays the commits of the others.
 const MAX_WRITE_WAIT: Duration = Duration::from_millis(16);
+/// In a round of steps, this many bytes take longer to write than another sync does.
+const MAX_WAITING_WRITE_BYTES: usize = 256 << 10;
+/// A record of this size travels to its backup and the disks while the step's other shards run.
+const MIN_EARLY_RECORD_BYTES: usize = 32 << 10;
+/// `Schedule::sync_latency` rises by at most this fraction with each write.
+const SYNC_GROWTH_DIVISOR: u32 = 8;
 /// While turns keep coming, a record collects them for this long.
 const GROUP_COMMIT_DELAY: Duration = Duration::from_millis(5);
 /// The same while a shard's own turns of a round run.
@@ -73,6 +80,8 @@ pub(super) type ShardList = SmallVec<[ShardId; 16]>;
 pub(super) struct Schedule {
     max_timeout: Duration,
     commit_latency: Duration,
+    /// The shortest recent journal write.
+    sync_latency: Duration,
     steps: StepWaits,
     timer_slack: TimerSlack,
     pub timer_credit: TimerCredit,
@@ -91,6 +100,8 @@ pub(super) struct Schedule {
     /// The records of the shards whose backup is this node, for a round of timers.
     records: Barrier<ShardId>,
     step_records: StepRecords,
+    /// The seal times of the last round that had an early record. It ends at a timeout while that runs.
+    early_seals: Option<RangeInclusive<Instant>>,
     /// When the oldest data arrived that has not gone to its actors.
     arrival_pending_since: Option<Instant>,
     /// A round has ended since the last journal write.
@@ -108,6 +119,7 @@ impl Schedule {
         Self {
             max_timeout,
             commit_latency: Duration::ZERO,
+            sync_latency: MAX_WRITE_WAIT,
             steps: StepWaits::default(),
             timer_slack: TimerSlack::default(),
             timer_credit: TimerCredit::new(limits),
@@ -121,6 +133,7 @@ impl Schedule {
             frames: Barrier::default(),
             records: Barrier::default(),
             step_records: StepRecords::default(),
+            early_seals: None,
             arrival_pending_since: None,
             has_unwritten_round: false,
             uncommitted_rounds: VecDeque::new(),
@@ -275,7 +288,7 @@ impl Schedule {
         tracing::trace!(target: STEP_TRACE, now = now.0, step = id.step.0, "round");
         self.steps.add_threshold(now, id.get_next(), next_rank, threshold);
         self.is_step_round = true;
-        self.step_records.start_round(now, (id.group, id.get_next().step), self.get_write_wait());
+        self.step_records.start_round(now, (id.group, id.get_next().step), self.get_step_wait());
         self.start_round(now, shards);
     }
 
@@ -299,7 +312,10 @@ impl Schedule {
 
     pub fn end_round(&mut self, now: Instant) {
         self.has_unwritten_round = true;
-        self.step_records.end_round(now, self.get_write_wait());
+        self.step_records.end_round(now, self.get_step_wait());
+        if let Some(seals) = self.early_seals.as_mut().filter(|it| it.contains(&now)) {
+            *seals = *seals.start()..=now;
+        }
         self.uncommitted_rounds.push_back((now, mem::take(&mut self.round_shards)));
     }
 
@@ -325,6 +341,47 @@ impl Schedule {
         }
     }
 
+    /// Whether to seal the record of `shard`, with `byte_count` bytes, ahead of the rest of its round.
+    pub fn poll_early_seal(
+        &mut self,
+        now: Instant,
+        shard: ShardId,
+        byte_count: usize,
+        received_count: u64,
+    ) -> bool {
+        let is_due = self.is_step_round
+            && byte_count >= MIN_EARLY_RECORD_BYTES
+            && !self.unfinished_shards.is_empty()
+            && !self.unfinished_shards.contains(&shard)
+            && self.round_shards.contains(&shard)
+            && !self.should_extend_round(now, received_count);
+        if is_due && self.early_seals.as_ref().is_none_or(|it| *it.start() <= self.round_opened_at)
+        {
+            self.early_seals = Some(now..=now + self.get_timeout());
+        }
+        is_due
+    }
+
+    /// Returns the times at which a round seals its records, if they differ. Those share a witness request.
+    pub fn get_early_seals(&self) -> Option<RangeInclusive<Instant>> {
+        self.early_seals.clone()
+    }
+
+    /// Whether records of `byte_count` bytes get a journal write without waiting for others.
+    pub fn is_write_large(&self, byte_count: usize) -> bool {
+        self.is_step_round && byte_count >= MAX_WAITING_WRITE_BYTES
+    }
+
+    pub fn record_write_duration(&mut self, duration: Duration) {
+        let growth = (self.sync_latency / SYNC_GROWTH_DIVISOR).max(Duration::from_micros(1));
+        self.sync_latency = duration.min(self.sync_latency + growth);
+    }
+
+    /// Returns how long a step's commit waits to share a write. A later entry would find the disk idle.
+    pub fn get_sharing_wait(&self) -> Duration {
+        if self.is_step_round { (self.sync_latency * 2).max(MIN_WAIT) } else { Duration::MAX }
+    }
+
     /// Returns when to start a journal write that has had `priority` from `since`.
     pub fn get_write_deadline(&self, now: Instant, priority: Priority, since: Instant) -> Instant {
         match priority {
@@ -334,7 +391,7 @@ impl Schedule {
                     !self.round_shards.is_empty() || self.next_timer_at <= since + self.get_lead();
                 let round_end = match (self.has_unwritten_round, self.is_step_round) {
                     (false, _) if is_own_round_near => Instant::NEVER,
-                    (false, true) => self.step_records.get_own_deadline(self.get_write_wait()),
+                    (false, true) => self.step_records.get_own_deadline(self.get_step_wait()),
                     (true, true) => self.step_records.get_source_deadline(),
                     (_, false) => self.records.get_deadline(),
                 };
@@ -443,6 +500,10 @@ impl Schedule {
     fn get_write_wait(&self) -> Duration {
         let max_wait = if self.is_step_round { self.commit_latency / 2 } else { Duration::MAX };
         self.get_timer_wait().min(max_wait).min(MAX_WRITE_WAIT)
+    }
+
+    fn get_step_wait(&self) -> Duration {
+        self.get_write_wait().min(self.get_sharing_wait())
     }
 
     /// Returns how long before its own timers a peer's input belongs to their round.

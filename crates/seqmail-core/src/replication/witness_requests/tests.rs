@@ -46,7 +46,7 @@ impl Fixture {
 
     /// Returns each witness that is asked, with its number of shards.
     fn poll(&mut self, unreplicated: &[(ShardId, Instant)]) -> Vec<(NodeId, usize)> {
-        self.requests.release_positions(self.now, unreplicated.iter().copied());
+        self.requests.release_positions(self.now, None, unreplicated.iter().copied());
         let requests = self.requests.poll_requests(self.now, &self.table);
         requests.into_iter().map(|(node_id, floors)| (node_id, floors.len())).collect()
     }
@@ -80,6 +80,22 @@ fn round_takes_one_request() {
 }
 
 #[test]
+fn early_record_shares_the_request_of_the_rest_of_its_round() {
+    let mut fixture = Fixture::new();
+    fixture.run_round();
+    let start = fixture.start_round();
+    let [end, timeout] = [5, 50].map(|count| start + MILLISECOND * count);
+    fixture.replicate(0, start, MILLISECOND);
+    let mut release = |now, end, unreplicated: Option<_>| {
+        fixture.requests.release_positions(now, Some(start..=end), unreplicated.into_iter())
+    };
+    assert_eq!(release(start + MILLISECOND, timeout, None), timeout);
+    assert!((end..timeout).contains(&release(end, end, Some((ShardId(1), end)))));
+    fixture.replicate(1, end, MILLISECOND);
+    assert_eq!(fixture.poll(&[]), [(FIRST, 2)]);
+}
+
+#[test]
 fn slow_backup_delays_other_shards_once() {
     let mut fixture = Fixture::new();
     fixture.run_round();
@@ -88,7 +104,8 @@ fn slow_backup_delays_other_shards_once() {
         let unreplicated = [(ShardId(1), sealed_at)];
         fixture.replicate(0, sealed_at, MILLISECOND);
         if is_awaited {
-            fixture.now = fixture.requests.release_positions(fixture.now, unreplicated.into_iter());
+            fixture.now =
+                fixture.requests.release_positions(fixture.now, None, unreplicated.into_iter());
             assert!(fixture.now - sealed_at < MILLISECOND * 3);
         }
         assert_eq!(fixture.poll(&unreplicated), [(FIRST, 1)]);

@@ -244,11 +244,16 @@ impl EventSink for CountingSink<'_> {
 }
 
 #[test]
-fn steady_frames_allocate_nothing() {
+fn steady_frames_allocate_only_the_buffer_of_a_long_one() {
+    // The longer has two records in one loopback packet, so that no read ends inside the frame.
+    assert_eq!([1000, 17_000].map(count_allocations), [0, 50]);
+}
+
+/// Returns the allocations of both ends for 50 frames.
+fn count_allocations(frame_bytes: usize) -> u64 {
     let mut pair = Pair::new();
     let (outbound, _) = pair.open_connection();
-    // Two records in one loopback packet, so that no read ends inside the frame.
-    let expected = generate_bytes(1, 17_000);
+    let expected = generate_bytes(1, frame_bytes);
     let mut frames = vec![Frame::from(expected.clone()); 100];
     let mut sink = CountingSink { expected: &expected, received_count: 0, recycled_count: 0 };
     let mut send_next = || {
@@ -263,8 +268,29 @@ fn steady_frames_allocate_nothing() {
         }
     };
     (0..50).for_each(|_| send_next());
-    assert_eq!(allocation_counter::measure(|| (0..50).for_each(|_| send_next())).count_total, 0);
+    let allocations = allocation_counter::measure(|| (0..50).for_each(|_| send_next()));
     assert_eq!(sink.recycled_count, 100);
+    allocations.count_total
+}
+
+#[test]
+fn flush_writes_an_urgent_frame_and_what_is_ahead_of_it_but_no_other_bulk_frame() {
+    let mut pair = Pair::new();
+    let connections = [(); 2].map(|()| pair.open_connection().0);
+    for connection in connections {
+        let mut frame = Frame::from(vec![1; 100]);
+        frame.is_bulk = true;
+        pair.client.send_frame(connection, frame);
+    }
+    pair.client.send_frame(connections[1], vec![2; 10]);
+    let mut events = Vec::new();
+    pair.client.transport.flush(&mut events);
+    assert!(
+        matches!(events[..], [NetworkEvent::Drained { connection, byte_count: 110 }] if connection == connections[1]),
+        "{events:?}"
+    );
+    assert!(pair.client.transport.has_bulk_write());
+    pair.run_until(|_, server| server.received.len() == 3);
 }
 
 #[test]
