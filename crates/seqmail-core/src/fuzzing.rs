@@ -13,7 +13,7 @@ use crate::format::decode_value;
 use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::id::{ActorId, Epoch, Position, SequenceNumber, ShardId, Slot};
 use crate::image::{ShardImage, ShardLog, ShardSnapshot, StagedCopy};
-use crate::shard::{DeliverySink, InstalledRoutes};
+use crate::shard::{DeliverySink, InstalledRoutes, TargetIndex};
 
 pub fn is_consensus_message(bytes: &[u8]) -> bool {
     decode_value::<Envelope>(bytes).is_ok()
@@ -34,7 +34,7 @@ pub fn read_data_messages<'a>(bodies: impl Iterator<Item = &'a [u8]>) -> usize {
             Ok(())
         }
 
-        fn add_routed(&mut self, slot: Slot, _: u32, _: SequenceNumber) {
+        fn add_routed(&mut self, slot: Slot, _: u32, _: SequenceNumber, _: TargetIndex) {
             assert!(slot.0 <= u8::MAX.into(), "a routed delivery must be for a bound target");
             self.0 += 1;
         }

@@ -112,8 +112,24 @@ pub enum PlantedBug {
     RestartedReplicaContinuesAlone,
     /// A pair that is used again repeats the numbers of its earlier life.
     ReusedPairStartsAtOne,
+    /// A linked vote takes a position that has the same vote from another lane.
+    DuplicateReplacesVote,
+    /// A link stays valid when its planes have been spilled and opened again.
+    LinkOutlastsSpill,
+    /// A link takes a vote that skips or repeats a step.
+    LinkTakesAnyStep,
+    /// A link takes a vote, although an earlier one of its pair is deferred.
+    LinkedVoteOvertakesDeferred,
+    /// An actor's planes stay open when a pair takes another's index.
+    PlanesOutlastPairMove,
+    /// An actor's planes stay open when its voters change.
+    PlanesOutlastVoters,
     /// A spill puts a step actor's later votes before its earlier ones.
     SpillReversesPlanes,
+    /// A complete round counts as a repeat, although a pair has had a listed delivery since the last.
+    RepeatIgnoresSequences,
+    /// A link repeats its last runs, although it has not written the round before.
+    RepeatSkipsRound,
     /// A target is taken to expect the next delivery, although its pair has had listed ones.
     RouteIgnoresListedDelivery,
     /// A delivery takes its send's next pair, whatever its recipient.

@@ -12,15 +12,6 @@ pub fn prefetch<T: ?Sized>(value: &T) {
     prefetch_range(std::ptr::from_ref(value).cast(), size_of_val(value));
 }
 
-/// Unlike `prefetch`, has no length limit.
-#[inline]
-pub(crate) fn prefetch_all<T>(values: &[T]) {
-    let start = values.as_ptr().cast::<u8>();
-    for offset in (0..size_of_val(values)).step_by(LINE_BYTES) {
-        prefetch_line(start.wrapping_add(offset));
-    }
-}
-
 /// The range need not be valid memory. No branch depends on its alignment.
 #[inline(always)]
 pub fn prefetch_range(start: *const u8, length: usize) {

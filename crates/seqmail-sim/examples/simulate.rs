@@ -124,7 +124,7 @@ fn print_summary(reports: &[SeedReport]) {
     let digest = reports.iter().fold(0, |digest, report| digest ^ report.totals.digest);
     println!(
         "{} of {} seeds passed: {} simulated seconds, {} faults, {} tables, {} deliveries, \
-         {} routed, {} in rows, {} steps from planes, {} checkpoints, digest {digest:016x}",
+         {} routed, {} direct, {} steps from planes, {} checkpoints, digest {digest:016x}",
         reports.iter().filter(|report| report.result.is_ok()).count(),
         reports.len(),
         sum(|totals| totals.simulated_time.as_millis() as u64) / 1000,
@@ -132,7 +132,7 @@ fn print_summary(reports: &[SeedReport]) {
         sum(|totals| totals.table_version),
         sum(|totals| totals.delivery_count as u64),
         sum(|totals| totals.work_counts[Work::RoutedDelivery]),
-        sum(|totals| totals.work_counts[Work::RowDelivery]),
+        sum(|totals| totals.work_counts[Work::DirectDelivery]),
         sum(|totals| totals.work_counts[Work::PlaneStep]),
         sum(|totals| totals.checkpoint_count as u64),
     );

@@ -10,7 +10,7 @@ use seqmail_sim::{
 #[test]
 fn a_thousand_seeds_keep_every_promise() {
     let counts = assert_seeds_pass(1000, run_seed);
-    assert!(counts[Work::RowDelivery] > 100_000, "{counts:?}");
+    assert!(counts[Work::DirectDelivery] > 100_000, "{counts:?}");
 }
 
 #[test]

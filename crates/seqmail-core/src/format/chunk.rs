@@ -115,6 +115,14 @@ impl DirectoryReader<'_> {
         self.tags.read_tag(&mut self.reader)
     }
 
+    /// Skips the next tags and returns true, if they are `tags`. None of those may be `ShortTag::NONE`.
+    #[inline(always)]
+    pub fn skip_short_tags(&mut self, tags: &[ShortTag]) -> bool {
+        let bytes = bytemuck::cast_slice(tags);
+        self.reader.get_remainder().starts_with(bytes)
+            && self.reader.read_exact(bytes.len()).is_ok()
+    }
+
     pub fn is_finished(&self) -> bool {
         self.reader.is_empty()
     }
@@ -144,10 +152,13 @@ impl ChunkWriter {
         self.tags.write_tag(&mut self.directory, tag);
     }
 
-    /// `tag` must have been shortened after a tag like the last one written.
+    /// `tags` must have been shortened after a tag like the last one written.
     #[inline(always)]
-    pub fn write_short_tag(&mut self, tag: ShortTag) {
-        tag.write(&mut self.directory);
+    pub fn write_short_tags(&mut self, tags: &[ShortTag]) {
+        match tags {
+            [tag] => self.directory.extend_from_slice(bytemuck::bytes_of(tag)),
+            _ => self.directory.extend_from_slice(bytemuck::cast_slice(tags)),
+        }
     }
 
     #[inline]

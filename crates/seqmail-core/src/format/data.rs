@@ -128,6 +128,12 @@ impl RunChecksum {
         let term = (sequence.0 as u16).wrapping_add((message_index as u16).wrapping_mul(257));
         self.0 = self.0.wrapping_add(term);
     }
+
+    /// Adds 1 to the sequence number of each of the run's `delivery_count` deliveries.
+    #[inline(always)]
+    pub fn increment_sequences(&mut self, delivery_count: u32) {
+        self.0 = self.0.wrapping_add(delivery_count as u16);
+    }
 }
 
 impl DataHead {

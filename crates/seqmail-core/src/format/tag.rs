@@ -1,7 +1,6 @@
 //! A delivery's recipient, sequence number and kind, and the encoding of a series of them.
 
-use std::num::NonZeroU32;
-
+use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
 
 use super::DecodeError;
@@ -36,19 +35,24 @@ pub(crate) struct TagCodec {
     previous_fields: u64,
 }
 
-/// That word.
-#[derive(Clone, Copy)]
-pub(crate) struct ShortTag(NonZeroU32);
+/// That word, or `NONE`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
+#[repr(transparent)]
+pub(crate) struct ShortTag([u8; 4]);
 
 impl ShortTag {
+    pub const NONE: Self = Self([0; 4]);
+
+    /// Returns the tag of `recipient` after one of `previous` with the same number and kind.
     #[inline(always)]
-    pub fn get_key(self) -> u64 {
-        u64::from(self.0.get() >> 1)
+    pub fn new(recipient: ActorId, previous: ActorId) -> Self {
+        let is_short = recipient.group == previous.group && recipient.key < 1 << 31;
+        if is_short { Self(((recipient.key as u32) << 1 | 1).to_le_bytes()) } else { Self::NONE }
     }
 
     #[inline(always)]
-    pub fn write(self, buffer: &mut Vec<u8>) {
-        buffer.extend_from_slice(&self.0.get().to_le_bytes());
+    pub fn get_key(self) -> u64 {
+        u64::from(u32::from_le_bytes(self.0) >> 1)
     }
 }
 
@@ -73,7 +77,7 @@ impl DeliveryTag {
     #[inline(always)]
     pub fn shorten_after(self, previous: Self) -> Option<ShortTag> {
         (self.fields == previous.fields && self.key < 1 << 31)
-            .then_some(ShortTag(NonZeroU32::MIN | (self.key as u32) << 1))
+            .then_some(ShortTag(((self.key as u32) << 1 | 1).to_le_bytes()))
     }
 
     #[inline(always)]
@@ -98,7 +102,7 @@ impl TagCodec {
     #[inline(always)]
     pub fn write_tag(&mut self, buffer: &mut Vec<u8>, tag: DeliveryTag) {
         if let Some(tag) = tag.shorten_after(DeliveryTag { key: 0, fields: self.previous_fields }) {
-            tag.write(buffer);
+            buffer.extend_from_slice(&tag.0);
         } else {
             self.previous_fields = tag.fields;
             let group_and_kind = tag.fields & GROUP_AND_KIND_MASK;

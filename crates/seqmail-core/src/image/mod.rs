@@ -62,11 +62,13 @@ pub(crate) struct ShardImage {
     standby_index: Option<RecordIndex>,
 }
 
+/// A regular delivery reads only the first cache line.
 #[derive(Default)]
+#[repr(C, align(64))]
 pub(crate) struct ActorImage {
-    pub id: ActorId,
     /// Messages handled from each sender.
     pub inbound: InboundPairs,
+    pub id: ActorId,
     /// Messages accepted for each recipient.
     pub outbound: OutboundPairs,
     send_pattern: SendPattern,
@@ -106,7 +108,6 @@ impl ActorImage {
     #[inline]
     pub fn prefetch_tables(&self) {
         self.inbound.prefetch_unless_repeating();
-        self.inbound.prefetch_pair(0);
         self.send_pattern.prefetch(&self.outbound);
         self.prefetch_state_header();
     }

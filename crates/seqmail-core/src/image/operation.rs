@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use super::pair_counters::PairCounters;
+use super::pair_counters::{PairCounters, ReceivedCount};
 use super::{ActorImage, ChunkId, ClockOffsets, ShardImage, TimerSet};
 use crate::format::codec::{Reader, Writer};
 use crate::format::{DecodeError, append_value};
@@ -82,7 +82,7 @@ pub(super) fn write_reset_actor(buffer: &mut Vec<u8>, slot: Slot, actor: &ActorI
 }
 
 /// Writes the pairs from `first_index` onward.
-pub(super) fn write_pairs<T: Copy + Default>(
+pub(super) fn write_pairs<T: ReceivedCount>(
     buffer: &mut Vec<u8>,
     tag: u8,
     slot: Slot,
@@ -351,14 +351,14 @@ impl ActorImage {
     }
 }
 
-fn read_pair_index<T: Copy + Default>(
+fn read_pair_index<T: ReceivedCount>(
     table: &PairCounters<T>,
     reader: &mut Reader<'_>,
 ) -> Result<usize, DecodeError> {
     Some(reader.read_integer()?).filter(|index| *index < table.get_length()).ok_or(UNKNOWN_PAIR)
 }
 
-fn add_pairs<T: Copy + Default>(
+fn add_pairs<T: ReceivedCount>(
     table: &mut PairCounters<T>,
     reader: &mut Reader<'_>,
 ) -> Result<(), DecodeError> {
@@ -369,7 +369,7 @@ fn add_pairs<T: Copy + Default>(
 }
 
 #[inline]
-fn apply_increments<T: Copy + Default>(
+fn apply_increments<T: ReceivedCount>(
     table: &mut PairCounters<T>,
     total: &mut u64,
     reader: &mut Reader<'_>,

@@ -18,7 +18,7 @@ use rustc_hash::FxBuildHasher;
 use wide::u8x32;
 
 use crate::id::{ActorId, SequenceNumber};
-use crate::prefetch::prefetch;
+use crate::prefetch::{prefetch, prefetch_line};
 
 /// Up to this size a scan of adjacent cache lines is faster than a hash lookup.
 const MAX_SCANNED_PAIRS: usize = 48;
@@ -40,11 +40,14 @@ pub(crate) type InboundPairs = PairCounters<u32>;
 /// One actor's ends of its inbound or outbound pairs. Records refer to pairs by index, so the order
 /// is durable.
 #[derive(Default)]
+#[repr(C)]
 pub(crate) struct PairCounters<T> {
     entries: Vec<Entry<T>>,
     /// The pairs whose counters lack `increment_count` increments.
     incremented: Range<u32>,
     increment_count: u32,
+    /// How many of those `Entry::received` lacks too, since their messages were never pending.
+    unqueued_count: u32,
     version: u32,
     /// A hash byte of each of the first entries. One vector comparison replaces a scan whose
     /// length the processor cannot predict.
@@ -82,7 +85,22 @@ pub(crate) enum Arrival {
     },
 }
 
-impl<T: Copy + Default> PairCounters<T> {
+/// The volatile field of an entry.
+pub(crate) trait ReceivedCount: Copy + Default {
+    fn add_count(self, count: u32) -> Self;
+}
+
+impl ReceivedCount for () {
+    fn add_count(self, _: u32) {}
+}
+
+impl ReceivedCount for u32 {
+    fn add_count(self, count: u32) -> Self {
+        self.wrapping_add(count)
+    }
+}
+
+impl<T: ReceivedCount> PairCounters<T> {
     #[inline(always)]
     pub fn get_length(&self) -> usize {
         self.entries.len()
@@ -102,21 +120,14 @@ impl<T: Copy + Default> PairCounters<T> {
     }
 
     #[inline(always)]
-    pub(super) fn prefetch_pair(&self, index: usize) {
-        self.entries.get(index).into_iter().for_each(prefetch);
+    pub fn prefetch_pair(&self, index: usize) {
+        prefetch_line(self.entries.as_ptr().wrapping_add(index).cast());
     }
 
     /// Returns a number that changes when pairs move, or change other than by the pending range.
     #[inline(always)]
     pub(super) fn get_version(&self) -> u32 {
         self.version
-    }
-
-    /// Loads the counter that `find_index` reads first in a small table.
-    #[inline(always)]
-    pub fn prefetch_peer(&self, peer: ActorId) {
-        let index = self.match_tags(peer.key as u32).trailing_zeros() as usize;
-        self.entries.get(index).into_iter().for_each(prefetch);
     }
 
     #[inline(always)]
@@ -307,7 +318,11 @@ impl<T: Copy + Default> PairCounters<T> {
     fn apply_increments(&mut self) {
         let (indexes, count) = (self.get_incremented(), mem::take(&mut self.increment_count));
         if count > 0 {
-            self.entries[indexes].iter_mut().for_each(|entry| entry.add_count(count));
+            let unqueued_count = mem::take(&mut self.unqueued_count);
+            for entry in &mut self.entries[indexes] {
+                entry.add_count(count);
+                entry.received = { entry.received }.add_count(unqueued_count);
+            }
         }
     }
 
@@ -390,7 +405,26 @@ impl InboundPairs {
     #[inline(always)]
     pub fn get_pending_count(&self, index: usize) -> u32 {
         // The count is far below 2^32, so the low bits of the two numbers decide it.
-        { self.entries[index].received }.wrapping_sub(self.get_last_recorded(index).0 as u32)
+        { self.entries[index].received }.wrapping_sub(self.get_received_base(index))
+    }
+
+    /// Returns the `Entry::received` of the pair if it has no pending message.
+    #[inline(always)]
+    fn get_received_base(&self, index: usize) -> u32 {
+        let count = (self.entries[index].count_and_group >> COUNT_SHIFT) as u32;
+        let is_incremented = self.get_incremented().contains(&index);
+        count.wrapping_add(u32::from(is_incremented) * (self.increment_count - self.unqueued_count))
+    }
+
+    /// Like `increment_range`, for messages that were never counted as pending.
+    #[inline(always)]
+    pub(super) fn increment_unqueued(&mut self, indexes: Range<usize>) {
+        self.increment_range(indexes.clone());
+        if indexes == self.get_incremented() {
+            self.unqueued_count += 1;
+        } else {
+            indexes.for_each(|index| self.add_pending(index));
+        }
     }
 
     /// Returns the sum of the pending counts. It visits every pair.
@@ -399,8 +433,7 @@ impl InboundPairs {
     }
 
     fn set_pending_count(&mut self, index: usize, pending_count: u32) {
-        self.entries[index].received =
-            (self.get_last_recorded(index).0 as u32).wrapping_add(pending_count);
+        self.entries[index].received = self.get_received_base(index).wrapping_add(pending_count);
     }
 
     /// Returns the number of the pair's last pending message, or else of its last recorded one.
@@ -414,26 +447,27 @@ impl InboundPairs {
         self.set_pending_count(index, self.get_pending_count(index) - 1);
     }
 
-    /// If `sequence` is `sender`'s next one, counts it as pending, and returns the pair's index and
-    /// its pending count.
+    /// Counts the pair's next message as pending.
     #[inline(always)]
-    pub fn accept_if_next(
-        &mut self,
-        sender: ActorId,
-        sequence: SequenceNumber,
-    ) -> Option<(u32, u32)> {
-        let index = self.find_index(sender)?;
-        let pending_count = self.get_pending_count(index);
-        (self.classify_arrival(index, sequence) == Arrival::Next)
-            .then(|| (index as u32, pending_count + 1))
+    pub fn add_pending(&mut self, index: usize) {
+        self.entries[index].received = { self.entries[index].received }.wrapping_add(1);
+    }
+
+    /// Counts `sequence` as pending and returns true, if it is the pair's next.
+    #[inline(always)]
+    pub fn accept_if_next(&mut self, index: usize, sequence: SequenceNumber) -> bool {
+        let is_next = sequence.0 == self.get_last_received(index).0.wrapping_add(1);
+        if is_next {
+            self.add_pending(index);
+        }
+        is_next
     }
 
     /// Classifies `sequence`, and counts it as pending if it is the next one.
     #[inline(always)]
     pub fn classify_arrival(&mut self, index: usize, sequence: SequenceNumber) -> Arrival {
         let expected = self.get_last_received(index).add_count(1_u32);
-        if sequence == expected {
-            self.entries[index].received = sequence.0 as u32;
+        if self.accept_if_next(index, sequence) {
             Arrival::Next
         } else if sequence <= self.get_last_recorded(index) {
             Arrival::Recorded

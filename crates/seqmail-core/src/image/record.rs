@@ -220,6 +220,25 @@ impl ShardLog {
         increments.finish();
     }
 
+    /// Like `record_receipts`, for one message of each pair in `ranges`, which ascend. None of them has
+    /// been counted as pending.
+    #[inline]
+    pub fn record_unqueued_receipts(
+        &mut self,
+        slot: Slot,
+        ranges: impl IntoIterator<Item = Range<u32>>,
+    ) {
+        self.request_commit();
+        let ActorImage { inbound, handled_total, .. } = self.image.modify_actor(slot);
+        let mut increments = IncrementWriter::new(&mut self.operations, RECEIPTS, slot);
+        for range in ranges {
+            inbound.increment_unqueued(range.start as usize..range.end as usize);
+            *handled_total += range.len() as u64;
+            increments.add_range(range);
+        }
+        increments.finish();
+    }
+
     /// Gives each of the turn's deliveries its pair's next sequence number.
     #[inline]
     pub fn record_sends(&mut self, slot: Slot, context: &TurnContext) {

@@ -18,9 +18,11 @@ const MIN_PATTERN_LENGTH: usize = 4;
 #[derive(Default)]
 pub(super) struct SendPattern {
     indexes: Range<u32>,
-    /// One for each of `indexes`, or empty until two turns in a row have had them. `None` for a pair
+    /// One for each of `indexes`, or empty until two turns in a row have had them. `ShortTag::NONE` for a pair
     /// whose group or number differs from its predecessor's.
-    tags: Box<[Option<ShortTag>]>,
+    tags: Box<[ShortTag]>,
+    /// How many tags after the first are short. They take one comparison and one copy.
+    short_count: u32,
     /// Of the pair table, when `tags` were encoded.
     version: u32,
     repeat_count: u32,
@@ -74,10 +76,15 @@ impl SendPattern {
         pairs.increment_range(first_index..self.indexes.end as usize);
         for (length, positions) in sends.iter_messages() {
             chunk.write_entry(length, positions.len());
-            for (position, tag) in positions.clone().zip(&self.tags[positions]) {
-                match tag {
-                    Some(tag) => chunk.write_short_tag(*tag),
-                    None => chunk.write_tag(get_last_tag(pairs, first_index + position)),
+            let mut position = positions.start;
+            while position < positions.end {
+                if self.tags[position] == ShortTag::NONE {
+                    chunk.write_tag(get_last_tag(pairs, first_index + position));
+                    position += 1;
+                } else {
+                    let end = positions.end.min(position.max(self.short_count as usize) + 1);
+                    chunk.write_short_tags(&self.tags[position..end]);
+                    position = end;
                 }
             }
         }
@@ -93,17 +100,26 @@ impl SendPattern {
 
     #[inline]
     fn has_recipients(&self, recipients: &[ActorId], pairs: &OutboundPairs) -> bool {
-        let mut group = 0;
-        let is_equal = |(index, (recipient, tag)): (u32, (&ActorId, &Option<ShortTag>))| match tag {
-            Some(tag) => *recipient == ActorId { group, key: tag.get_key() },
-            None => {
-                group = recipient.group;
-                pairs.has_peer_at(index as usize, *recipient)
-            }
+        if self.tags.len() != recipients.len() || self.version != pairs.get_version() {
+            return false;
+        }
+        let (mut group, end) = (recipients[0].group, self.short_count as usize + 1);
+        let differences =
+            (recipients[1..end].iter().zip(&self.tags[1..end])).map(|(recipient, tag)| {
+                recipient.key ^ tag.get_key() | u64::from(recipient.group ^ group)
+            });
+        let has_short_tags = differences.fold(0, |bits, difference| bits | difference) == 0;
+        let has_peer = |position| {
+            pairs.has_peer_at(self.indexes.start as usize + position, recipients[position])
         };
-        self.tags.len() == recipients.len()
-            && self.version == pairs.get_version()
-            && (self.indexes.start..).zip(recipients.iter().zip(&self.tags)).all(is_equal)
+        let is_equal = |position: usize| match self.tags[position] {
+            ShortTag::NONE => {
+                group = recipients[position].group;
+                has_peer(position)
+            }
+            tag => recipients[position] == ActorId { group, key: tag.get_key() },
+        };
+        has_short_tags && has_peer(0) && (end..recipients.len()).all(is_equal)
     }
 
     fn encode_tags(&mut self, pairs: &mut OutboundPairs) {
@@ -112,9 +128,11 @@ impl SendPattern {
         let mut previous = None;
         let encode_tag = |index| {
             let tag = get_last_tag(pairs, index);
-            tag.shorten_after(previous.replace(tag)?)
+            previous.replace(tag).and_then(|it| tag.shorten_after(it)).unwrap_or(ShortTag::NONE)
         };
         self.tags = indexes.map(encode_tag).collect();
+        self.short_count =
+            self.tags[1..].iter().take_while(|tag| **tag != ShortTag::NONE).count() as u32;
         (self.version, self.repeat_count) = (pairs.get_version(), 0);
     }
 }

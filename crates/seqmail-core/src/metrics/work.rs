@@ -46,8 +46,8 @@ define_work! {
     SentDelivery: "sent_deliveries",
     /// A sent delivery that its frame names through an installed route, and does not list.
     RoutedDelivery: "routed_deliveries",
-    /// A received delivery whose message was copied to its recipient's row of the input table.
-    RowDelivery: "row_deliveries",
+    /// A received delivery that went to its recipient at once, and did not wait for a pass.
+    DirectDelivery: "direct_deliveries",
     /// A step whose votes were in a plane, so that it did not search a mailbox.
     PlaneStep: "plane_steps",
     /// A received section that is malformed, or whose route differs from its sender's.

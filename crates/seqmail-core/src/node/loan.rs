@@ -114,8 +114,9 @@ impl Node {
 
     /// Returns every actor to the general path for a while, which changes no result. For tests.
     pub fn spill_inputs(&mut self) {
-        self.shards.activate(|summary| summary.is_primary);
-        self.shards.update_active_hosts(ShardHost::spill_inputs);
+        for shard in self.shards.iter_ids().collect::<Vec<_>>() {
+            self.shards.update_host(shard, ShardHost::spill_all_planes);
+        }
     }
 
     /// Recalls every shard, so that a handler that runs long delays no other actor.

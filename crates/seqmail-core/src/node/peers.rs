@@ -17,7 +17,7 @@ use crate::id::{Epoch, NodeId, ShardId};
 use crate::placement::get_generation;
 use crate::prefetch::prefetch;
 use crate::replication::Transmit;
-use crate::shard::{DataBody, SectionOrigin};
+use crate::shard::SectionOrigin;
 
 const MAX_PREFETCHED_LANES: usize = 16;
 
@@ -284,17 +284,17 @@ impl Node {
         self.schedule.handle_data(now, peer);
         self.prefetch_lanes(peer);
         let origin = SectionOrigin { peer, table_version, received_at: now };
-        let mut body = DataBody::new(data);
-        visit_sections(&data, |section| {
+        let body = data.to_bytes();
+        visit_sections(&body, |section| {
             let SectionHeader { shard, delivery_count, .. } = section.header;
             self.received_count += u64::from(delivery_count);
             if self.shards.is_lent(shard) {
-                let bytes = body.retain();
+                let body = body.clone();
                 self.shards.update_host(shard, move |host, log| {
-                    host.receive_section(origin, section, &mut DataBody::new((&bytes).into()), log)
+                    host.receive_section(origin, section, &body, log)
                 });
             } else if let Some((host, log)) = self.shards.get_host(shard) {
-                host.receive_section(origin, section, &mut body, log);
+                host.receive_section(origin, section, &body, log);
             }
         })
     }

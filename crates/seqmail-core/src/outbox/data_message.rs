@@ -236,18 +236,18 @@ impl MessageList {
 }
 
 impl PartWriter<'_> {
-    /// Adds the first `count` routed messages, of a route that has `rank_count`. Returns the part's index.
+    /// Adds the routed `messages` of a route that has `rank_count`. Returns the part's index.
     #[inline]
     pub fn add_routed_messages(
         &mut self,
         route: (ShardId, RouteId),
-        (count, rank_count): (usize, u32),
+        messages: &[RoutedMessage],
+        rank_count: u32,
         send_messages: &[u32],
     ) -> u32 {
-        let ranks = self.routed_messages[..count].iter().map(|message| message.rank);
+        let ranks = messages.iter().map(|message| message.rank);
         let part_index = self.messages.head.add_part(route, ranks, rank_count);
-        for index in 0..count {
-            let RoutedMessage { send, lane, .. } = self.routed_messages[index];
+        for &RoutedMessage { send, lane, .. } in messages {
             self.add_message(send_messages[send as usize], lane as usize % MAX_LANE_COUNT);
         }
         part_index

@@ -3,6 +3,8 @@
 //! It is a copy of the targets that the peer's lanes keep, each with the sequence number that it expects
 //! next. A delivery is left out of its run only if this copy predicts it exactly, and is a binding
 //! otherwise. So a route can cost bytes, but cannot change what is delivered.
+//!
+//! While each round repeats the last, so do the runs and the messages of a part, and no target is read.
 
 use std::time::Duration;
 
@@ -10,7 +12,7 @@ use smallvec::SmallVec;
 
 use super::data_message::{PartWriter, RoutedMessage};
 use super::lane::Lane;
-use super::lane_set::{LaneSet, MAX_LANE_COUNT};
+use super::lane_set::{LaneSet, MAX_LANE_COUNT, PeerIndex};
 use super::round::{ABSENT_MESSAGE, Round, is_routed};
 use super::source_route::Pair;
 use crate::format::data::{Exception, RouteId, RunChecksum};
@@ -25,7 +27,17 @@ use crate::time::Instant;
 const UNBOUND: u64 = u64::MAX >> 8;
 
 pub(super) struct LinkRoute {
+    pub peer: PeerIndex,
     id: RouteId,
+    /// The lanes and the number of distinct sends of `targets`.
+    lane_set: LaneSet,
+    send_count: u32,
+    /// The number of the last round that was written, if it was a repeat and had every target.
+    repeated_round: Option<u64>,
+    /// That round's messages.
+    repeated_messages: Vec<RoutedMessage>,
+    /// What each target's next sequence number lacks.
+    repeat_count: u64,
     /// In the order of their pairs. A lane's receiver numbers those of that lane.
     targets: Vec<Target>,
     /// By lane.
@@ -45,6 +57,17 @@ struct Installation {
     /// The opening of the lane whose receiver has the targets, or 0 if all are unbound.
     lane_id: LaneId,
     used_at: Instant,
+    /// Of the last run.
+    delivery_count: u32,
+    checksum: RunChecksum,
+}
+
+/// What a round has for one peer.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Share {
+    pub lane_set: LaneSet,
+    pub delivery_count: u32,
+    pub message_bytes: u32,
 }
 
 /// One lane's routed run so far.
@@ -87,13 +110,26 @@ impl Target {
 }
 
 impl LinkRoute {
-    pub fn new(last_route_id: &mut RouteId) -> Self {
+    pub fn new(peer: PeerIndex, last_route_id: &mut RouteId) -> Self {
         *last_route_id = last_route_id.wrapping_add(1);
-        Self { id: *last_route_id, targets: Vec::new(), installations: SmallVec::new() }
+        Self {
+            peer,
+            id: *last_route_id,
+            lane_set: LaneSet::default(),
+            send_count: 0,
+            repeated_round: None,
+            repeated_messages: Vec::new(),
+            repeat_count: 0,
+            targets: Vec::new(),
+            installations: SmallVec::new(),
+        }
     }
 
     /// `pair` must be higher than that of every earlier target.
     pub fn add_target(&mut self, pair: u32, send: u32, lane: usize) {
+        self.end_repeats();
+        self.send_count += u32::from(self.targets.last().is_none_or(|last| last.send != send));
+        self.lane_set.insert(lane);
         if self.targets.len() == self.targets.capacity() {
             // Links are numerous and long-lived, so they do not double.
             self.targets.reserve_exact(4 + self.targets.len() / 4);
@@ -105,6 +141,38 @@ impl LinkRoute {
     #[inline]
     pub fn prefetch_targets(&self) {
         prefetch(&self.targets[..]);
+    }
+
+    /// Loads what `write_runs` probably reads.
+    #[inline]
+    pub fn prefetch_run_input(&self) {
+        match self.repeated_round {
+            Some(_) => prefetch(&self.repeated_messages[..]),
+            None => self.prefetch_targets(),
+        }
+    }
+
+    /// Returns the share of a complete round whose messages all have `message_length`.
+    #[inline(always)]
+    pub fn get_complete_share(&self, message_length: u32) -> Share {
+        let (delivery_count, message_bytes) =
+            (self.targets.len() as u32, self.send_count * message_length);
+        Share { lane_set: self.lane_set, delivery_count, message_bytes }
+    }
+
+    /// `round` must have been matched against the whole route. `get_length` takes a message's number.
+    #[inline(always)]
+    pub fn measure_share(&self, round: &Round, get_length: impl Fn(&u32) -> u32) -> Share {
+        let (mut share, mut last_send) = (Share::default(), u32::MAX);
+        for target in self.targets.iter().filter(|it| is_routed(round.sequences[it.pair as usize]))
+        {
+            let is_new_message = std::mem::replace(&mut last_send, target.send) != target.send;
+            share.message_bytes +=
+                get_length(&round.send_messages[target.send as usize]) * u32::from(is_new_message);
+            share.delivery_count += 1;
+            share.lane_set.insert(target.get_lane());
+        }
+        share
     }
 
     /// Iterates over the lane, the tag and the message of each delivery that `round` has here.
@@ -124,11 +192,36 @@ impl LinkRoute {
     /// Writes a part, with a routed run for each lane that has a delivery in it. They must be sent.
     #[inline]
     pub fn write_runs(&mut self, input: RunInput<'_>, writer: &mut PartWriter<'_>) {
-        let lane_set = input.lane_set.filter(|lane| lane < self.installations.len());
-        self.unbind_stale_lanes(&input, lane_set);
-        let (counts, binding_count) = self.advance_targets(&input, writer);
-        let send_messages = &input.round.send_messages;
-        let part_index = writer.add_routed_messages((input.source, self.id), counts, send_messages);
+        let (round, lane_set) = (input.round, input.lane_set & self.lane_set);
+        let stale_set = self.find_stale_lanes(&input, lane_set);
+        let is_whole_repeat = round.is_repeat && lane_set == self.lane_set;
+        if is_whole_repeat
+            && stale_set.is_empty()
+            && self
+                .repeated_round
+                .is_some_and(|number| number + 1 == round.number || planted_bug!(RepeatSkipsRound))
+        {
+            return self.repeat_runs(&input, writer);
+        }
+        self.end_repeats();
+        self.unbind_lanes(stale_set);
+        let ((message_count, rank_count), binding_count) = self.advance_targets(&input, writer);
+        let messages = std::mem::take(writer.routed_messages);
+        let route = (input.source, self.id);
+        let part_index = writer.add_routed_messages(
+            route,
+            &messages[..message_count],
+            rank_count,
+            &round.send_messages,
+        );
+        // The route may have grown since the round.
+        if is_whole_repeat
+            && self.targets.last().is_some_and(|last| (last.pair as usize) < round.sequences.len())
+        {
+            self.repeated_round = Some(round.number);
+            self.repeated_messages = messages[..message_count].to_vec();
+        }
+        *writer.routed_messages = messages;
         for lane in lane_set.iter() {
             let RunTotals { delivery_count, checksum, .. } = writer.run_totals[lane];
             writer.counts[Work::RoutedDelivery] += u64::from(delivery_count);
@@ -141,19 +234,60 @@ impl LinkRoute {
             let installation = &mut self.installations[lane];
             runs.write_routed_run(part_index, installation.lane_id == 0, checksum);
             let lane_id = input.lanes[lane].get_id().expect("the lane is open");
-            *installation = Installation { lane_id, used_at: input.now };
+            *installation = Installation { lane_id, used_at: input.now, delivery_count, checksum };
         }
         writer.counts[Work::RoutedDelivery] -= binding_count;
     }
 
-    /// Forgets the targets that a lane's receiver may not have any more.
+    /// Writes the last round's part again, with each sequence number higher by 1.
     #[inline(always)]
-    fn unbind_stale_lanes(&mut self, input: &RunInput<'_>, lane_set: LaneSet) {
-        let stale_set = lane_set.filter(|lane| {
-            let Installation { lane_id, used_at } = self.installations[lane];
+    fn repeat_runs(&mut self, input: &RunInput<'_>, writer: &mut PartWriter<'_>) {
+        (self.repeated_round, self.repeat_count) =
+            (Some(input.round.number), self.repeat_count + 1);
+        let (route, send_messages) = ((input.source, self.id), &input.round.send_messages);
+        let part_index = writer.add_routed_messages(
+            route,
+            &self.repeated_messages,
+            self.send_count,
+            send_messages,
+        );
+        for lane in self.lane_set.iter() {
+            let Installation { used_at, delivery_count, checksum, .. } =
+                &mut self.installations[lane];
+            *used_at = input.now;
+            checksum.increment_sequences(*delivery_count);
+            writer.sections[lane].add_deliveries(*delivery_count);
+            writer.sections[lane].runs.write_routed_run(part_index, false, *checksum);
+        }
+        writer.counts[Work::RoutedDelivery] += self.targets.len() as u64;
+    }
+
+    /// Call before the targets' sequence numbers are read or changed.
+    #[inline]
+    fn end_repeats(&mut self) {
+        if self.repeated_round.take().is_some() {
+            let count = std::mem::take(&mut self.repeat_count);
+            self.targets
+                .iter_mut()
+                .for_each(|it| it.set_next_sequence(it.get_next_sequence() + count));
+            self.repeated_messages = Vec::new();
+        }
+    }
+
+    /// Returns those of `lane_set` whose receivers may not have the targets any more.
+    #[inline(always)]
+    fn find_stale_lanes(&self, input: &RunInput<'_>, lane_set: LaneSet) -> LaneSet {
+        let min_used_at =
+            Instant(input.now.0.saturating_sub(input.max_idle_time.as_micros() as u64));
+        lane_set.filter(|lane| {
+            let Installation { lane_id, used_at, .. } = self.installations[lane];
             let is_reopened = input.lanes[lane].get_id() != Some(lane_id);
-            lane_id != 0 && (is_reopened || input.now - used_at > input.max_idle_time)
-        });
+            lane_id != 0 && (is_reopened || used_at < min_used_at)
+        })
+    }
+
+    #[inline(always)]
+    fn unbind_lanes(&mut self, stale_set: LaneSet) {
         if !stale_set.is_empty() {
             stale_set.iter().for_each(|lane| self.installations[lane].lane_id = 0);
             let stale = self.targets.iter_mut().filter(|it| stale_set.contains(it.get_lane()));

@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use super::chunks::ChunkKey;
 use super::lane_set::{LaneKey, LaneSet, PeerIndex};
+use super::link_route::Share;
 use super::source_route::SourceRoute;
 use crate::format::chunk::{ChunkView, DirectoryEntry, DirectoryReader, expect_valid};
 use crate::format::data::RouteId;
@@ -15,7 +16,7 @@ use crate::format::message::Message;
 use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::id::{ActorId, CLIENT_GROUP, ShardId};
 use crate::placement::{ShardLookup, ShardMap};
-use crate::prefetch::prefetch_line;
+use crate::prefetch::{prefetch, prefetch_line};
 
 pub(super) const ABSENT_MESSAGE: u32 = u32::MAX;
 /// The `Round::sequences` of a pair without a delivery, and of one whose first is listed.
@@ -25,6 +26,7 @@ const LISTED: u64 = u64::MAX - 1;
 const MAX_PAIRS_PER_DIRECTORY_BYTE: usize = 8;
 /// How many messages ahead their senders are loaded, if all have one length.
 const MESSAGE_PREFETCH_DISTANCE: usize = 24;
+const LINK_PREFETCH_DISTANCE: usize = 4;
 /// The most deliveries for which a builder keeps memory.
 const MAX_RETAINED_COUNT: usize = 1 << 13;
 
@@ -33,6 +35,11 @@ pub(super) type RoundKey = u32;
 #[derive(Default)]
 pub(super) struct Round {
     pub chunk: ChunkKey,
+    /// These are set if a delivery is routed. A *complete* round has every pair of the route. A *repeat*
+    /// is one whose predecessor in number was too, with sequence numbers that are all lower by 1.
+    pub number: u64,
+    pub is_complete: bool,
+    pub is_repeat: bool,
     /// By pair of the route, as far as it then went. Empty if no delivery is routed.
     pub sequences: Vec<u64>,
     /// By send of the route: the number of its message in the chunk, or `ABSENT_MESSAGE`.
@@ -59,7 +66,7 @@ pub(super) struct Part {
     pub lane_set: LaneSet,
     /// Those that are not expanded.
     pub delivery_count: u32,
-    /// Before any expansion.
+    /// At least the length of its messages, before any expansion.
     pub message_bytes: u32,
 }
 
@@ -93,7 +100,8 @@ struct PeerTotals {
     delivery_count: u32,
     listed_count: u32,
     message_bytes: u32,
-    /// The number of the last counted message, plus 1.
+    link: Option<u32>,
+    /// The number of the last listed message, plus 1.
     message_end: u32,
 }
 
@@ -164,7 +172,10 @@ impl RoundBuilder {
         round.sequences.resize(route.pairs.len(), ABSENT);
         round.send_messages.resize(route.sends.len(), ABSENT_MESSAGE);
         self.match_messages(cursor, route, round);
-        if mem::take(&mut self.routed_count) == 0 {
+        if let routed_count @ 1.. = mem::take(&mut self.routed_count) {
+            route.add_round(round, routed_count);
+            self.count_routed_deliveries(route, round, &cursor.message_offsets);
+        } else {
             round.sequences.clear();
             round.send_messages.clear();
         }
@@ -180,15 +191,14 @@ impl RoundBuilder {
     /// Calls `add_part` with each part of the round that `read_round` has read.
     pub fn drain_parts(
         &mut self,
-        route: &SourceRoute,
         (key, round): (RoundKey, &mut Round),
         mut add_part: impl FnMut(PeerIndex, Part),
     ) {
         let mut listed_end = 0;
         for &peer in &self.peers {
             let totals = &mut self.totals[peer as usize];
-            let PeerTotals { lane_set, delivery_count, listed_count, message_bytes, .. } = *totals;
-            let link = (delivery_count > listed_count).then(|| route.find_link(peer)).flatten();
+            let PeerTotals { lane_set, delivery_count, listed_count, message_bytes, link, .. } =
+                *totals;
             let listed = listed_end..listed_end + listed_count;
             // The field now has the index of the peer's next listed delivery.
             (totals.listed_count, listed_end) = (listed.start, listed.end);
@@ -253,7 +263,10 @@ impl RoundBuilder {
             }
             cursor.message_offsets.push(start + length);
             let (old_routed_count, old_new_count) = (self.routed_count, self.new_pairs.len());
-            for _ in 0..delivery_count {
+            let is_whole_send = delivery_count > 1
+                && delivery_count as usize == message.expected_pairs.len()
+                && self.match_whole_send(&message, &mut directory, route, round);
+            for _ in 0..if is_whole_send { 0 } else { delivery_count } {
                 let tag = expect_valid(directory.read_tag());
                 let pair = message.expected_pairs.start as usize;
                 let is_expected = !message.expected_pairs.is_empty()
@@ -265,7 +278,6 @@ impl RoundBuilder {
                     let pair = message.expected_pairs.start as usize;
                     message.expected_pairs.start += 1;
                     round.sequences[pair] = tag.get_sequence().0;
-                    self.count_delivery(route.pairs[pair].lane, (number, length));
                     self.routed_count += 1;
                 }
             }
@@ -281,6 +293,58 @@ impl RoundBuilder {
             }
         }
         cursor.directory = directory;
+    }
+
+    /// Routes all of a message's deliveries with one comparison, if they are those of its send and have
+    /// one sequence number. The first one's recipient and the number of the others must match.
+    #[inline(always)]
+    fn match_whole_send(
+        &mut self,
+        message: &MessageMatch,
+        directory: &mut DirectoryReader<'_>,
+        route: &SourceRoute,
+        round: &mut Round,
+    ) -> bool {
+        let pairs = message.expected_pairs.start as usize..message.expected_pairs.end as usize;
+        let (sequences, mut reader) = (&mut round.sequences[pairs.clone()], directory.clone());
+        let tag = expect_valid(reader.read_tag());
+        // Only a listed delivery can have come before those of an unused send.
+        let is_match = tag.get_kind() == DeliveryKind::Next
+            && message.send.is_some_and(|send| route.sends[send as usize].has_short_tags)
+            && (self.listed.is_empty() || sequences.iter().all(|sequence| *sequence == ABSENT))
+            && reader.skip_short_tags(&route.short_tags[pairs.start + 1..pairs.end]);
+        if is_match {
+            sequences.fill(tag.get_sequence().0);
+            (*directory, self.routed_count) = (reader, self.routed_count + pairs.len());
+        }
+        is_match
+    }
+
+    /// Adds each link's share of `round` to its peer's totals.
+    fn count_routed_deliveries(&mut self, route: &SourceRoute, round: &Round, offsets: &[u32]) {
+        let get_length = |number: &u32| offsets[*number as usize + 1] - offsets[*number as usize];
+        // If the messages have about one length, the longest stands for all, and no target is read.
+        let uniform_length = round.is_complete.then(|| {
+            let lengths = round.send_messages.iter().map(get_length);
+            let (max_length, sum) =
+                lengths.fold((0, 0), |(max, sum), it| (it.max(max), sum + it as usize));
+            (max_length as usize * route.sends.len() <= sum + sum / 4).then_some(max_length)
+        });
+        for (index, link) in (0..).zip(&route.links) {
+            if let Some(next) = route.links.get(index as usize + LINK_PREFETCH_DISTANCE) {
+                match uniform_length.flatten() {
+                    Some(_) => prefetch(next),
+                    None => next.prefetch_targets(),
+                }
+            }
+            let share = match uniform_length.flatten() {
+                Some(length) => link.get_complete_share(length),
+                None => link.measure_share(round, get_length),
+            };
+            if share.delivery_count > 0 {
+                self.add_share(link.peer, share).link = Some(index);
+            }
+        }
     }
 
     /// Whether a message to `recipient` repeats a send after most of a round, as in a record of two ticks.
@@ -344,21 +408,25 @@ impl RoundBuilder {
     ) -> ShardId {
         let shard = cursor.shard_lookup.get_shard(tag.get_recipient());
         let lane = cursor.lane_keys[shard.to_index()];
-        self.count_delivery(lane, (message, length)).listed_count += 1;
+        let share =
+            Share { lane_set: LaneSet(1 << lane.get_lane()), delivery_count: 1, message_bytes: 0 };
+        let totals = self.add_share(lane.get_peer(), share);
+        let is_new_message = mem::replace(&mut totals.message_end, message + 1) != message + 1;
+        totals.message_bytes += length * u32::from(is_new_message);
+        totals.listed_count += 1;
         self.listed.push(ListedDelivery { tag, message, lane });
         shard
     }
 
     #[inline(always)]
-    fn count_delivery(&mut self, lane: LaneKey, (message, length): (u32, u32)) -> &mut PeerTotals {
-        let totals = &mut self.totals[lane.get_peer() as usize];
+    fn add_share(&mut self, peer: PeerIndex, share: Share) -> &mut PeerTotals {
+        let totals = &mut self.totals[peer as usize];
         if totals.delivery_count == 0 {
-            self.peers.push(lane.get_peer());
+            self.peers.push(peer);
         }
-        let is_new_message = mem::replace(&mut totals.message_end, message + 1) != message + 1;
-        totals.message_bytes += length * u32::from(is_new_message);
-        totals.delivery_count += 1;
-        totals.lane_set.insert(lane.get_lane());
+        totals.message_bytes += share.message_bytes;
+        totals.delivery_count += share.delivery_count;
+        totals.lane_set |= share.lane_set;
         totals
     }
 }

@@ -58,7 +58,7 @@ impl RoundSet {
             let mut round = Round { chunk, ..self.spare_rounds.pop().unwrap_or_default() };
             self.builder.read_round(cursor, route, &mut round, &mut self.last_route_id);
             let (key, mut part_count) = (self.rounds.vacant_key() as RoundKey, 0);
-            self.builder.drain_parts(route, (key, &mut round), |peer, part| {
+            self.builder.drain_parts((key, &mut round), |peer, part| {
                 part_count += 1;
                 add_part(peer, part);
             });
@@ -97,7 +97,7 @@ impl RoundSet {
         if let Some(link) = part.link {
             let route = &self.routes[self.rounds[part.round as usize].route as usize].0;
             let link = &route.links[link as usize];
-            if is_link_loaded { link.prefetch_targets() } else { prefetch(link) }
+            if is_link_loaded { link.prefetch_run_input() } else { prefetch(link) }
         }
     }
 

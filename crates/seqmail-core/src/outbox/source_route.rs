@@ -12,11 +12,13 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::lane_set::{LaneKey, PeerIndex};
 use super::link_route::LinkRoute;
+use super::round::Round;
 use crate::format::data::{MAX_TARGET_COUNT, RouteId};
+use crate::format::tag::ShortTag;
 use crate::id::{ActorId, GroupId, ShardId};
 use crate::time::Instant;
 
-/// A pair takes about 45 bytes here and 16 at its receiver.
+/// A pair takes about 65 bytes here and 32 at its receiver.
 const MAX_PAIR_COUNT: usize = 1 << 20;
 /// A new route lists each pair twice. It replaces one whose differences have cost twice as much.
 const MAX_DIFFERENCE_FACTOR: usize = 4;
@@ -26,6 +28,12 @@ pub(super) struct SourceRoute {
     pub sends: Vec<Send>,
     /// Each send's are adjacent. A pair appears at most once.
     pub pairs: Vec<Pair>,
+    /// For each pair, its tag after its send's first, if that has the same sequence number.
+    pub short_tags: Vec<ShortTag>,
+    /// Counts the rounds with a routed delivery.
+    round_count: u64,
+    /// The `Round::sequences` of the last of them, if it had every pair. Otherwise empty.
+    last_sequences: Vec<u64>,
     /// For each pair, its send.
     pair_sends: Vec<u32>,
     /// Indexes of `pairs`, by sender and recipient.
@@ -42,6 +50,8 @@ pub(super) struct SourceRoute {
 pub(super) struct Send {
     pub sender: ActorId,
     pub pairs: Range<u32>,
+    /// No pair lacks a short tag.
+    pub has_short_tags: bool,
     /// In the route's current period.
     pub is_used: bool,
 }
@@ -67,6 +77,9 @@ impl SourceRoute {
             source,
             sends: Vec::new(),
             pairs: Vec::new(),
+            short_tags: Vec::new(),
+            round_count: 0,
+            last_sequences: Vec::new(),
             pair_sends: Vec::new(),
             pair_indexes: HashTable::new(),
             pair_counts: FxHashMap::default(),
@@ -89,9 +102,19 @@ impl SourceRoute {
         Some((index, self.pair_sends[index as usize]))
     }
 
-    #[inline]
-    pub fn find_link(&self, peer: PeerIndex) -> Option<u32> {
-        self.link_indexes.get(&peer).copied()
+    /// Numbers a round that has `routed_count` deliveries, and finds out whether it repeats the last.
+    pub fn add_round(&mut self, round: &mut Round, routed_count: usize) {
+        self.round_count += 1;
+        (round.number, round.is_complete) = (self.round_count, routed_count == self.pairs.len());
+        let pairs = round.sequences.iter().zip(&self.last_sequences);
+        round.is_repeat = round.is_complete
+            && self.last_sequences.len() == routed_count
+            && (pairs.fold(0, |bits, (new, old)| bits | new ^ (old + 1)) == 0
+                || planted_bug!(RepeatIgnoresSequences));
+        self.last_sequences.clear();
+        if round.is_complete {
+            self.last_sequences.extend_from_slice(&round.sequences);
+        }
     }
 
     /// Adds a send to those of `recipients` whose pairs are new, and within the limits.
@@ -103,7 +126,7 @@ impl SourceRoute {
         last_route_id: &mut RouteId,
     ) {
         let (send, start) = (self.sends.len() as u32, self.pairs.len() as u32);
-        self.sends.push(Send { sender, pairs: start..start, is_used: true });
+        self.sends.push(Send { sender, pairs: start..start, has_short_tags: true, is_used: true });
         for (recipient, shard) in recipients {
             if self.pairs.len() == MAX_PAIR_COUNT || self.find_pair(sender, recipient).is_some() {
                 continue;
@@ -116,6 +139,9 @@ impl SourceRoute {
             let (index, lane) = (self.pairs.len() as u32, lane_keys[shard.to_index()]);
             self.pairs.push(Pair { key: recipient.key, group: recipient.group, shard, lane });
             self.pair_sends.push(send);
+            let tag = ShortTag::new(recipient, self.pairs[start as usize].get_recipient());
+            self.short_tags.push(tag);
+            self.sends[send as usize].has_short_tags &= tag != ShortTag::NONE;
             self.sends[send as usize].pairs.end += 1;
             let hash = |index: &u32| {
                 let sender = self.sends[self.pair_sends[*index as usize] as usize].sender;
@@ -135,8 +161,8 @@ impl SourceRoute {
         lane_keys: &[LaneKey],
         last_route_id: &mut RouteId,
     ) {
-        for index in peers.iter().filter_map(|peer| self.link_indexes.get(peer)) {
-            self.links[*index as usize] = LinkRoute::new(last_route_id);
+        for (peer, index) in peers.iter().filter_map(|peer| self.link_indexes.get_key_value(peer)) {
+            self.links[*index as usize] = LinkRoute::new(*peer, last_route_id);
         }
         for index in 0..self.pairs.len() {
             let lane = lane_keys[self.pairs[index].shard.to_index()];
@@ -164,7 +190,7 @@ impl SourceRoute {
     fn link_pair(&mut self, index: u32, last_route_id: &mut RouteId) {
         let lane = self.pairs[index as usize].lane;
         let link = *self.link_indexes.entry(lane.get_peer()).or_insert_with(|| {
-            self.links.push(LinkRoute::new(last_route_id));
+            self.links.push(LinkRoute::new(lane.get_peer(), last_route_id));
             self.links.len() as u32 - 1
         });
         self.links[link as usize].add_target(

@@ -1,4 +1,5 @@
-//! Received sections. Each is decoded and staged at once, and accepted just before the shard's turns.
+//! Received sections. Each is decoded at once. A *pass* just before the shard's turns takes the
+//! deliveries that were deferred, and wakes the recipients.
 
 use std::mem;
 
@@ -6,10 +7,11 @@ use bytes::Bytes;
 
 use super::ShardHost;
 use super::delivery::MAX_PASS_COST;
-use super::inbox::{LaneSection, Origin, Section};
+use super::direct_delivery::Delivery;
+use super::inbox::{LaneSection, Origin};
 use super::mailbox::SectionKey;
-use super::routes::{DeliverySink, SectionError};
-use super::staging::{DataBody, Delivery};
+use super::routes::{DeliverySink, SectionError, TargetIndex};
+use super::sections::Section;
 use crate::format::DecodeError;
 use crate::format::codec::Reader;
 use crate::format::data::DataSection;
@@ -18,16 +20,16 @@ use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::id::{NodeId, SequenceNumber, Slot};
 use crate::image::ShardLog;
 use crate::metrics::Work;
+use crate::prefetch::prefetch_line;
 use crate::time::Instant;
 
 /// Creating an actor takes about as long as this many deliveries.
 const NEW_ACTOR_COST: usize = 16;
 
-/// Sections whose deliveries are not in a mailbox yet.
 #[derive(Default)]
 pub(super) struct Arrivals {
     /// Sections that wait unread, because they or earlier ones create actors, which only a pass does.
-    sections: Vec<(ArrivedSection, Bytes)>,
+    sections: Vec<ArrivedSection>,
     /// The node has stopped waiting for more.
     pub is_released: bool,
     /// A pass has left released sections for after the next flush.
@@ -44,7 +46,7 @@ pub(crate) struct SectionOrigin {
 }
 
 struct ArrivedSection {
-    /// Holds one reference until it is accepted.
+    /// Holds one reference until it is read.
     key: SectionKey,
     lane: LaneSection,
     table_version: u64,
@@ -61,7 +63,7 @@ struct SectionSink<'a> {
 
 impl Arrivals {
     pub fn get_length(&self) -> usize {
-        self.sections.iter().map(|(section, _)| section.data.header.delivery_count as usize).sum()
+        self.sections.iter().map(|section| section.data.header.delivery_count as usize).sum()
     }
 }
 
@@ -78,13 +80,22 @@ impl DeliverySink for SectionSink<'_> {
             self.host.reclamation.fence_senders(close.payload);
         }
         let slot = self.find_slot(tag);
-        self.deliveries.push(Delivery::new(slot, offset, tag.get_sequence(), tag.get_kind()));
+        let (sequence, kind, target) = (tag.get_sequence(), tag.get_kind(), TargetIndex::LISTED);
+        self.deliveries.push(Delivery { slot, offset, sequence, kind, target });
         Ok(())
     }
 
     #[inline(always)]
-    fn add_routed(&mut self, slot: Slot, offset: u32, sequence: SequenceNumber) {
-        self.deliveries.push(Delivery::new(slot, offset, sequence, DeliveryKind::Next));
+    fn add_routed(
+        &mut self,
+        slot: Slot,
+        offset: u32,
+        sequence: SequenceNumber,
+        target: TargetIndex,
+    ) {
+        prefetch_line(self.body.as_ptr().wrapping_add(offset as usize));
+        self.host.runtimes[slot].inputs.prefetch_header();
+        self.deliveries.push(Delivery { slot, offset, sequence, kind: DeliveryKind::Next, target });
     }
 }
 
@@ -94,35 +105,36 @@ impl ShardHost {
         &mut self,
         SectionOrigin { peer, table_version, received_at }: SectionOrigin,
         data: DataSection,
-        body: &mut DataBody<'_>,
+        body: &Bytes,
         log: &mut ShardLog,
     ) {
         let Some(lane) = self.inbox.extend_lane(peer, &data) else { return };
-        let (bytes, origin) = (Bytes::new(), Origin::Lane(lane));
-        let section = Section { bytes, reference_count: 1, origin, received_at };
-        let key = self.inbox.sections.insert(section) as SectionKey;
+        let (bytes, origin) = (body.clone(), Origin::Lane(lane));
+        let section = Section { bytes, origin, received_at };
+        let key = self.inbox.sections.insert(section, 1);
         let section = ArrivedSection { key, lane, table_version, data };
-        if self.arrivals.sections.is_empty()
-            && !self.has_new_recipient(&section.data, body.as_slice())
-        {
-            self.stage_section(&section, body, log);
+        if self.arrivals.sections.is_empty() && !self.has_new_recipient(&section.data, body) {
+            self.read_section(&section, body, log);
         } else {
-            self.arrivals.sections.push((section, body.retain()));
+            self.arrivals.sections.push(section);
         }
     }
 
     /// Returns the number of received deliveries that are in no actor's inputs yet.
     pub fn count_arrivals(&self) -> usize {
-        self.arrivals.get_length() + self.count_staged_deliveries()
+        self.arrivals.get_length() + self.deferred.get_length()
     }
 
+    /// Whether a pass has anything to do.
     pub fn has_arrivals(&self) -> bool {
-        !self.arrivals.sections.is_empty() || !self.staging.is_empty()
+        self.deferred.get_length() > 0
+            || !self.recipients.is_empty()
+            || !self.arrivals.sections.is_empty()
     }
 
-    /// Whether any of those may be for an actor without steps.
+    /// Whether that may concern an actor without steps.
     pub fn has_ordinary_arrival(&self) -> bool {
-        self.staging.has_ordinary_message() || !self.arrivals.sections.is_empty()
+        self.recipients.has_ordinary_message || !self.arrivals.sections.is_empty()
     }
 
     pub fn release_arrivals(&mut self) {
@@ -137,7 +149,7 @@ impl ShardHost {
         self.arrivals.is_released |= mem::take(&mut self.arrivals.is_interrupted);
     }
 
-    /// Moves arrivals into mailboxes, if the node has released them. The shards of one pass share
+    /// Runs a pass, if the node has released the arrivals. The shards of one pass share
     /// `pass_cost`, which starts at 0.
     #[inline]
     pub fn deliver_arrivals(&mut self, pass_cost: &mut usize, log: &mut ShardLog) {
@@ -149,20 +161,23 @@ impl ShardHost {
     #[inline(never)]
     fn deliver_sections(&mut self, pass_cost: &mut usize, log: &mut ShardLog) {
         let mut sections = mem::take(&mut self.arrivals.sections);
-        let (mut index, mut staging_cost) = (0, *pass_cost);
-        while let Some((section, body)) = sections.get(index)
-            && staging_cost < MAX_PASS_COST
+        let (mut index, mut reading_cost) = (0, *pass_cost);
+        while let Some(section) = sections.get(index)
+            && reading_cost < MAX_PASS_COST
         {
             let actor_count = self.runtimes.len();
-            self.stage_section(section, &mut DataBody::new(body.into()), log);
-            staging_cost += section.data.header.delivery_count as usize
+            let body = self.inbox.sections[section.key as usize].bytes.clone();
+            self.read_section(section, &body, log);
+            reading_cost += section.data.header.delivery_count as usize
                 + NEW_ACTOR_COST * (self.runtimes.len() - actor_count);
             index += 1;
         }
         sections.drain(..index);
-        let has_staged = self.accept_staged_deliveries(pass_cost, log);
-        *pass_cost = staging_cost.max(*pass_cost);
-        self.arrivals.is_interrupted = has_staged || !sections.is_empty();
+        let has_deferred = self.accept_deferred_deliveries(pass_cost, log);
+        self.wake_recipients(log);
+        self.recipients.has_ordinary_message &= has_deferred;
+        *pass_cost = reading_cost.max(*pass_cost);
+        self.arrivals.is_interrupted = has_deferred || !sections.is_empty();
         (self.arrivals.sections, self.arrivals.is_released) = (sections, false);
     }
 
@@ -174,26 +189,19 @@ impl ShardHost {
             && section.read_runs(body).has_first_delivery_to(is_new).unwrap_or_default()
     }
 
-    fn stage_section(
-        &mut self,
-        section: &ArrivedSection,
-        body: &mut DataBody<'_>,
-        log: &mut ShardLog,
-    ) {
-        let lane = section.lane;
+    /// Releases the section's own reference.
+    fn read_section(&mut self, section: &ArrivedSection, body: &[u8], log: &mut ShardLog) {
         let mut deliveries = mem::take(&mut self.arrivals.deliveries);
-        let decoded = self.decode_section(section, body.as_slice(), &mut deliveries, log);
-        if decoded.is_err() {
-            deliveries.clear();
-        }
-        let scattered = self.scatter_messages(section.key, lane, &deliveries, body);
+        let result = self.scatter_section(section, body, &mut deliveries, log);
         deliveries.clear();
         self.arrivals.deliveries = deliveries;
-        match decoded.and(scattered.map_err(SectionError::Malformed)) {
+        match result {
             Ok(()) => {}
-            Err(SectionError::Outdated) => self.rewind_lane(lane.peer, Vec::new()),
-            Err(SectionError::Malformed(error)) => self.reject_lane(lane.peer, error),
+            Err(SectionError::Outdated) => self.rewind_lane(section.lane.peer, Vec::new()),
+            Err(SectionError::Malformed(error)) => self.reject_lane(section.lane.peer, error),
         }
+        self.inbox.release_section(section.key);
+        self.retire_sections(log);
     }
 
     pub(super) fn reject_lane(&mut self, peer: NodeId, error: DecodeError) {
@@ -203,12 +211,12 @@ impl ShardHost {
         }
     }
 
-    /// Adds the section's deliveries to `deliveries`, unless its lane has closed. That lane sends its
+    /// Accepts or defers the section's deliveries, unless its lane has closed. That lane sends its
     /// sections again, and may have lost an earlier one.
     #[inline(always)]
-    fn decode_section(
+    fn scatter_section(
         &mut self,
-        ArrivedSection { lane, table_version, data, .. }: &ArrivedSection,
+        ArrivedSection { key, lane, table_version, data }: &ArrivedSection,
         body: &[u8],
         deliveries: &mut Vec<Delivery>,
         log: &mut ShardLog,
@@ -220,10 +228,12 @@ impl ShardHost {
         let mut routes = mem::take(routes);
         let mut sink = SectionSink { host: self, log, body, deliveries };
         routes.read_section(data.read_runs(body), &mut sink)?;
-        *self.inbox.get_routes(*lane).expect("decoding closes no lane") = routes;
         if deliveries.len() != data.header.delivery_count as usize {
             return Err(DecodeError("a section's runs do not have its delivery count").into());
         }
-        Ok(())
+        let result = self.scatter_deliveries((*key, body), deliveries, &mut routes, log);
+        self.deferred.end_section(*key, *lane);
+        *self.inbox.get_routes(*lane).expect("decoding closes no lane") = routes;
+        Ok(result?)
     }
 }

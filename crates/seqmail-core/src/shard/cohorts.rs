@@ -305,7 +305,7 @@ impl ShardHost {
             || runtime.schedule.is_timer_due
             || runtime.schedule.is_save_due;
         !has_other_work
-            && step.has_all_votes(log.image.get_actor(slot))
+            && step.has_all_votes(&runtime.inputs, log.image.get_actor(slot))
             && self.cohorts.try_hold(slot)
     }
 }

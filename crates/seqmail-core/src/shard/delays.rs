@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::inputs::InputArrival;
-use super::inspection::iter_missing_pairs;
 use super::scheduler::TurnState;
 use super::steps::StepState;
 use super::{ActorRuntime, SendCredit, ShardHost};
@@ -123,7 +122,9 @@ impl ShardHost {
         } else if let Some(step) = step
             && let wait_time = self.get_wait_time(now.monotonic, step)
             && wait_time > overdue_time
-            && let Some(index) = iter_missing_pairs(actor)
+            && let Some(index) = runtime
+                .inputs
+                .iter_missing_pairs(actor)
                 .min_by_key(|index| actor.inbound.get_last_recorded(*index))
         {
             let (voter, sequence) = (actor.inbound.get_peer(index), actor.get_awaited_vote(index));
@@ -152,9 +153,8 @@ impl ShardHost {
             return;
         }
         let get_voter = |index: u32| actor.inbound.get_peer(index as usize);
-        let is_current = |index: u32| {
-            actor.inbound.get_pending_count(index as usize) <= step.get_pair_allowance()
-        };
+        let is_current =
+            |index: u32| inputs.count_pending(actor, index as usize) <= step.get_pair_allowance();
         let mut voter_groups = BTreeSet::new();
         for oldest in inputs.iter_arrivals(first_index, &self.inbox).take_while(is_overdue) {
             let voter_group = get_voter(oldest.pair_index).group;

@@ -1,38 +1,39 @@
-//! Pair order: takes each staged delivery into its recipient's inputs exactly once.
+//! Pair order: takes each deferred delivery into its recipient's inputs exactly once.
 //!
-//! This is the second pass over received deliveries. It takes a whole round's at once, so that each
-//! recipient is loaded into the cache once for all of its messages.
+//! These are the deliveries that open or close a pair, duplicates, and whatever else `direct_delivery.rs`
+//! does not take. They may change the image, so they wait for a pass.
 
-use std::mem;
+use std::collections::VecDeque;
 
-use super::ShardHost;
+use super::direct_delivery::Delivery;
+use super::inbox::LaneSection;
 use super::mailbox::{Envelope, SectionKey};
 use super::reclamation::PairClose;
-use super::staging::{StagedDelivery, StagedSection};
+use super::vote_link::VoteLink;
+use super::{ActorRuntime, ShardHost};
 use crate::format::message::Message;
 use crate::format::tag::DeliveryKind;
 use crate::id::{ActorId, CLIENT_GROUP, SequenceNumber, Slot};
-use crate::image::{Arrival, ShardLog};
+use crate::image::{ActorImage, Arrival, ShardLog};
 use crate::prefetch::prefetch;
 use crate::status::ActorFault;
 use crate::turn::{Vote, VoteStep};
 
 /// A pass takes no further section after this many deliveries, since the node sends no heartbeat meanwhile.
 pub(super) const MAX_PASS_COST: usize = 1 << 17;
-/// The recipients that are loaded together. More would not stay in the cache.
-const MAX_LOADED_COUNT: usize = 512;
-/// With fewer, only the counters of the deliveries' pairs are loaded, and not all of a recipient's.
-const MIN_DELIVERIES_PER_RECIPIENT: usize = 6;
+/// How many deliveries or actors ahead each stage of a pass loads its data.
+const PREFETCH_DISTANCE: usize = 6;
+/// A buffer for more deliveries than this is freed after a pass.
+const MAX_IDLE_CAPACITY: usize = 1 << 12;
 
-/// A step actor has got something else than an expected vote.
-const UNEXPECTED_FLAG: u32 = 1 << 31;
-
-/// The recipients of the deliveries that are being accepted. It is empty between passes.
+/// In the order of their arrival. Each holds a reference to its section.
 #[derive(Default)]
-pub(super) struct Recipients {
-    slots: Vec<Slot>,
-    /// By slot, with `UNEXPECTED_FLAG`.
-    delivery_counts: Vec<u32>,
+pub(super) struct DeferredDeliveries {
+    deliveries: VecDeque<Delivery>,
+    /// With the number of deliveries of each.
+    sections: VecDeque<(SectionKey, LaneSection, usize)>,
+    /// The last deliveries, whose section is not in `sections` yet.
+    open_count: usize,
 }
 
 enum Outcome {
@@ -42,201 +43,101 @@ enum Outcome {
     Dropped,
 }
 
+impl DeferredDeliveries {
+    #[inline(always)]
+    pub fn get_length(&self) -> usize {
+        self.deliveries.len()
+    }
+
+    /// `end_section` must follow.
+    #[inline(never)]
+    pub fn push(&mut self, delivery: &Delivery) {
+        self.deliveries.push_back(*delivery);
+        self.open_count += 1;
+    }
+
+    #[inline(always)]
+    pub fn end_section(&mut self, key: SectionKey, lane: LaneSection) {
+        if self.open_count > 0 {
+            self.sections.push_back((key, lane, std::mem::take(&mut self.open_count)));
+        }
+    }
+}
+
 impl ShardHost {
-    /// Accepts the staged deliveries and wakes their recipients. Returns true if it has left some,
-    /// because `pass_cost` has reached its limit.
-    pub(super) fn accept_staged_deliveries(
+    /// Returns true if it has left some, because `pass_cost` has reached its limit.
+    pub(super) fn accept_deferred_deliveries(
         &mut self,
         pass_cost: &mut usize,
         log: &mut ShardLog,
     ) -> bool {
-        let (mut staging, queued_count) =
-            (mem::take(&mut self.staging), self.scheduler.get_ready_count());
-        let (mut section_count, mut delivery_count) = (0, 0);
         while *pass_cost < MAX_PASS_COST
-            && let Some(section) = staging.get_sections().get(section_count)
+            && let Some((key, lane, count)) = self.deferred.sections.pop_front()
         {
-            *pass_cost += section.delivery_count as usize;
-            delivery_count += section.delivery_count as usize;
-            section_count += 1;
-        }
-        let deliveries = &staging.get_deliveries()[..delivery_count];
-        let (mut index, mut loaded_end) = (0, 0);
-        for section in &staging.get_sections()[..section_count] {
-            let section_end = index + section.delivery_count as usize;
-            while index < section_end {
-                if index == loaded_end {
-                    self.wake_recipients(log);
-                    loaded_end += self.load_recipients(&deliveries[index..], log);
+            *pass_cost += count;
+            // A lane that has closed sends its sections again, and may have lost an earlier one.
+            let is_open = self.inbox.is_awaiting_ack(lane);
+            let body = self.inbox.sections[key as usize].bytes.clone();
+            for _ in 0..count {
+                self.prefetch_deferred(log);
+                let delivery = self.deferred.deliveries.pop_front().expect("a section counts them");
+                let message = Message::read_validated(&body, delivery.offset);
+                match is_open.then(|| self.accept_delivery((key, lane), &delivery, message, log)) {
+                    Some(Outcome::Accepted | Outcome::Held) => {}
+                    Some(Outcome::Dropped) | None => self.inbox.release_section(key),
                 }
-                let end = section_end.min(loaded_end);
-                self.accept_deliveries(section, &deliveries[index..end], log);
-                index = end;
             }
-            self.inbox.release_section(section.key);
         }
-        self.wake_recipients(log);
-        staging.remove_front(section_count, delivery_count);
-        self.staging = staging;
         self.renumber_parked_messages(log);
         self.retire_sections(log);
-        self.scheduler.sort_ready_actors(queued_count);
-        !self.staging.is_empty()
+        let has_more = !self.deferred.sections.is_empty();
+        if !has_more {
+            self.deferred.deliveries.shrink_to(MAX_IDLE_CAPACITY);
+        }
+        has_more
     }
 
-    /// Lists and loads the recipients of the first `deliveries`, and returns how many those are. Each
-    /// loop follows the pointers that the one before has loaded, so that all their misses overlap.
-    fn load_recipients(&mut self, deliveries: &[StagedDelivery], log: &ShardLog) -> usize {
-        let Recipients { slots, delivery_counts } = &mut self.recipients;
-        delivery_counts.resize(self.runtimes.len(), 0);
-        let count_within_limit = |delivery: &&StagedDelivery| {
-            if delivery_counts[delivery.slot] == 0 {
-                if slots.len() == MAX_LOADED_COUNT {
-                    return false;
-                }
-                slots.push(delivery.slot);
+    /// Queues or holds the recipients that have work, in memory order.
+    pub(super) fn wake_recipients(&mut self, log: &ShardLog) {
+        let slots = self.recipients.take_slots();
+        for (index, &slot) in slots.iter().enumerate() {
+            let find_runtime = |distance| slots.get(index + distance).map(|it| &self.runtimes[*it]);
+            find_runtime(2 * PREFETCH_DISTANCE).into_iter().for_each(prefetch);
+            if let Some(step) = find_runtime(PREFETCH_DISTANCE).and_then(|it| it.step.as_deref()) {
+                step.prefetch_readiness();
             }
-            delivery_counts[delivery.slot] += 1;
-            true
-        };
-        let delivery_count = deliveries.iter().take_while(count_within_limit).count();
-        slots.sort_unstable();
-        let actors = slots.iter().map(|slot| {
-            (&self.runtimes[*slot], log.image.get_actor(*slot), delivery_counts[*slot] as usize)
-        });
-        for (runtime, actor, _) in actors.clone() {
-            prefetch(&runtime.inputs);
-            prefetch(&actor.inbound);
-        }
-        let has_many_deliveries = delivery_count >= MIN_DELIVERIES_PER_RECIPIENT * slots.len();
-        for (runtime, actor, count) in actors.clone() {
-            if has_many_deliveries {
-                actor.inbound.prefetch();
-            }
-            match runtime.step.as_deref() {
-                None => runtime.inputs.prefetch_tail(count),
-                Some(_) => runtime.inputs.prefetch_planes(),
-            }
-        }
-        if !has_many_deliveries {
-            for delivery in &deliveries[..delivery_count] {
-                log.image.get_actor(delivery.slot).inbound.prefetch_peer(delivery.get_sender());
-            }
-        }
-        for (runtime, actor, count) in actors.filter(|(runtime, ..)| runtime.step.is_some()) {
-            runtime.inputs.prefetch_tail(count);
-            if !runtime.inputs.has_open_planes() {
-                runtime.step.as_deref().into_iter().for_each(prefetch);
-                prefetch(actor);
-            }
-        }
-        delivery_count
-    }
-
-    fn wake_recipients(&mut self, log: &ShardLog) {
-        let mut slots = mem::take(&mut self.recipients.slots);
-        slots.retain(|&slot| {
-            let runtime = &self.runtimes[slot];
-            let is_expected =
-                mem::take(&mut self.recipients.delivery_counts[slot]) & UNEXPECTED_FLAG == 0;
-            if runtime.schedule.id.group == CLIENT_GROUP
-                || (is_expected && runtime.inputs.is_front_plane_incomplete())
-            {
-                return false;
-            } else if let Some(step) = runtime.step.as_deref() {
-                prefetch(step);
-                prefetch(log.image.get_actor(slot));
-            }
-            true
-        });
-        for slot in slots.iter().filter(|slot| self.runtimes[**slot].step.is_some()) {
-            log.image.get_actor(*slot).prefetch_voters();
-        }
-        slots.drain(..).for_each(|slot| self.wake_runnable_actor(slot, log));
-        self.recipients.slots = slots;
-    }
-
-    #[inline(never)]
-    fn accept_deliveries(
-        &mut self,
-        section: &StagedSection,
-        deliveries: &[StagedDelivery],
-        log: &mut ShardLog,
-    ) {
-        // A lane that has closed sends its sections again, and may have lost an earlier one.
-        let is_open = self.inbox.is_awaiting_ack(section.lane);
-        for delivery in deliveries {
-            let &StagedDelivery { slot, location, sender_tag: tag, .. } = delivery;
-            if is_open
-                && tag.get_kind() == DeliveryKind::Next
-                && let Some((pair_index, pending_count)) = (log.image.get_actor_mut(slot))
-                    .get_inbound_mut()
-                    .accept_if_next(delivery.get_sender(), tag.get_sequence())
-            {
-                let envelope = Envelope { section: section.key, location, pair_index };
-                self.push_envelope(delivery, envelope, pending_count, log);
-                continue;
-            }
-            match if is_open {
-                self.deliver_irregular(section.key, delivery, log)
-            } else {
-                Outcome::Dropped
-            } {
-                Outcome::Accepted => {}
-                Outcome::Held => self.input_table.free_message(location),
-                Outcome::Dropped => Envelope { section: section.key, location, pair_index: 0 }
-                    .release_message(&mut self.inbox, &mut self.input_table),
-            }
+            self.wake_runnable_actor(slot, log);
         }
     }
 
-    /// Adds the last of its pair's `pending_count` messages to its recipient's inputs.
     #[inline(always)]
+    fn prefetch_deferred(&self, log: &ShardLog) {
+        if let Some(delivery) = self.deferred.deliveries.get(2 * PREFETCH_DISTANCE) {
+            prefetch(&self.runtimes[delivery.slot]);
+            prefetch(&log.image.get_actor(delivery.slot).inbound);
+        }
+        if let Some(delivery) = self.deferred.deliveries.get(PREFETCH_DISTANCE) {
+            log.image.get_actor(delivery.slot).inbound.prefetch();
+            self.runtimes[delivery.slot].inputs.prefetch_tail();
+        }
+    }
+
+    /// Adds the last of its pair's pending messages to its recipient's mailbox.
     fn push_envelope(
         &mut self,
-        delivery: &StagedDelivery,
+        slot: Slot,
         envelope: Envelope,
-        pending_count: u32,
+        message: Message<'_>,
         log: &ShardLog,
     ) {
-        let runtime = &mut self.runtimes[delivery.slot];
-        if runtime.step.is_none() {
-            runtime.inputs.push_message(envelope);
-            if runtime.schedule.id.group == CLIENT_GROUP {
-                self.unparked_clients.insert(delivery.slot);
-            }
-        } else if !runtime.inputs.try_push_expected_vote(delivery, envelope, pending_count) {
-            self.push_step_input(delivery, envelope, pending_count, log);
+        let (runtime, actor) = (&mut self.runtimes[slot], log.image.get_actor(slot));
+        runtime.count_message(envelope, message, actor);
+        runtime.inputs.push_message(envelope);
+        if runtime.schedule.id.group == CLIENT_GROUP {
+            self.unparked_clients.insert(slot);
+        } else {
+            self.recipients.insert(slot);
         }
-    }
-
-    #[inline(never)]
-    fn push_step_input(
-        &mut self,
-        delivery: &StagedDelivery,
-        envelope: Envelope,
-        pending_count: u32,
-        log: &ShardLog,
-    ) {
-        let &StagedDelivery { slot, sender_tag: tag, vote_step, .. } = delivery;
-        self.recipients.delivery_counts[slot] |= UNEXPECTED_FLAG;
-        let (runtime, sender) = (&mut self.runtimes[slot], delivery.get_sender());
-        let step = runtime.step.as_deref_mut().expect("the recipient is a step actor");
-        if !step.is_voter_group(sender.group) {
-            step.ordinary_count += 1;
-            return runtime.inputs.push_message(envelope);
-        }
-        let vote_step = vote_step.unpack().or_else(|| {
-            read_vote_step(envelope.read_message(&self.inbox, &self.input_table).payload)
-        });
-        step.check_vote(
-            sender,
-            vote_step,
-            tag.get_sequence(),
-            pending_count,
-            log.image.get_actor(slot),
-        );
-        runtime.inputs.push_vote(envelope, pending_count);
     }
 
     /// Adds a parked message, which is the last pending one of its pair, to the mailbox of a new primary.
@@ -253,65 +154,100 @@ impl ShardHost {
             self.unparked_clients.insert(slot);
             return;
         }
-        match &mut runtime.step {
-            Some(step) if step.is_voter_group(message.actor.group) => {
-                let pending_count = actor.inbound.get_pending_count(envelope.pair_index as usize);
-                let sequence = actor.inbound.get_last_received(envelope.pair_index as usize);
-                step.check_vote(
-                    message.actor,
-                    read_vote_step(message.payload),
-                    sequence,
-                    pending_count,
-                    actor,
-                );
-            }
-            Some(step) => step.ordinary_count += 1,
-            None => {}
-        }
+        runtime.count_message(envelope, message, actor);
         if runtime.has_runnable_message(actor) {
             self.scheduler.wake_actor(slot, &mut runtime.schedule);
         }
     }
 
-    #[inline(never)]
-    fn deliver_irregular(
+    fn accept_delivery(
         &mut self,
-        section: SectionKey,
-        delivery: &StagedDelivery,
+        (section, lane): (SectionKey, LaneSection),
+        delivery: &Delivery,
+        message: Message<'_>,
         log: &mut ShardLog,
     ) -> Outcome {
-        let &StagedDelivery { slot, location, sender_tag: tag, .. } = delivery;
-        let (sender, sequence) = (delivery.get_sender(), tag.get_sequence());
-        if tag.get_kind() == DeliveryKind::Close {
-            let envelope = Envelope { section, location, pair_index: 0 };
-            let notice = envelope.read_message(&self.inbox, &self.input_table).payload;
-            if let Some(close) = PairClose::new(slot, sender, sequence, notice) {
+        let (&Delivery { slot, offset, sequence, kind, .. }, sender) = (delivery, message.actor);
+        if kind == DeliveryKind::Close {
+            if let Some(close) = PairClose::new(slot, sender, sequence, message.payload) {
                 self.close_pair(close, log);
             }
             return Outcome::Dropped;
         }
         let known_index = log.image.get_actor(slot).inbound.find_index(sender);
-        let pair_index = match (tag.get_kind(), known_index) {
+        let runtime = &self.runtimes[slot];
+        if runtime.inputs.get_planes().is_open()
+            && runtime.step.as_ref().is_some_and(|step| step.is_voter_group(sender.group))
+        {
+            let vote =
+                known_index.map(|index| Envelope { section, offset, pair_index: index as u32 });
+            if vote.is_some_and(|vote| self.try_push_vote(lane, delivery, vote, message, log)) {
+                return Outcome::Accepted;
+            } else if !planted_bug!(VoteOvertakesPlanes) {
+                self.spill_planes(slot, log);
+            }
+        }
+        let pair_index = match (kind, known_index) {
             (DeliveryKind::Next, Some(pair_index)) => pair_index,
-            (DeliveryKind::Next, None) => return self.report_gap(delivery, SequenceNumber::FIRST),
+            (DeliveryKind::Next, None) => {
+                return self.report_gap(delivery, sender, SequenceNumber::FIRST);
+            }
             _ => self.open_pair(slot, known_index, sender, sequence.get_previous(), log),
         };
         let mut actor = log.image.get_actor_mut(slot);
         match actor.get_inbound_mut().classify_arrival(pair_index, sequence) {
             Arrival::Next => {
-                let pending_count = actor.inbound.get_pending_count(pair_index);
-                let envelope = Envelope { section, location, pair_index: pair_index as u32 };
-                self.push_envelope(delivery, envelope, pending_count, log);
+                let envelope = Envelope { section, offset, pair_index: pair_index as u32 };
+                self.push_envelope(slot, envelope, message, log);
                 Outcome::Accepted
             }
-            Arrival::InMailbox
-                if self.runtimes[slot].inputs.open_mailbox().hold_duplicate(section) =>
-            {
-                Outcome::Held
+            Arrival::InMailbox => {
+                self.spill_planes(slot, log);
+                match self.runtimes[slot].inputs.open_mailbox().hold_duplicate(section) {
+                    true => Outcome::Held,
+                    false => Outcome::Dropped,
+                }
             }
-            Arrival::InMailbox | Arrival::Recorded => Outcome::Dropped,
-            Arrival::Ahead { expected } => self.report_gap(delivery, expected),
+            Arrival::Recorded => Outcome::Dropped,
+            Arrival::Ahead { expected } => self.report_gap(delivery, sender, expected),
         }
+    }
+
+    /// Puts a vote in its recipient's open planes, if it is its pair's next and has a position. If it is
+    /// also regular, its target is linked, so that the pair's later votes need no pass.
+    fn try_push_vote(
+        &mut self,
+        lane: LaneSection,
+        &Delivery { slot, sequence, kind, target, .. }: &Delivery,
+        vote: Envelope,
+        message: Message<'_>,
+        log: &ShardLog,
+    ) -> bool {
+        let (runtime, actor) = (&mut self.runtimes[slot], log.image.get_actor(slot));
+        let pair_index = vote.pair_index as usize;
+        let depth = runtime.inputs.count_pending(actor, pair_index);
+        if kind != DeliveryKind::Next
+            || sequence != actor.inbound.get_last_recorded(pair_index).add_count(depth + 1)
+            || !runtime.inputs.try_push_vote(vote, depth)
+        {
+            return false;
+        }
+        let vote_step = Vote::decode(message.payload).ok().map(|vote| vote.step);
+        let state = runtime.step.as_deref_mut().expect("only a step actor has planes");
+        state.check_vote(message.actor, vote_step, sequence, depth + 1, actor);
+        let (generation, step) = runtime.inputs.get_planes().get_link_fields(depth);
+        if vote_step.and_then(VoteStep::get_number) == Some(step.0)
+            && let Some(routes) = self.inbox.get_routes(lane)
+        {
+            routes.set_link(
+                target,
+                slot,
+                pair_index,
+                VoteLink::new(generation, message.actor, sequence, step),
+            );
+        }
+        self.recipients.insert(slot);
+        true
     }
 
     /// Returns the index of the pair whose first message follows number `previous`.
@@ -342,9 +278,14 @@ impl ShardHost {
     /// A lane always starts at its first unacknowledged delivery, so no sender can fill a gap. The
     /// section is held for ever, and so its sender keeps what it has.
     #[cold]
-    fn report_gap(&mut self, delivery: &StagedDelivery, expected: SequenceNumber) -> Outcome {
-        let (sender, recipient) = (delivery.get_sender(), self.runtimes[delivery.slot].schedule.id);
-        let (expected, received) = (expected.0, delivery.sender_tag.get_sequence().0);
+    fn report_gap(
+        &mut self,
+        delivery: &Delivery,
+        sender: ActorId,
+        expected: SequenceNumber,
+    ) -> Outcome {
+        let recipient = self.runtimes[delivery.slot].schedule.id;
+        let (expected, received) = (expected.0, delivery.sequence.0);
         self.gaps.entry((sender, recipient)).or_insert_with(|| {
             tracing::error!(%sender, %recipient, expected, received, "messages were lost");
             ActorFault::SequenceGap { sender, recipient, expected, received }
@@ -353,8 +294,18 @@ impl ShardHost {
     }
 }
 
-/// Returns `None` for an invalid vote.
-#[cold]
-fn read_vote_step(payload: &[u8]) -> Option<VoteStep> {
-    Some(Vote::decode(payload).ok()?.step)
+impl ActorRuntime {
+    /// Tells a step actor of the last pending message of its pair.
+    fn count_message(&mut self, envelope: Envelope, message: Message<'_>, actor: &ActorImage) {
+        let Some(step) = &mut self.step else { return };
+        if !step.is_voter_group(message.actor.group) {
+            step.ordinary_count += 1;
+            return;
+        }
+        let (inbound, pair_index) = (&actor.inbound, envelope.pair_index as usize);
+        let (sequence, count) =
+            (inbound.get_last_received(pair_index), inbound.get_pending_count(pair_index));
+        let vote_step = Vote::decode(message.payload).ok().map(|vote| vote.step);
+        step.check_vote(message.actor, vote_step, sequence, count, actor);
+    }
 }

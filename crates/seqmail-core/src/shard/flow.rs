@@ -289,7 +289,7 @@ impl ShardHost {
         let retained_count = mailbox.get_taken_count().max(min_count).max(1);
         for envelope in mailbox.remove_after(retained_count) {
             actor.get_inbound_mut().remove_last_pending(envelope.pair_index as usize);
-            envelope.release_message(&mut self.inbox, &mut self.input_table);
+            envelope.release_message(&mut self.inbox);
         }
         duplicates.into_iter().for_each(|key| self.inbox.release_section(key));
         let hold = Hold { recipient: self.runtimes[slot].schedule.id, sender: None };
@@ -315,7 +315,7 @@ impl ShardHost {
                 }
                 _ => unsent_holds.extend([hold]),
             }
-            envelope.release_message(&mut self.inbox, &mut self.input_table);
+            envelope.release_message(&mut self.inbox);
         }
         // A duplicate of a dropped message must not be acknowledged either. Its lane takes the
         // holds of the closed lanes, or two actors could rewind it in turn forever.

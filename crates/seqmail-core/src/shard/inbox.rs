@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::time::Duration;
 
-use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
@@ -15,6 +14,7 @@ use super::ShardHost;
 use super::inbound_lane::{InboundLane, LanePressure, SectionSpan};
 use super::mailbox::SectionKey;
 use super::routes::InstalledRoutes;
+use super::sections::{Section, Sections};
 use super::window::{RecentBytes, WindowBudget};
 use crate::format::data::DataSection;
 use crate::format::peer::{LaneAck, LaneId};
@@ -26,9 +26,7 @@ type LaneKey = u32;
 
 #[derive(Default)]
 pub(super) struct Inbox {
-    pub sections: Slab<Section>,
-    /// Sections whose last reference has just gone.
-    finished: Vec<SectionKey>,
+    pub sections: Sections,
     lanes: Slab<InboundLane>,
     /// Keys of `lanes`.
     lane_keys: FxHashMap<NodeId, LaneKey>,
@@ -49,14 +47,6 @@ pub(super) struct Inbox {
     tick: u64,
     /// No section of a lane is older.
     min_received_at: Instant,
-}
-
-pub(super) struct Section {
-    pub bytes: Bytes,
-    /// Envelopes and duplicate holds that refer to the section.
-    pub reference_count: u32,
-    pub origin: Origin,
-    pub received_at: Instant,
 }
 
 #[derive(Clone, Copy)]
@@ -88,11 +78,7 @@ impl Inbox {
 
     #[inline(always)]
     pub fn release_section(&mut self, key: SectionKey) {
-        let section = &mut self.sections[key as usize];
-        section.reference_count -= 1;
-        if section.reference_count == 0 {
-            self.finished.push(key);
-        }
+        self.sections.release(key);
     }
 
     pub fn take_blocked_flag(&mut self) -> bool {
@@ -102,7 +88,7 @@ impl Inbox {
     /// Whether a section of a lane has waited for `min_age`. It reads them only if one may have.
     pub fn has_overdue_section(&mut self, now: Instant, min_age: Duration) -> bool {
         if now - self.min_received_at >= min_age {
-            let sections = self.sections.iter().map(|(_, section)| section);
+            let sections = self.sections.iter();
             let unparked = sections.filter(|section| matches!(section.origin, Origin::Lane(_)));
             let oldest = unparked.map(|section| section.received_at).min();
             self.min_received_at = oldest.unwrap_or(now);
@@ -194,7 +180,6 @@ impl Inbox {
 impl ShardHost {
     pub fn set_window_budget(&mut self, window_budget: WindowBudget) {
         self.inbox.window_budget = window_budget;
-        self.input_table.set_max_bytes(window_budget.get_shard_bytes());
     }
 
     #[inline]
@@ -258,21 +243,22 @@ impl ShardHost {
         self.inbox.pressure.blocked > 0
     }
 
-    /// Stores a section under the slab's vacant key.
-    pub(super) fn add_section(&mut self, section: Section, log: &mut ShardLog) {
-        let is_finished = section.reference_count == 0;
-        let key = self.inbox.sections.insert(section) as SectionKey;
-        if is_finished {
-            self.inbox.finished.push(key);
-        }
+    /// Stores a section under the vacant key.
+    pub(super) fn add_section(
+        &mut self,
+        section: Section,
+        reference_count: u32,
+        log: &mut ShardLog,
+    ) {
+        self.inbox.sections.insert(section, reference_count);
         self.retire_sections(log);
     }
 
     /// Acknowledges or removes the finished sections, once the open record commits.
     #[inline]
     pub(super) fn retire_sections(&mut self, log: &mut ShardLog) {
-        while let Some(key) = self.inbox.finished.pop() {
-            match self.inbox.sections.remove(key as usize).origin {
+        while let Some(section) = self.inbox.sections.pop_finished() {
+            match section.origin {
                 Origin::Lane(section) if planted_bug!(AcknowledgeBeforeCommit) => {
                     self.inbox.mark_committed(section)
                 }

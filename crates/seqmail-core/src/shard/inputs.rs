@@ -1,22 +1,26 @@
 //! The only access to an actor's received messages.
 //!
-//! They are in its mailbox or, for a step actor, in its vote planes. On each pair the mailbox's precede
-//! the planes'. Code that needs them all opens the mailbox, which *spills* the planes into it.
+//! They are in its mailbox or, for a step actor, in its vote planes. No pair has messages in both.
+//! Code that needs them all first *spills* the planes into the mailbox.
 //! Monitoring and the scans over all actors use the other methods, which expose no message.
 
 use super::inbox::Inbox;
 use super::mailbox::{Envelope, Mailbox};
-use super::staging::StagedDelivery;
-use super::steps::{ExpectedVotes, VotePlanes};
-use crate::prefetch::prefetch;
+use super::steps::VotePlanes;
+use super::vote_link::PlaneGeneration;
+use crate::id::{GroupId, StepNumber};
+use crate::image::{ActorImage, ActorMut};
+use crate::prefetch::prefetch_line;
 use crate::time::Instant;
 
 /// The messages that an actor has received, and whose receipts are not recorded.
 #[derive(Default)]
 #[repr(C)]
 pub(super) struct ActorInputs {
-    planes: Option<Box<VotePlanes>>,
+    planes: VotePlanes,
     mailbox: Mailbox,
+    /// The mailbox indexes of a step actor's running turn, unless that is a step in the planes.
+    pub selection: Vec<u32>,
 }
 
 #[derive(Clone, Copy)]
@@ -46,102 +50,117 @@ impl ActorInputs {
     /// Returns the mailbox, which has every message of the actor, each pair's in order.
     #[inline(always)]
     pub fn open_mailbox(&mut self) -> &mut Mailbox {
-        self.spill_inputs();
+        assert!(!self.planes.is_open(), "the planes must be spilled first");
         &mut self.mailbox
     }
 
-    /// Returns the mailbox without a spill. It has the ordinary messages and the running turn's input.
+    /// Returns the mailbox without a spill, and the selection. The input of a running turn is there,
+    /// unless it is a step in the planes.
     #[inline(always)]
-    pub fn get_turn_mailbox(&mut self) -> &mut Mailbox {
-        &mut self.mailbox
+    pub fn get_turn_mailbox(&mut self) -> (&mut Mailbox, &mut Vec<u32>) {
+        (&mut self.mailbox, &mut self.selection)
     }
 
-    /// Moves the planes' votes to the mailbox. Later ones go there too, until `open_planes`.
     #[inline(always)]
-    pub fn spill_inputs(&mut self) {
-        if let Some(planes) = self.planes.as_deref_mut().filter(|planes| planes.is_open()) {
-            planes.spill_votes(&mut self.mailbox);
+    pub fn get_planes(&self) -> &VotePlanes {
+        &self.planes
+    }
+
+    /// Moves the planes' votes to the mailbox. Later ones go there too, until `open_planes`. A running
+    /// step continues as one that has selected its votes in the mailbox.
+    #[inline(always)]
+    pub fn spill_planes(&mut self, actor: &mut ActorMut<'_>) {
+        if self.planes.is_open() {
+            let first_index = self.mailbox.get_length();
+            let running_count = self.planes.spill_votes(&mut self.mailbox);
+            self.selection.extend((first_index as u32..).take(running_count as usize));
+            for vote in self.mailbox.iter_envelopes(first_index..) {
+                actor.get_inbound_mut().add_pending(vote.pair_index as usize);
+            }
         }
     }
 
-    /// Adds a message that is not a vote.
+    /// Returns how many of the pair's messages are in the mailbox or the planes.
+    pub fn count_pending(&self, actor: &ActorImage, pair_index: usize) -> u32 {
+        actor.inbound.get_pending_count(pair_index) + self.planes.count_votes(pair_index)
+    }
+
+    /// Iterates over the pairs of the voters that have no pending vote.
+    pub fn iter_missing_pairs(&self, actor: &ActorImage) -> impl Iterator<Item = usize> {
+        let indexes = actor.voters.iter().map(|index| *index as usize);
+        indexes.filter(|index| self.count_pending(actor, *index) == 0)
+    }
+
+    /// Adds a message that its pair counts as pending. While the planes are open, it is not a vote.
     #[inline(always)]
     pub fn push_message(&mut self, envelope: Envelope) {
         self.mailbox.push_envelope(envelope);
     }
 
-    /// Adds the last of a pair's `pending_count` messages, if it is an expected vote with a position.
+    /// Like `VotePlanes::try_insert_linked`.
     #[inline(always)]
-    pub fn try_push_expected_vote(
+    pub fn try_push_linked_vote(
         &mut self,
-        delivery: &StagedDelivery,
         vote: Envelope,
-        pending_count: u32,
-    ) -> bool {
-        self.planes.as_deref_mut().is_some_and(|planes| {
-            planes.is_expected(delivery.get_sender().group, delivery.vote_step, pending_count)
-                && planes.try_insert(vote, pending_count)
-        })
+        generation: PlaneGeneration,
+        step: StepNumber,
+        delay: u16,
+    ) -> Option<bool> {
+        self.planes.try_insert_linked(vote, generation, step, delay)
+    }
+
+    /// Like `VotePlanes::try_insert`.
+    pub fn try_push_vote(&mut self, vote: Envelope, depth: u32) -> bool {
+        self.planes.try_insert(vote, depth)
     }
 
     #[inline(always)]
-    pub fn is_front_plane_incomplete(&self) -> bool {
-        self.planes.as_deref().is_some_and(VotePlanes::is_front_incomplete)
+    pub fn set_expected_votes(&mut self, next_step: StepNumber, max_delay: u16) {
+        self.planes.set_expected_votes(next_step, max_delay);
     }
 
-    #[inline]
-    pub fn set_expected_votes(&mut self, get_expected: impl FnOnce() -> Option<ExpectedVotes>) {
-        if let Some(planes) = &mut self.planes {
-            planes.set_expected_votes(get_expected());
-        }
-    }
-
-    /// Adds the last of a pair's `pending_count` votes.
-    #[inline(always)]
-    pub fn push_vote(&mut self, vote: Envelope, pending_count: u32) {
-        if !self.planes.as_deref_mut().is_some_and(|it| it.try_insert(vote, pending_count)) {
-            if !planted_bug!(VoteOvertakesPlanes) {
-                self.spill_inputs();
-            }
-            self.mailbox.push_envelope(vote);
-        }
-    }
-
-    #[inline(always)]
-    pub fn has_open_planes(&self) -> bool {
-        self.planes.as_deref().is_some_and(VotePlanes::is_open)
-    }
-
-    /// Moves the mailbox's votes to planes, if they all fit and nothing depends on the mailbox's order.
-    /// No turn may be running. `count_votes` returns a pair's pending votes.
+    /// Moves the mailbox's votes to the closed planes, if they all fit and nothing depends on the
+    /// mailbox's order. No turn may be running.
     pub fn open_planes(
         &mut self,
-        pair_count: usize,
+        actor: &mut ActorMut<'_>,
         max_plane_count: usize,
-        count_votes: impl Fn(u32) -> u32,
+        is_voter_group: impl Fn(GroupId) -> bool,
     ) {
-        if !self.has_open_planes() && !self.mailbox.has_marked_prefix() {
-            let planes = self.planes.get_or_insert_default();
-            planes.open(&mut self.mailbox, pair_count, max_plane_count, count_votes);
+        if !self.mailbox.has_marked_prefix() {
+            let is_vote = |index| is_voter_group(actor.inbound.get_peer(index as usize).group);
+            self.planes.open(&mut self.mailbox, &actor.voters, max_plane_count, is_vote);
+            for vote in self.planes.iter_votes() {
+                actor.get_inbound_mut().remove_last_pending(vote.pair_index as usize);
+            }
         }
     }
 
-    /// Appends the next step's votes to the mailbox, in the order of `voters`, if a plane has just those.
-    #[inline]
-    pub fn start_plane_step(&mut self, voters: &[u32]) -> bool {
-        self.planes.as_deref_mut().is_some_and(|it| it.start_step(voters, &mut self.mailbox))
+    /// The front plane must be complete.
+    #[inline(always)]
+    pub fn start_plane_step(&mut self) {
+        self.planes.start_step();
     }
 
+    /// Removes the votes of the running step, whose receipts the caller records.
+    #[inline(always)]
+    pub fn finish_plane_step(&mut self, inbox: &mut Inbox) {
+        self.planes.finish_step(|section| inbox.release_section(section));
+    }
+
+    /// Returns the pending votes of the voter whose vote is the oldest or, in the planes, their mean.
     #[inline]
-    pub fn finish_step(&mut self) {
-        self.planes.iter_mut().for_each(|planes| planes.finish_step());
+    pub fn estimate_backlog_steps(&self, actor: &ActorImage) -> u32 {
+        match self.planes.is_open() {
+            true => (self.planes.get_vote_count() as u32).div_ceil(actor.voters.len() as u32),
+            false => actor.inbound.get_pending_count(self.mailbox[0].pair_index as usize),
+        }
     }
 
     #[inline(always)]
     pub fn get_counts(&self) -> InputCounts {
-        let vote_count = self.planes.as_deref().map_or(0, VotePlanes::get_vote_count);
         InputCounts {
-            message_count: self.mailbox.get_length() + vote_count,
+            message_count: self.mailbox.get_length() + self.planes.get_vote_count(),
             handled_count: self.mailbox.get_handled_count(),
             parked_count: self.mailbox.get_parked_count(),
             parked_bytes: self.mailbox.get_parked_bytes(),
@@ -151,15 +170,18 @@ impl ActorInputs {
     /// Returns the arrival of the message at `index` of the mailbox, if there is one.
     #[inline]
     pub fn find_arrival(&self, index: usize, inbox: &Inbox) -> Option<InputArrival> {
-        (index < self.mailbox.get_length()).then(|| get_arrival(&self.mailbox[index], inbox))
+        (index < self.mailbox.get_length()).then(|| get_arrival(self.mailbox[index], inbox))
     }
 
     /// Returns the first arrival of `iter_arrivals`.
     #[inline]
     pub fn find_oldest_arrival(&self, first_index: usize, inbox: &Inbox) -> Option<InputArrival> {
-        let vote = self.planes.as_deref().and_then(VotePlanes::find_oldest_vote);
-        let arrivals = self.find_arrival(first_index, inbox).into_iter();
-        arrivals.chain(vote.map(|vote| get_arrival(vote, inbox))).min_by_key(|it| it.received_at)
+        // Every other vote follows one in the front plane.
+        let votes = self.planes.iter_front_votes().map(|vote| get_arrival(vote, inbox));
+        self.find_arrival(first_index, inbox)
+            .into_iter()
+            .chain(votes)
+            .min_by_key(|it| it.received_at)
     }
 
     /// Iterates over the arrivals of the messages from `first_index` of the mailbox onward, and of
@@ -170,10 +192,12 @@ impl ActorInputs {
         inbox: &Inbox,
     ) -> impl DoubleEndedIterator<Item = InputArrival> {
         let to_arrival = |envelope| get_arrival(envelope, inbox);
-        let mut queued = self.mailbox.iter_envelopes(first_index..);
+        let mut queued = self.mailbox.iter_envelopes(first_index..).copied();
         let mut merged = Vec::new();
-        if let Some(planes) = self.planes.as_deref().filter(|planes| planes.is_open()) {
-            merged.extend(std::mem::take(&mut queued).chain(planes.iter_votes()).map(to_arrival));
+        if self.planes.is_open() {
+            merged.extend(
+                std::mem::take(&mut queued).chain(self.planes.iter_votes()).map(to_arrival),
+            );
             merged.sort_by_key(|arrival: &InputArrival| arrival.received_at);
         }
         queued.map(to_arrival).chain(merged)
@@ -181,60 +205,50 @@ impl ActorInputs {
 
     /// Makes every message whose receipt is not recorded unhandled.
     pub fn roll_back(&mut self) {
-        self.open_mailbox().roll_back();
+        self.planes.cancel_step();
+        self.mailbox.roll_back();
     }
 
-    /// Frees the buffers and returns true, if the actor has recorded nothing since the last call.
-    pub fn free_if_unused(&mut self) -> bool {
-        let is_unused = self.mailbox.free_if_unused();
-        if is_unused {
-            self.planes.take_if(|planes| planes.get_vote_count() == 0);
-        }
-        is_unused
+    /// Frees the mailbox's buffers, if it has recorded nothing since the last call.
+    pub fn free_if_unused(&mut self) {
+        self.mailbox.free_if_unused();
     }
 
-    /// Loads the planes' header. `prefetch_tail` and `visit_next_inputs` read it.
     #[inline(always)]
-    pub fn prefetch_planes(&self) {
-        self.planes.as_deref().into_iter().for_each(prefetch);
+    pub fn prefetch_header(&self) {
+        prefetch_line(std::ptr::from_ref(self).cast());
     }
 
-    /// Loads the memory that the next `count` envelopes go to.
+    /// Loads the memory that the next message of an actor without steps goes to.
     #[inline(always)]
-    pub fn prefetch_tail(&self, count: usize) {
-        match self.planes.as_deref().filter(|planes| planes.is_open()) {
-            Some(planes) => planes.prefetch_positions(),
-            None => self.mailbox.prefetch_tail(count),
-        }
+    pub fn prefetch_tail(&self) {
+        self.mailbox.prefetch_tail();
     }
 
-    /// Loads the envelopes of the next turn.
+    /// Loads the references to the messages of the next turn.
     #[inline(always)]
     pub fn prefetch_front(&self) {
-        match self.planes.as_deref().filter(|planes| planes.is_open()) {
-            Some(planes) => {
-                let votes = planes.get_front_plane();
-                prefetch(votes);
-                self.mailbox.prefetch_tail(votes.len());
-            }
-            None => self.mailbox.prefetch_front(),
+        match self.planes.is_open() {
+            true => self.planes.prefetch_front(),
+            false => self.mailbox.prefetch_front(),
         }
     }
 
-    /// Calls `visit` with up to `max_count` envelopes that the next turn probably takes, for prefetching.
+    /// Appends the addresses of up to `max_count` messages that the next turn probably takes.
     #[inline(always)]
-    pub fn visit_next_inputs(&self, max_count: usize, visit: impl FnMut(&Envelope)) {
-        match self.planes.as_deref().filter(|planes| planes.is_open()) {
-            Some(planes) => planes.iter_front_votes().take(max_count).for_each(visit),
-            None => {
-                let (start, length) = (self.mailbox.get_handled_count(), self.mailbox.get_length());
-                self.mailbox.iter_envelopes(start..length.min(start + max_count)).for_each(visit)
-            }
+    pub fn list_next_addresses(&self, max_count: usize, inbox: &Inbox, addresses: &mut Vec<usize>) {
+        let get_address = |(section, offset)| inbox.sections.get_address(section) + offset as usize;
+        if self.planes.is_open() {
+            addresses.extend(self.planes.iter_front_positions(max_count).map(get_address));
+        } else {
+            let (start, length) = (self.mailbox.get_handled_count(), self.mailbox.get_length());
+            let envelopes = self.mailbox.iter_envelopes(start..length.min(start + max_count));
+            addresses.extend(envelopes.map(|it| get_address((it.section, it.offset))));
         }
     }
 }
 
 #[inline]
-fn get_arrival(&Envelope { section, pair_index, .. }: &Envelope, inbox: &Inbox) -> InputArrival {
+fn get_arrival(Envelope { section, pair_index, .. }: Envelope, inbox: &Inbox) -> InputArrival {
     InputArrival { pair_index, received_at: inbox.sections[section as usize].received_at }
 }

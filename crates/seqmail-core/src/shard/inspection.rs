@@ -32,7 +32,7 @@ impl ShardHost {
         let (runtime, actor) = (&self.runtimes[slot], log.image.get_actor(slot));
         let mut senders: Vec<_> = (actor.inbound.iter_pairs().enumerate())
             .map(|(index, (sender, sequence))| {
-                let mailbox_count = actor.inbound.get_pending_count(index);
+                let mailbox_count = runtime.inputs.count_pending(actor, index);
                 InboundPair { sender, sequence, mailbox_count }
             })
             .collect();
@@ -43,7 +43,7 @@ impl ShardHost {
         let step = runtime.step.as_deref().map(|step| StepInspection {
             next_step: actor.estimate_next_step().0,
             voters: actor.voters.iter().map(|index| get_peer(*index as usize)).collect(),
-            missing_voters: iter_missing_pairs(actor).map(get_peer).collect(),
+            missing_voters: runtime.inputs.iter_missing_pairs(actor).map(get_peer).collect(),
             wait_time: self.get_wait_time(now.monotonic, step),
         });
         let error =
@@ -75,7 +75,13 @@ impl ShardHost {
     pub fn get_arrival_time(&self, slot: Slot, input_index: usize) -> Instant {
         let runtime = &self.runtimes[slot];
         let index = match &runtime.step {
-            Some(step) => step.selection[input_index] as usize,
+            Some(step) if runtime.inputs.get_planes().is_step_running() => {
+                let mut votes =
+                    runtime.inputs.get_planes().select_front_votes(&step.vote_order[input_index..]);
+                let vote = votes.next().expect("a step has one input for each voter");
+                return self.inbox.sections[vote.section as usize].received_at;
+            }
+            Some(_) => runtime.inputs.selection[input_index] as usize,
             None => runtime.inputs.get_counts().handled_count + input_index,
         };
         let arrival = runtime.inputs.find_arrival(index, &self.inbox);
@@ -117,11 +123,11 @@ impl ShardHost {
         let waiters = self.runtimes.iter().zip(log.image.iter_actors()).filter_map(
             move |(runtime, actor)| {
                 let wait_time = self.get_wait_time(now, runtime.step.as_deref()?);
-                (wait_time >= MIN_VOTE_WAIT).then_some((actor, wait_time))
+                (wait_time >= MIN_VOTE_WAIT).then_some((&runtime.inputs, actor, wait_time))
             },
         );
-        waiters.flat_map(|(actor, wait_time)| {
-            iter_missing_pairs(actor).map(move |index| MissingVote {
+        waiters.flat_map(|(inputs, actor, wait_time)| {
+            inputs.iter_missing_pairs(actor).map(move |index| MissingVote {
                 voter: actor.inbound.get_peer(index),
                 sequence: actor.get_awaited_vote(index),
                 waiter_count: 1,
@@ -151,10 +157,4 @@ fn get_activity(now: WallTime, runtime: &ActorRuntime) -> Activity {
         TurnState::Idle if runtime.schedule.is_waiting_for_room => Activity::WaitingForRoom,
         TurnState::Idle => Activity::Idle,
     }
-}
-
-/// Iterates over the inbound pairs of the voters that have no vote in the mailbox.
-pub(super) fn iter_missing_pairs(actor: &ActorImage) -> impl Iterator<Item = usize> {
-    let indexes = actor.voters.iter().map(|index| *index as usize);
-    indexes.filter(|index| actor.inbound.get_pending_count(*index) == 0)
 }

@@ -4,9 +4,8 @@ use std::collections::VecDeque;
 use std::ops::{Index, RangeBounds};
 
 use super::inbox::Inbox;
-use super::input_table::{InputTable, Location};
 use crate::format::message::Message;
-use crate::prefetch::{prefetch, prefetch_range};
+use crate::prefetch::{prefetch, prefetch_line};
 
 /// The index of a section in the shard's inbox.
 pub(super) type SectionKey = u32;
@@ -15,25 +14,20 @@ pub(super) type SectionKey = u32;
 #[derive(Clone, Copy)]
 pub(super) struct Envelope {
     pub section: SectionKey,
-    pub location: Location,
+    /// Of the encoded message in the section's bytes.
+    pub offset: u32,
     pub pair_index: u32,
 }
 
 impl Envelope {
-    #[inline]
-    pub fn read_message<'a>(&self, inbox: &'a Inbox, table: &'a InputTable) -> Message<'a> {
-        match self.location.get_offset() {
-            Some(offset) => {
-                Message::read_validated(&inbox.sections[self.section as usize].bytes, offset)
-            }
-            None => Message::read_validated(table.get_lines(self.location), 0),
-        }
+    #[inline(always)]
+    pub fn read_message<'a>(&self, inbox: &'a Inbox) -> Message<'a> {
+        Message::read_validated(&inbox.sections[self.section as usize].bytes, self.offset)
     }
 
     /// Call once, when the message is recorded, parked or dropped.
     #[inline(always)]
-    pub fn release_message(&self, inbox: &mut Inbox, table: &mut InputTable) {
-        table.free_message(self.location);
+    pub fn release_message(&self, inbox: &mut Inbox) {
         inbox.release_section(self.section);
     }
 }
@@ -139,10 +133,7 @@ impl Mailbox {
         let envelope = &mut self.envelopes[self.parked_count as usize];
         self.parked_count += 1;
         self.parked_bytes += cost;
-        std::mem::replace(
-            envelope,
-            Envelope { section, location: Location::from_offset(offset), ..*envelope },
-        )
+        std::mem::replace(envelope, Envelope { section, offset, ..*envelope })
     }
 
     /// Appends a parked message of `cost` bytes to a mailbox that has no unparked one.
@@ -180,13 +171,10 @@ impl Mailbox {
         prefetch(self.envelopes.as_slices().0);
     }
 
-    /// Loads roughly the memory that the next `count` envelopes go to.
+    /// Loads the memory that the next envelope probably goes to.
     #[inline(always)]
-    pub fn prefetch_tail(&self, count: usize) {
-        let (front, back) = self.envelopes.as_slices();
-        let tail = if back.is_empty() { front } else { back }.as_ptr_range().end;
-        let free_count = (self.envelopes.capacity() - self.envelopes.len()).min(count);
-        prefetch_range(tail.cast(), free_count * size_of::<Envelope>());
+    pub fn prefetch_tail(&self) {
+        prefetch_line(self.envelopes.as_slices().0.as_ptr_range().end.cast());
     }
 
     /// Returns true if `section` gained a hold, which `release_duplicates` returns later.
@@ -252,13 +240,11 @@ impl Mailbox {
         }
     }
 
-    /// Frees the buffer and returns true, if the mailbox has recorded nothing since the last call.
-    pub fn free_if_unused(&mut self) -> bool {
-        let is_unused = !std::mem::take(&mut self.was_used);
-        if is_unused {
+    /// Frees the buffer if the mailbox has recorded nothing since the last call.
+    pub fn free_if_unused(&mut self) {
+        if !std::mem::take(&mut self.was_used) {
             self.envelopes.shrink_to_fit();
         }
-        is_unused
     }
 
     /// Removes the handled envelopes, whose receipts the caller has recorded.
@@ -266,7 +252,12 @@ impl Mailbox {
     pub fn remove_handled(&mut self) {
         let count = std::mem::take(&mut self.handled_count);
         self.was_used = true;
-        self.envelopes.drain(..count as usize);
+        if count as usize == self.envelopes.len() {
+            // Unlike a drain, this keeps the next messages from wrapping around.
+            self.envelopes.clear();
+        } else {
+            self.envelopes.drain(..count as usize);
+        }
         self.update_prefix_lengths(|length| length.saturating_sub(count));
         if self.envelopes.is_empty() && self.envelopes.capacity() > Self::MAX_IDLE_CAPACITY {
             self.envelopes = VecDeque::new();

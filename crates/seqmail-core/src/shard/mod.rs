@@ -10,25 +10,26 @@ mod cohorts;
 mod cut;
 mod delays;
 mod delivery;
+mod direct_delivery;
 mod drain_rate;
 mod failures;
 mod flow;
 mod group_summaries;
 mod inbound_lane;
 mod inbox;
-mod input_table;
 mod inputs;
 mod inspection;
 mod mailbox;
 mod overdue_votes;
 mod pacing;
 mod parking;
+mod recipients;
 mod reclamation;
 mod requests;
 mod routes;
 mod scheduler;
+mod sections;
 mod slow_batches;
-mod staging;
 mod stale_votes;
 mod step_lag;
 mod step_rate;
@@ -38,6 +39,7 @@ mod timer_queue;
 mod turn_inputs;
 mod turns;
 mod unused_votes;
+mod vote_link;
 mod vote_source;
 mod window;
 
@@ -53,8 +55,7 @@ pub(crate) use self::delays::DelayContext;
 pub(crate) use self::group_summaries::{may_have_consumer, summarize_groups};
 pub(crate) use self::pacing::SendCredit;
 #[cfg(feature = "fuzzing")]
-pub(crate) use self::routes::{DeliverySink, InstalledRoutes};
-pub(crate) use self::staging::DataBody;
+pub(crate) use self::routes::{DeliverySink, InstalledRoutes, TargetIndex};
 pub(crate) use self::window::WindowBudget;
 use crate::replication::CommitIndex;
 
@@ -62,18 +63,17 @@ use self::arrivals::Arrivals;
 pub(crate) use self::arrivals::SectionOrigin;
 use self::cohorts::Cohorts;
 use self::cut::OutputHold;
-use self::delivery::Recipients;
+use self::delivery::DeferredDeliveries;
 use self::failures::Failures;
 use self::flow::FlowControl;
 use self::inbox::{Inbox, LaneSection};
-use self::input_table::InputTable;
 use self::inputs::ActorInputs;
 use self::pacing::RoomWaiters;
+use self::recipients::Recipients;
 use self::reclamation::Reclamation;
 use self::requests::{QueuedResponse, Session};
 use self::scheduler::{Schedule, Scheduler, TurnState};
 use self::slow_batches::RunningBatch;
-use self::staging::Staging;
 use self::stale_votes::VoteScan;
 use self::step_rate::RateWaiters;
 use self::steps::StepState;
@@ -108,8 +108,7 @@ pub(crate) struct ShardHost {
     voterless_actors: VoterlessActors,
     inbox: Inbox,
     arrivals: Arrivals,
-    input_table: InputTable,
-    staging: Staging,
+    deferred: DeferredDeliveries,
     recipients: Recipients,
     /// Since the node last took them.
     pub work_counts: WorkCounts,
@@ -134,7 +133,7 @@ pub(crate) struct ShardHost {
     gaps: BTreeMap<(ActorId, ActorId), ActorFault>,
 }
 
-/// The volatile part of one actor. The fields that a delivery uses are in the first two cache lines.
+/// The volatile part of one actor. A regular delivery uses one cache line of `inputs`.
 #[derive(Default)]
 #[repr(C, align(64))]
 struct ActorRuntime {
@@ -156,7 +155,7 @@ impl ActorRuntime {
             Some(step) => {
                 step.has_ordinary_message()
                     || step.scan.is_due
-                    || (!step.is_waiting_for_room && step.has_all_votes(actor))
+                    || (!step.is_waiting_for_room && step.has_all_votes(&self.inputs, actor))
             }
         }
     }
@@ -194,8 +193,7 @@ impl ShardHost {
             voterless_actors: VoterlessActors::new(),
             inbox: Inbox::default(),
             arrivals: Arrivals::default(),
-            input_table: InputTable::default(),
-            staging: Staging::default(),
+            deferred: DeferredDeliveries::default(),
             recipients: Recipients::default(),
             work_counts: WorkCounts::default(),
             acks: VecDeque::new(),
@@ -349,7 +347,7 @@ impl ShardHost {
             pair_count: (log.image.iter_actors())
                 .map(|actor| (actor.inbound.get_length() + actor.outbound.get_length()) as u64)
                 .sum(),
-            mailbox_count: (self.arrivals.get_length() + self.count_staged_deliveries()) as u64
+            mailbox_count: self.count_arrivals() as u64
                 + self
                     .runtimes
                     .iter()
@@ -383,7 +381,7 @@ impl ShardHost {
         let group =
             self.application.groups.get(&id.group).filter(|group| !group.voter_groups.is_empty());
         let step = group.map(|group| Box::new(StepState::new(group)));
-        self.input_table.add_actor(step.is_some());
+        self.recipients.add_actor(id.group, step.is_some());
         self.runtimes.push(ActorRuntime {
             schedule: Schedule::new(id),
             step,

@@ -24,7 +24,7 @@ impl ShardHost {
         if !self.inbox.is_congested() {
             return max_delay;
         }
-        let sections = self.inbox.sections.iter().map(|(_, section)| section);
+        let sections = self.inbox.sections.iter();
         // A held actor can keep a section of a closed lane for any time.
         let unparked = sections.filter(|section| matches!(section.origin, Origin::Lane(lane) if self.inbox.is_awaiting_ack(lane)));
         let max_age = unparked.map(|section| now - section.received_at).max();

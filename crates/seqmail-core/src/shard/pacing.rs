@@ -276,7 +276,10 @@ impl ShardHost {
         waiters.next_check_at = now.monotonic + interval.min(MAX_CHECK_INTERVAL);
         waiters.slots.retain(|&slot| {
             let (runtime, actor) = (&mut self.runtimes[slot], log.image.get_actor(slot));
-            let is_step_due = runtime.step.as_mut().is_some_and(|step| step.has_all_votes(actor));
+            let is_step_due = runtime
+                .step
+                .as_mut()
+                .is_some_and(|step| step.has_all_votes(&runtime.inputs, actor));
             // If the clock has stepped back, the actor's turn watches its timers again.
             let has_messages = runtime.schedule.has_blocked_messages;
             let is_blocked = is_step_due || has_messages || actor.timers.has_due_timer(now.wall);

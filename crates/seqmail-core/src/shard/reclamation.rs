@@ -131,7 +131,8 @@ impl ShardHost {
             let mut actor = log.image.get_actor_mut(slot);
             let sender = actor.id;
             assert_eq!(
-                actor.inbound.count_pending_messages(),
+                actor.inbound.count_pending_messages()
+                    + self.runtimes[slot].inputs.get_planes().get_vote_count(),
                 self.runtimes[slot].inputs.get_counts().message_count,
                 "actor {sender} must have one message for each pending sequence number"
             );
@@ -150,9 +151,7 @@ impl ShardHost {
             if self.runtimes[slot].step.is_some() {
                 self.remove_former_voters(slot, log);
             }
-            if self.runtimes[slot].inputs.free_if_unused() {
-                self.input_table.close_row(slot);
-            }
+            self.runtimes[slot].inputs.free_if_unused();
             if self.runtimes[slot].schedule.is_waiting_for_room {
                 self.runtimes[slot].failures.iter_mut().for_each(|it| it.expire_blockers());
                 self.room_waiters.request_check();
@@ -226,7 +225,7 @@ impl ShardHost {
         voters.iter().for_each(|index| _ = indexes.remove(&(*index as usize)));
         let mut moves = PairMoves::default();
         for index in indexes.into_iter().rev() {
-            remove_pair(slot, index, Some(&mut moves), log);
+            self.remove_pair(slot, index, Some(&mut moves), log);
         }
         moves.apply(&mut self.runtimes[slot].inputs);
         log.forget_oldest_voters(slot);
@@ -264,6 +263,7 @@ impl ShardHost {
         previous: SequenceNumber,
         log: &mut ShardLog,
     ) {
+        self.spill_planes(slot, log);
         let inbound = &log.image.get_actor(slot).inbound;
         let (sender, recorded) = (inbound.get_peer(index), inbound.get_last_recorded(index));
         let distance = previous
@@ -331,6 +331,7 @@ impl ShardHost {
         moves: Option<&mut PairMoves>,
         log: &mut ShardLog,
     ) -> bool {
+        self.spill_planes(close.slot, log);
         let actor @ ActorImage { inbound, .. } = log.image.get_actor(close.slot);
         let Some(index) = inbound.find_index(close.sender) else { return true };
         if inbound.get_last_received(index) != close.last_sequence {
@@ -343,7 +344,7 @@ impl ShardHost {
             log.restart_sender(close.slot, index, SequenceNumber::default());
             true
         } else {
-            remove_pair(close.slot, index, moves, log)
+            self.remove_pair(close.slot, index, moves, log)
         }
     }
 
@@ -351,7 +352,6 @@ impl ShardHost {
     fn start_sweep(&mut self, now: Instant, log: &mut ShardLog) {
         (self.reclamation.sweep_started_at, self.reclamation.next_slot) = (now, 0);
         self.inbox.remove_unused_routes();
-        self.input_table.shrink_arena();
         let mut next_index = 0;
         let find_slot = |sender| self.slots.get(&sender).copied();
         log.visit_outbox(find_slot, |mut sender, recipient| {
@@ -380,21 +380,25 @@ impl ShardHost {
             moves.apply(&mut self.runtimes[slot].inputs);
         }
     }
-}
 
-/// Returns false if the pair that would take its index has messages, and there is no `moves`.
-fn remove_pair(
-    slot: Slot,
-    index: usize,
-    moves: Option<&mut PairMoves>,
-    log: &mut ShardLog,
-) -> bool {
-    let inbound = &log.image.get_actor(slot).inbound;
-    let last_index = inbound.get_length() - 1;
-    if inbound.get_pending_count(last_index) > 0 {
-        let Some(moves) = moves else { return false };
-        moves.record_move(last_index as u32, index as u32);
+    /// Returns false if the pair that would take its index has messages, and there is no `moves`.
+    fn remove_pair(
+        &mut self,
+        slot: Slot,
+        index: usize,
+        moves: Option<&mut PairMoves>,
+        log: &mut ShardLog,
+    ) -> bool {
+        let inbound = &log.image.get_actor(slot).inbound;
+        let last_index = inbound.get_length() - 1;
+        if inbound.get_pending_count(last_index) > 0 {
+            let Some(moves) = moves else { return false };
+            moves.record_move(last_index as u32, index as u32);
+        }
+        if !planted_bug!(PlanesOutlastPairMove) {
+            self.spill_planes(slot, log);
+        }
+        log.remove_sender(slot, index);
+        true
     }
-    log.remove_sender(slot, index);
-    true
 }

@@ -227,7 +227,7 @@ impl ShardHost {
             if session.streamed_bytes >= MAX_UNACKNOWLEDGED_BYTES {
                 break;
             }
-            let message = envelope.read_message(&self.inbox, &self.input_table);
+            let message = envelope.read_message(&self.inbox);
             message.write(&mut messages);
             session.streamed_count += 1;
             session.streamed_bytes += message.get_cost();

@@ -1,7 +1,7 @@
 //! The receiving end of one lane's routes: for each source shard, the pairs that it sends to repeatedly.
 //!
-//! A *target* keeps a pair's recipient and next sequence number, so a routed run names neither. That only
-//! saves their transmission and lookup: each delivery is still checked against its pair's counter.
+//! A *target* keeps a pair's recipient and next sequence number, so a routed run names neither. It also
+//! keeps the pair's index in its recipient, which saves a search, and for votes a link to their positions.
 
 #[cfg(test)]
 mod tests;
@@ -12,13 +12,14 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
+use super::vote_link::VoteLink;
 use crate::format::DecodeError;
 use crate::format::data::{Exception, Part, RouteId, RoutedRun, Run, RunChecksum, RunReader};
 use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::id::{SequenceNumber, ShardId, Slot};
 use crate::prefetch::prefetch;
 
-const UNBOUND: Target = Target { slot: Slot(u32::MAX), rank: 0, next_sequence: SequenceNumber(0) };
+const UNBOUND: Target = Target { slot: Slot(u32::MAX), rank: 0, fields: 0, link: VoteLink::NONE };
 
 #[derive(Default)]
 pub(crate) struct InstalledRoutes {
@@ -42,7 +43,20 @@ struct Target {
     slot: Slot,
     /// Of its message.
     rank: u32,
-    next_sequence: SequenceNumber,
+    /// The next sequence number, then 16 bits of pair index.
+    fields: u64,
+    link: VoteLink,
+}
+
+/// The target of a routed delivery. A later run may have put another in its place.
+#[derive(Clone, Copy)]
+pub(crate) struct TargetIndex(u32);
+
+/// One run's targets from `index` onward.
+struct TargetCursor<'a> {
+    targets: &'a mut [Target],
+    /// In `InstalledRoutes::targets`.
+    index: u32,
 }
 
 #[derive(Debug)]
@@ -59,7 +73,13 @@ pub(crate) trait DeliverySink {
     fn add_listed(&mut self, tag: DeliveryTag, offset: u32) -> Result<(), DecodeError>;
 
     /// Its kind is `Next`.
-    fn add_routed(&mut self, slot: Slot, offset: u32, sequence: SequenceNumber);
+    fn add_routed(
+        &mut self,
+        slot: Slot,
+        offset: u32,
+        sequence: SequenceNumber,
+        target: TargetIndex,
+    );
 }
 
 impl From<DecodeError> for SectionError {
@@ -68,7 +88,64 @@ impl From<DecodeError> for SectionError {
     }
 }
 
+impl TargetIndex {
+    /// That of a listed delivery.
+    pub const LISTED: Self = Self(u32::MAX);
+}
+
+impl<'a> TargetCursor<'a> {
+    /// Splits off the next `count` targets.
+    #[inline(always)]
+    fn take_front(&mut self, count: usize) -> Result<Self, DecodeError> {
+        let targets =
+            self.targets.split_off_mut(..count).ok_or(DecodeError("an exception has no target"))?;
+        self.index += count as u32;
+        Ok(Self { targets, index: self.index - count as u32 })
+    }
+}
+
 impl InstalledRoutes {
+    /// Returns the probable index of the pair of a delivery from `target`.
+    #[inline(always)]
+    pub fn get_pair_index(&self, target: TargetIndex) -> usize {
+        self.targets.get(target.0 as usize).map_or(0, |target| usize::from(target.fields as u16))
+    }
+
+    #[inline]
+    pub fn set_pair_index(&mut self, target: TargetIndex, pair_index: usize) {
+        if let Some(target) = self.targets.get_mut(target.0 as usize) {
+            target.fields = target.fields & !0xffff | u64::from(pair_index as u16);
+            target.link = VoteLink::NONE;
+        }
+    }
+
+    /// Returns the pair index and the link of `target`, if it has one to the planes of `slot`.
+    #[inline(always)]
+    pub(super) fn find_link(
+        &mut self,
+        target: TargetIndex,
+        slot: Slot,
+    ) -> Option<(u32, &mut VoteLink)> {
+        let target = self.targets.get_mut(target.0 as usize)?;
+        (target.slot == slot && !target.link.is_none())
+            .then_some(((target.fields as u16).into(), &mut target.link))
+    }
+
+    /// Does nothing unless `target` is still that of a delivery to `slot`.
+    pub(super) fn set_link(
+        &mut self,
+        target: TargetIndex,
+        slot: Slot,
+        pair_index: usize,
+        link: VoteLink,
+    ) {
+        let is_current = self.targets.get(target.0 as usize).is_some_and(|it| it.slot == slot);
+        if is_current && pair_index <= u16::MAX.into() {
+            self.set_pair_index(target, pair_index);
+            self.targets[target.0 as usize].link = link;
+        }
+    }
+
     #[inline]
     pub fn prefetch_targets(&self) {
         prefetch(&self.targets[..]);
@@ -82,6 +159,7 @@ impl InstalledRoutes {
         mut reader: RunReader<'_>,
         sink: &mut impl DeliverySink,
     ) -> Result<(), SectionError> {
+        let mut next_index = 0;
         while let Some(run) = reader.read_run()? {
             match run {
                 Run::Listed(count) => {
@@ -91,8 +169,11 @@ impl InstalledRoutes {
                     }
                 }
                 Run::Routed(run) => {
-                    let range = self.find_targets(&run).ok_or(SectionError::Outdated)?;
-                    read_routed_run(&mut self.targets[range], &run, &mut reader, sink)?;
+                    let range =
+                        self.find_targets(&run, &mut next_index).ok_or(SectionError::Outdated)?;
+                    let index = range.start as u32;
+                    let targets = TargetCursor { targets: &mut self.targets[range], index };
+                    read_routed_run(targets, &run, &mut reader, sink)?;
                 }
             }
         }
@@ -111,11 +192,20 @@ impl InstalledRoutes {
         self.targets.shrink_to_fit();
     }
 
-    /// Returns the range of the run's targets, which covers its exceptions.
+    /// Returns the range of the run's targets, which covers its exceptions. Runs are usually in the order
+    /// of their routes, so `next_index` is tried first.
     #[inline(always)]
-    fn find_targets(&mut self, run: &RoutedRun<'_>) -> Option<Range<usize>> {
+    fn find_targets(
+        &mut self,
+        run: &RoutedRun<'_>,
+        next_index: &mut usize,
+    ) -> Option<Range<usize>> {
         let Part { source, route_id: id, .. } = run.part;
-        let index = self.routes.partition_point(|route| route.source < source);
+        let index = match self.routes.get(*next_index) {
+            Some(route) if route.source == source => *next_index,
+            _ => self.routes.partition_point(|route| route.source < source),
+        };
+        *next_index = index + 1;
         let is_new_route = run.is_first
             || (planted_bug!(ForgottenRouteCountsAsEmpty)
                 && self.routes.get(index).is_none_or(|route| route.source != source));
@@ -161,7 +251,7 @@ impl InstalledRoutes {
 
 #[inline(always)]
 fn read_routed_run(
-    mut targets: &mut [Target],
+    mut targets: TargetCursor<'_>,
     run: &RoutedRun<'_>,
     reader: &mut RunReader<'_>,
     sink: &mut impl DeliverySink,
@@ -169,18 +259,16 @@ fn read_routed_run(
     let mut checksum = RunChecksum::default();
     for _ in 0..run.exception_count {
         let (distance, exception) = reader.read_exception()?;
-        let split = targets.split_at_mut_checked(distance);
-        let split = split.and_then(|(regular, others)| Some((regular, others.split_first_mut()?)));
-        let (regular, (target, others)) = split.ok_or(DecodeError("an exception has no target"))?;
+        let (regular, exceptional) = (targets.take_front(distance)?, targets.take_front(1)?);
         deliver_targets(regular, run.part, reader, &mut checksum, sink);
         if let Exception::Binding(tag, rank) = exception {
             if tag.get_kind() != DeliveryKind::Next {
                 return Err(DecodeError("a binding opens or closes its pair"));
             }
-            *target = Target { slot: sink.find_slot(tag), rank, next_sequence: tag.get_sequence() };
-            deliver_targets(std::slice::from_mut(target), run.part, reader, &mut checksum, sink);
+            let (slot, fields) = (sink.find_slot(tag), tag.get_sequence().0 << 16);
+            exceptional.targets[0] = Target { slot, rank, fields, link: VoteLink::NONE };
+            deliver_targets(exceptional, run.part, reader, &mut checksum, sink);
         }
-        targets = others;
     }
     deliver_targets(targets, run.part, reader, &mut checksum, sink);
     if checksum != run.checksum && !planted_bug!(RunChecksumIgnored) {
@@ -191,20 +279,21 @@ fn read_routed_run(
 
 #[inline(always)]
 fn deliver_targets(
-    targets: &mut [Target],
+    TargetCursor { targets, index: first_index }: TargetCursor<'_>,
     part: Part<'_>,
     reader: &RunReader<'_>,
     checksum: &mut RunChecksum,
     sink: &mut impl DeliverySink,
 ) {
-    for Target { slot, rank, next_sequence } in targets {
+    for (Target { slot, rank, fields, .. }, target_index) in targets.iter_mut().zip(first_index..) {
         if *slot != UNBOUND.slot
             && let Some(index) = part.find_message_index(*rank)
         {
             let offset = reader.get_offset(part.first_message.wrapping_add(index));
-            sink.add_routed(*slot, offset, *next_sequence);
-            checksum.add_delivery(*next_sequence, index);
-            *next_sequence = next_sequence.add_count(1_u32);
+            let sequence = SequenceNumber(*fields >> 16);
+            sink.add_routed(*slot, offset, sequence, TargetIndex(target_index));
+            checksum.add_delivery(sequence, index);
+            *fields = fields.wrapping_add(1 << 16);
         }
     }
 }

@@ -139,10 +139,6 @@ impl Scheduler {
         self.popped_count -= slots.len();
     }
 
-    pub fn get_ready_count(&self) -> usize {
-        self.run_queue.len()
-    }
-
     /// Returns the actor that runs `distance` turns after the next one.
     #[inline]
     pub fn peek_ready_actor(&self, distance: usize) -> Option<Slot> {

@@ -76,13 +76,15 @@ impl ShardHost {
             return Ok(());
         };
         let actor = log.image.get_actor(slot);
-        if state.count_earlier_messages(actor) > 0 {
+        if state.count_earlier_messages(&runtime.inputs, actor) > 0 {
             return Ok(());
         }
         let Some(next_step) = actor.get_next_step() else {
             state.scan.is_due = false;
             return Ok(());
         };
+        runtime.inputs.spill_planes(&mut log.image.get_actor_mut(slot));
+        let actor = log.image.get_actor(slot);
         let mut pairs = vec![PairScan::default(); actor.inbound.get_length()];
         actor.voters.iter().for_each(|index| pairs[*index as usize].is_voter = true);
         let has_fixed_voters =
@@ -91,8 +93,7 @@ impl ShardHost {
         let (mut stale_indexes, mut has_irregular_vote) = (Vec::new(), false);
         let mailbox = runtime.inputs.open_mailbox();
         for (index, envelope) in (0..).zip(mailbox.iter_envelopes(..)) {
-            let Message { actor: voter, payload } =
-                envelope.read_message(&self.inbox, &self.input_table);
+            let Message { actor: voter, payload } = envelope.read_message(&self.inbox);
             if !state.is_voter_group(voter.group) {
                 continue;
             }
@@ -176,10 +177,13 @@ impl ShardHost {
         let Some(state) = &mut runtime.step else { return };
         let old_period = log.image.get_actor(slot).get_step_period();
         let is_rewired = log.record_step_changes(slot, context, is_step);
-        let actor = log.image.get_actor(slot);
+        let mut actor = log.image.get_actor_mut(slot);
+        if is_rewired && !planted_bug!(PlanesOutlastVoters) {
+            runtime.inputs.spill_planes(&mut actor);
+        }
         let has_other_votes = || {
-            // A plane that had another sender's vote, or got one during the step, has been spilled.
-            if runtime.inputs.has_open_planes() {
+            // Another sender's vote would have caused a spill.
+            if runtime.inputs.get_planes().is_open() {
                 return false;
             }
             let counts = actor
@@ -192,8 +196,10 @@ impl ShardHost {
         let is_due =
             is_rewired || (is_step && (state.scan.has_irregular_vote || has_other_votes()));
         state.scan.is_due |= is_due;
-        state.update_planes(is_step, &mut runtime.inputs, actor);
-        match actor.get_step_period() {
+        let is_restricting = self.flow.is_restricting() && self.flow.is_restricting_actor(slot);
+        let new_period = actor.get_step_period();
+        state.update_planes(is_step && !is_restricting, &mut runtime.inputs, actor);
+        match new_period {
             period @ 1.. if is_step => self.defer_next_step(slot, period),
             period if period != old_period => state.deferred_until = None,
             _ => {}

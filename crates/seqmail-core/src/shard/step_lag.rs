@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use super::ShardHost;
-use super::mailbox::Mailbox;
+use super::inputs::ActorInputs;
 use super::steps::StepState;
 use crate::image::ActorImage;
 use crate::time::{Instant, Now, WallTime};
@@ -34,21 +34,18 @@ pub(super) struct BacklogTrend {
 }
 
 impl StepState {
-    /// Call at the end of each step, while its votes are still in `mailbox`.
+    /// Call at the end of each step, while its votes are still in `inputs`.
     #[inline]
     pub fn record_lag(
         &mut self,
         now: Now,
         started_at: WallTime,
-        mailbox: &Mailbox,
+        inputs: &ActorInputs,
         actor: &ActorImage,
     ) {
         let wait_time = now.monotonic - self.waiting_since;
         self.rate_lag.record_step(started_at, now.wall, actor.get_step_period(), wait_time);
-        if let Some(oldest) = mailbox.iter_envelopes(..).next() {
-            let vote_count = actor.inbound.get_pending_count(oldest.pair_index as usize);
-            self.backlog_trend.record_count(now.monotonic, vote_count);
-        }
+        self.backlog_trend.record_count(now.monotonic, inputs.estimate_backlog_steps(actor));
     }
 }
 

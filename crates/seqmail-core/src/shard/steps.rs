@@ -10,21 +10,18 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-pub(super) use self::planes::{ExpectedVotes, VotePlanes};
+pub(super) use self::planes::VotePlanes;
 use self::vote_search::VoteSearch;
 use super::inputs::ActorInputs;
-use super::mailbox::Mailbox;
-use super::staging::PackedVoteStep;
 use super::stale_votes::VoteScan;
 use super::step_lag::{BacklogTrend, RateLag};
 use crate::config::PAIR_ALLOWANCE;
 use crate::id::{ActorId, GroupId, SequenceNumber};
-use crate::image::ActorImage;
+use crate::image::{ActorImage, ActorMut};
+use crate::prefetch::prefetch;
 use crate::time::{Instant, WallTime};
 use crate::turn::{Group, Vote, VoteStep};
 
-/// A step with fewer votes finds them in the mailbox as fast.
-const MIN_PLANE_VOTER_COUNT: usize = 2;
 /// A voter is ahead by up to the vote delay for each edge of the shortest path back to it.
 const PLANES_PER_DELAY: usize = 4;
 /// The share of `StepState::interval` that is forgotten in each step.
@@ -32,12 +29,13 @@ const INTERVAL_DECAY_DIVISOR: u32 = 32;
 /// One step raises it to at most this or twice its value, so that a stall does not hide the next.
 const MAX_INITIAL_INTERVAL: Duration = Duration::from_secs(5);
 
-/// Which of a step actor's messages can run.
+/// Which of a step actor's messages can run. The first cache line tells whether any can.
+#[repr(C, align(64))]
 pub(super) struct StepState {
-    voter_groups: SmallVec<[GroupId; 4]>,
-    typed_voter_groups: SmallVec<[GroupId; 4]>,
     /// Messages in the mailbox that are not votes.
     pub ordinary_count: usize,
+    /// The end of the period in which the actor has run a step, if its steps have a rate.
+    pub deferred_until: Option<WallTime>,
     /// How many of them may still run before the step or scan that is due, and whether it is a step.
     earlier_messages: Option<(usize, bool)>,
     /// This many voters, from the first, are known to have a vote in the mailbox.
@@ -45,19 +43,21 @@ pub(super) struct StepState {
     /// Of the votes that have arrived. At least 1.
     max_vote_delay: u16,
     pub scan: VoteScan,
-    search: VoteSearch,
     /// The next step has all its votes, and no room for its sends.
     pub is_waiting_for_room: bool,
-    /// The end of the period in which the actor has run a step, if its steps have a rate.
-    pub deferred_until: Option<WallTime>,
+    search: VoteSearch,
+    voter_groups: SmallVec<[GroupId; 4]>,
+    typed_voter_groups: SmallVec<[GroupId; 4]>,
     /// When the actor last ran a step, or set its voters while it lacked no vote.
     pub waiting_since: Instant,
     /// The longest recent time between steps.
     pub interval: Duration,
     pub rate_lag: RateLag,
     pub backlog_trend: BacklogTrend,
-    /// The mailbox indexes of the running turn's messages, in the order of the turn.
-    pub selection: SmallVec<[u32; 32]>,
+    /// The voters' pairs in the order of a step's input, whose last `typed_count` have typed votes.
+    /// They are current during a step, and while the planes are open.
+    pub vote_order: SmallVec<[u32; 28]>,
+    pub typed_count: usize,
 }
 
 impl StepState {
@@ -77,7 +77,8 @@ impl StepState {
             interval: Duration::ZERO,
             rate_lag: RateLag::default(),
             backlog_trend: BacklogTrend::default(),
-            selection: SmallVec::new(),
+            vote_order: SmallVec::new(),
+            typed_count: 0,
         }
     }
 
@@ -100,27 +101,23 @@ impl StepState {
         self.max_vote_delay = self.max_vote_delay.max(vote.get_delay());
     }
 
-    /// Call after each recorded turn.
+    /// Call after each recorded turn. `may_open` is set after a step of an actor that restricts no sender.
     #[inline]
-    pub fn update_planes(&self, is_step: bool, inputs: &mut ActorInputs, actor: &ActorImage) {
-        if is_step && !self.scan.is_due && actor.voters.len() >= MIN_PLANE_VOTER_COUNT {
-            let count_votes = |pair_index| match self.is_vote(pair_index, actor) {
-                true => actor.inbound.get_pending_count(pair_index as usize),
-                false => 0,
-            };
-            inputs.open_planes(actor.inbound.get_length(), self.get_max_plane_count(), count_votes);
+    pub fn update_planes(
+        &mut self,
+        may_open: bool,
+        inputs: &mut ActorInputs,
+        mut actor: ActorMut<'_>,
+    ) {
+        if may_open && !self.scan.is_due && !inputs.get_planes().is_open() {
+            self.update_vote_order(&actor);
+            inputs.open_planes(&mut actor, self.get_max_plane_count(), |group| {
+                self.is_voter_group(group)
+            });
         }
-        inputs.set_expected_votes(|| {
-            let step = VoteStep::new(actor.get_next_step()?.0, self.max_vote_delay.into());
-            let middle_voter = *actor.voters.get(actor.voters.len() / 2)?;
-            let voter_group = Some(actor.inbound.get_peer(middle_voter as usize).group)
-                .filter(|group| self.is_voter_group(*group))?;
-            Some(ExpectedVotes {
-                step: PackedVoteStep::new(step)?,
-                voter_group,
-                voter_count: actor.voters.len() as u32,
-            })
-        });
+        if let Some(next_step) = actor.get_next_step() {
+            inputs.set_expected_votes(next_step, self.max_vote_delay);
+        }
     }
 
     /// Returns the votes that each voter may have pending without being paused or held. It exceeds
@@ -140,6 +137,11 @@ impl StepState {
         PLANES_PER_DELAY * usize::from(self.max_vote_delay)
     }
 
+    #[inline(always)]
+    pub fn prefetch_readiness(&self) {
+        prefetch(&self.ordinary_count);
+    }
+
     pub fn get_ordinary_count(&self) -> usize {
         self.ordinary_count
     }
@@ -155,11 +157,11 @@ impl StepState {
 
     /// Returns how many ordinary messages run before the next step or scan: those that were waiting
     /// when it became due, since they may change the voters. Later ones must not starve it.
-    pub fn count_earlier_messages(&mut self, actor: &ActorImage) -> usize {
+    pub fn count_earlier_messages(&mut self, inputs: &ActorInputs, actor: &ActorImage) -> usize {
         if self.ordinary_count == 0 && self.earlier_messages.is_none() {
             return 0;
         }
-        let is_step_due = self.has_all_votes(actor);
+        let is_step_due = self.has_all_votes(inputs, actor);
         if !is_step_due {
             self.earlier_messages.take_if(|(_, is_step)| *is_step || !self.scan.is_due);
         } else if !self.scan.is_due {
@@ -171,58 +173,70 @@ impl StepState {
         self.earlier_messages.map_or(usize::MAX, |(count, _)| count).min(self.ordinary_count)
     }
 
-    /// Whether the next step is due and has all its votes. It looks at each voter once in a step,
-    /// however many votes arrive meanwhile.
-    pub fn has_all_votes(&mut self, actor: &ActorImage) -> bool {
+    /// Whether the next step is due and has all its votes.
+    #[inline(always)]
+    pub fn has_all_votes(&mut self, inputs: &ActorInputs, actor: &ActorImage) -> bool {
+        let planes = inputs.get_planes();
+        let has_votes = match planes.is_open() {
+            true => planes.is_front_complete(),
+            false => self.has_votes_in_mailbox(actor),
+        };
+        has_votes && self.deferred_until.is_none()
+    }
+
+    /// It looks at each voter once in a step, however many votes arrive meanwhile.
+    fn has_votes_in_mailbox(&mut self, actor: &ActorImage) -> bool {
         let has_vote =
             |pair_index: &&u32| actor.inbound.get_pending_count(**pair_index as usize) > 0;
         self.present_count +=
             actor.voters[self.present_count..].iter().take_while(has_vote).count();
         self.present_count == actor.voters.len()
             && self.present_count > 0
-            && self.deferred_until.is_none()
             && actor.get_step_progress().is_some()
     }
 
     pub fn select_ordinary_messages(
-        &mut self,
+        &self,
         max_count: usize,
-        mailbox: &Mailbox,
+        inputs: &mut ActorInputs,
         actor: &ActorImage,
     ) {
+        let (mailbox, selection) = inputs.get_turn_mailbox();
         let ordinary = (0..)
             .zip(mailbox.iter_envelopes(..))
             .filter(|(_, envelope)| !self.is_vote(envelope.pair_index, actor));
-        self.selection =
-            ordinary.map(|(index, _)| index).take(max_count.min(self.ordinary_count)).collect();
+        selection.extend(ordinary.map(|(index, _)| index).take(max_count.min(self.ordinary_count)));
     }
 
-    /// Selects each voter's oldest vote in the turn's mailbox. `has_all_votes` must hold. Returns the
-    /// number of typed votes, which are the end of the selection.
+    /// Selects each voter's oldest vote in the mailbox. `has_all_votes` must hold.
     pub fn select_votes(
         &mut self,
         inputs: &mut ActorInputs,
         actor: &ActorImage,
         first_indexes: &mut Vec<u32>,
-    ) -> usize {
-        self.selection.clear();
-        if inputs.start_plane_step(&actor.voters) {
-            let end = inputs.get_turn_mailbox().get_length() as u32;
-            self.selection.extend(end - actor.voters.len() as u32..end);
-        } else {
-            self.search.find_oldest_votes(inputs.open_mailbox(), actor, first_indexes);
-            let indexes = actor.voters.iter().map(|pair_index| first_indexes[*pair_index as usize]);
-            self.selection.extend(indexes);
-        }
+    ) {
+        self.update_vote_order(actor);
+        self.search.find_oldest_votes(inputs.open_mailbox(), actor, first_indexes);
+        let indexes = self.vote_order.iter().map(|pair_index| first_indexes[*pair_index as usize]);
+        inputs.selection.extend(indexes);
+    }
+
+    /// Whether `vote_order` is what a step without planes would use.
+    pub fn has_current_vote_order(&mut self, actor: &ActorImage) -> bool {
+        let previous = (self.vote_order.clone(), self.typed_count);
+        self.update_vote_order(actor);
+        previous.0 == self.vote_order && previous.1 == self.typed_count
+    }
+
+    fn update_vote_order(&mut self, actor: &ActorImage) {
+        (self.vote_order, self.typed_count) = (SmallVec::from_slice(&actor.voters), 0);
         let get_group = |pair_index: &u32| actor.inbound.get_peer(*pair_index as usize).group;
-        let mut typed_count = 0;
         for group in &self.typed_voter_groups {
             let start = actor.voters.partition_point(|index| get_group(index) < *group);
             let count = actor.voters[start..].partition_point(|index| get_group(index) == *group);
-            self.selection[start - typed_count..].rotate_left(count);
-            typed_count += count;
+            self.vote_order[start - self.typed_count..].rotate_left(count);
+            self.typed_count += count;
         }
-        typed_count
     }
 
     /// `host_started_at` is when the shard started on this node.
@@ -238,7 +252,8 @@ impl StepState {
     }
 
     /// Marks the first `handled_count` selected messages as handled. They must be recorded next.
-    pub fn finish_turn(&mut self, is_step: bool, handled_count: usize, mailbox: &mut Mailbox) {
+    #[inline]
+    pub fn finish_turn(&mut self, is_step: bool, handled_count: usize, inputs: &mut ActorInputs) {
         if is_step {
             self.earlier_messages = None;
         } else {
@@ -249,13 +264,17 @@ impl StepState {
         }
         // The turn may also have changed the voters.
         self.forget_present_votes();
-        self.selection.truncate(handled_count);
+        if inputs.get_planes().is_step_running() {
+            return;
+        }
+        let (mailbox, selection) = inputs.get_turn_mailbox();
+        selection.truncate(handled_count);
         // Usually the turn has taken the front of the mailbox, in another order.
-        if self.selection.iter().fold(0, |end, index| end.max(index + 1)) == handled_count as u32 {
+        if selection.iter().fold(0, |end, index| end.max(index + 1)) == handled_count as u32 {
             return mailbox.mark_front_handled(handled_count as u32);
         }
-        self.selection.sort_unstable();
-        mailbox.mark_handled(&self.selection);
+        selection.sort_unstable();
+        mailbox.mark_handled(selection);
     }
 
     pub fn is_vote(&self, pair_index: u32, actor: &ActorImage) -> bool {

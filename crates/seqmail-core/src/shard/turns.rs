@@ -180,9 +180,10 @@ impl ShardHost {
             turn.saved_state = log.image.get_actor_mut(slot).share_state();
         }
         turn.inputs.clear();
+        turn.prefetch_addresses.clear();
         (turn.is_step, turn.error, turn.failed_batch_length) = (false, None, 0);
         // Also for a timer's turn, since `remove_excess` keeps the selection of any running turn.
-        runtime.step.iter_mut().for_each(|step| step.selection.clear());
+        runtime.inputs.selection.clear();
         let is_isolating =
             runtime.failures.as_ref().is_some_and(|failures| failures.isolated_count > 0);
         turn.should_save = mem::take(&mut runtime.schedule.is_save_due)
@@ -250,9 +251,11 @@ impl ShardHost {
             }
         }
         let runtime = &mut self.runtimes[slot];
+        // The next pass wakes the actor once for all messages of the round.
+        let awaits_pass = turn.timer.is_some() && self.recipients.contains(slot);
         if runtime.schedule.is_timer_due
             || runtime.schedule.is_save_due
-            || runtime.has_runnable_message(log.image.get_actor(slot))
+            || (!awaits_pass && runtime.has_runnable_message(log.image.get_actor(slot)))
         {
             self.scheduler.wake_actor(slot, &mut runtime.schedule);
         }
@@ -277,8 +280,12 @@ impl ShardHost {
         }
         if let Some((runtime, actor)) = find_actor(1) {
             runtime.behavior.as_deref().into_iter().for_each(prefetch);
+            runtime.inputs.prefetch_front();
             if will_record(runtime) {
                 actor.prefetch_tables();
+                if !runtime.inputs.get_planes().is_open() {
+                    actor.inbound.prefetch_pair(0);
+                }
             }
             if let Some(step) = runtime.step.as_deref() {
                 prefetch(step);
@@ -290,7 +297,6 @@ impl ShardHost {
         {
             actor.prefetch_state();
         }
-        self.prefetch_inputs();
     }
 
     /// Returns the timer to fire, unless it is the messages' turn or no due timer has room.
@@ -330,9 +336,10 @@ impl ShardHost {
         let (runtime, actor) = (&mut self.runtimes[slot], log.image.get_actor(slot));
         let mut message_count = runtime.inputs.get_counts().get_unhandled_count();
         if let Some(step) = &mut runtime.step {
-            message_count = step.count_earlier_messages(actor);
+            message_count = step.count_earlier_messages(&runtime.inputs, actor);
             // A scan that is still due has waited for earlier messages.
-            if message_count == 0 && !step.scan.is_due && step.has_all_votes(actor) {
+            if message_count == 0 && !step.scan.is_due && step.has_all_votes(&runtime.inputs, actor)
+            {
                 turn.is_step = credit.poll_step_room(actor, &mut runtime.blockers);
                 step.is_waiting_for_room = !turn.is_step;
                 if turn.is_step {

@@ -152,7 +152,7 @@ impl ShardHost {
         let mut indexes = Vec::new();
         let mailbox = runtime.inputs.open_mailbox();
         for (index, envelope) in (0..).zip(mailbox.iter_envelopes(..)) {
-            let vote = Vote::decode(envelope.read_message(&self.inbox, &self.input_table).payload);
+            let vote = Vote::decode(envelope.read_message(&self.inbox).payload);
             let count = &mut excess_counts[envelope.pair_index as usize];
             if *count > 0 && vote.is_ok_and(Vote::has_certain_step) {
                 *count -= 1;

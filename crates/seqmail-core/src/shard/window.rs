@@ -33,11 +33,6 @@ impl WindowBudget {
         }
     }
 
-    /// Returns the shard's share of the node's receive window.
-    pub(super) fn get_shard_bytes(self) -> usize {
-        2 * self.pool_bytes
-    }
-
     /// Takes the `RecentBytes` of the lane and of its shard.
     pub(super) fn get_window_bytes(self, lane_bytes: usize, shard_bytes: usize) -> usize {
         let share_bytes = (self.pool_bytes as f64 * lane_bytes as f64

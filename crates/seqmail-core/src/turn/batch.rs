@@ -101,7 +101,6 @@ impl TurnBatch {
     #[inline]
     pub(crate) fn clear(&mut self) {
         self.length = 0;
-        self.buffers.clear_copies();
     }
 
     /// Returns a turn that the caller must fill.

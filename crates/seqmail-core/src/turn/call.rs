@@ -6,9 +6,6 @@ use super::{Behavior, InputBuffers, Timer, TurnContext};
 use crate::format::message::Message;
 use crate::prefetch::prefetch_line;
 
-/// How many messages ahead of the handler their payloads are loaded.
-const MESSAGE_PREFETCH_DISTANCE: usize = 10;
-
 /// The arguments of one turn's handler.
 pub struct Call<'a> {
     pub behavior: &'a mut dyn Behavior,
@@ -31,6 +28,7 @@ pub enum Input<'a> {
 pub struct Messages<'a> {
     buffers: &'a InputBuffers,
     inputs: &'a [(u32, u32)],
+    prefetch_addresses: &'a [usize],
     taken_count: usize,
     should_yield: &'a AtomicBool,
 }
@@ -73,9 +71,10 @@ impl<'a> Messages<'a> {
     pub(super) fn new(
         buffers: &'a InputBuffers,
         inputs: &'a [(u32, u32)],
+        prefetch_addresses: &'a [usize],
         should_yield: &'a AtomicBool,
     ) -> Self {
-        Self { buffers, inputs, taken_count: 0, should_yield }
+        Self { buffers, inputs, prefetch_addresses, taken_count: 0, should_yield }
     }
 
     #[inline]
@@ -102,10 +101,9 @@ impl<'a> Iterator for Messages<'a> {
         if self.taken_count > 0 && self.should_yield.load(Ordering::Relaxed) {
             return None;
         }
-        if let Some(&input) = self.inputs.get(self.taken_count + MESSAGE_PREFETCH_DISTANCE) {
-            self.buffers.prefetch_message(input);
+        if let Some(&address) = self.prefetch_addresses.get(self.taken_count) {
+            prefetch_message(address);
         }
-        self.buffers.prefetch_next_message(self.taken_count);
         self.taken_count += 1;
         Some(self.buffers.read_message(input))
     }
@@ -118,8 +116,8 @@ impl<'a> Iterator for Messages<'a> {
 
 /// Loads as much as a typical message fills. Its length is not known without a cache miss.
 #[inline(always)]
-pub(crate) fn prefetch_message(buffer: &[u8], offset: u32) {
+pub(crate) fn prefetch_message(address: usize) {
     for distance in [0, 64, 128, 192, 208] {
-        prefetch_line(buffer.as_ptr().wrapping_add(offset as usize + distance));
+        prefetch_line(std::ptr::without_provenance(address + distance));
     }
 }

@@ -62,6 +62,8 @@ pub(crate) struct Turn {
     pub watch: Option<Arc<BatchWatch>>,
     /// The messages, as (index in the batch's buffers, offset).
     pub inputs: Vec<(u32, u32)>,
+    /// The handler loads one of these later messages with each that it takes.
+    pub prefetch_addresses: Vec<usize>,
     /// Before the run: save even if the turn has no outputs. After it: `state` is filled.
     pub should_save: bool,
     pub context: TurnContext,
@@ -199,11 +201,19 @@ impl Turn {
             TurnKind::Timer => Input::Timer(self.timer?),
             TurnKind::Step => {
                 let votes = &self.inputs[..self.inputs.len() - self.context.typed_votes.count];
-                Input::Step(Messages::new(buffers, votes, &STEP_SHOULD_YIELD))
+                Input::Step(Messages::new(
+                    buffers,
+                    votes,
+                    &self.prefetch_addresses,
+                    &STEP_SHOULD_YIELD,
+                ))
             }
-            TurnKind::Messages => {
-                Input::Messages(Messages::new(buffers, &self.inputs, should_yield))
-            }
+            TurnKind::Messages => Input::Messages(Messages::new(
+                buffers,
+                &self.inputs,
+                &self.prefetch_addresses,
+                should_yield,
+            )),
         };
         let behavior = self.behavior.as_deref_mut().expect("the actor is loaded");
         Some(Call { behavior, context: &mut self.context, input, error: None })

@@ -87,6 +87,22 @@ impl<'a> Vote<'a> {
         }
     }
 
+    /// Returns `None` unless `payload` is a valid vote that has a step number.
+    #[inline(always)]
+    pub(crate) fn read_step_and_delay(payload: &'a [u8]) -> Option<(StepNumber, u16)> {
+        let mut reader = Reader::new(payload);
+        let header = reader.read_varint().ok()?;
+        let (step, delay) = match header >> 1 {
+            code @ FIRST_STEP_CODE.. => (code - FIRST_STEP_CODE, 1),
+            DELAYED_CODE => {
+                (reader.read_varint().ok()?, reader.read_integer().ok().filter(|it| *it > 0)?)
+            }
+            _ => return None,
+        };
+        (header & 1 == 1 || reader.is_empty())
+            .then_some((StepNumber(step), delay & !VERSION_3_DELAY_FLAG))
+    }
+
     /// The value must follow.
     #[inline]
     pub(crate) fn write_header(self, buffer: &mut Vec<u8>) {
@@ -158,6 +174,8 @@ mod tests {
                 vote.write_header(&mut payload);
                 payload.extend(value.unwrap_or_default());
                 assert_eq!(Vote::decode(&payload), Ok(vote));
+                let expected = step.get_number().map(|step| (StepNumber(step), vote.get_delay()));
+                assert_eq!(Vote::read_step_and_delay(&payload), expected);
             }
         }
     }

@@ -134,9 +134,10 @@ impl Allowances {
     ) -> Vec<Envelope> {
         let mut mailbox = std::mem::take(runtime.inputs.open_mailbox());
         let min_count = min_count.max(mailbox.get_taken_count());
-        let running =
-            runtime.step.as_ref().filter(|_| runtime.schedule.state == TurnState::Running);
-        let mut selection = running.map(|step| step.selection.clone()).unwrap_or_default();
+        let mut selection = std::mem::take(&mut runtime.inputs.selection);
+        if runtime.schedule.state != TurnState::Running {
+            selection.clear();
+        }
         let mut selected: FxHashMap<_, _> =
             selection.iter_mut().map(|index| (*index, index)).collect();
         // The count and the allowance of each pair.
@@ -164,9 +165,8 @@ impl Allowances {
             is_kept
         });
         *runtime.inputs.open_mailbox() = mailbox;
-        if let Some(step) = &mut runtime.step {
-            (step.selection, step.ordinary_count) = (selection, ordinary_count);
-        }
+        runtime.inputs.selection = selection;
+        runtime.step.iter_mut().for_each(|step| step.ordinary_count = ordinary_count);
         excess
     }
 
@@ -245,7 +245,7 @@ impl ShardHost {
         let (mut message_count, mut byte_count) = (0, 0);
         for envelope in self.runtimes[slot].inputs.open_mailbox().iter_envelopes(..) {
             if inbound.get_peer(envelope.pair_index as usize) == sender {
-                byte_count += envelope.read_message(&self.inbox, &self.input_table).get_cost();
+                byte_count += envelope.read_message(&self.inbox).get_cost();
                 message_count += 1;
             }
         }

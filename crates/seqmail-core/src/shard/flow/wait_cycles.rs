@@ -20,7 +20,6 @@ use crate::config::{Limits, NodeConfig};
 use crate::format::waits::{FullQueue, Probe, Wait, WaitMessage};
 use crate::id::{ActorId, CLIENT_GROUP, SequenceNumber, Slot};
 use crate::image::ShardLog;
-use crate::shard::inspection::iter_missing_pairs;
 use crate::shard::scheduler::TurnState;
 use crate::shard::{SendCredit, ShardHost};
 use crate::time::{Instant, Now, WallTime};
@@ -184,7 +183,7 @@ impl ShardHost {
         let mut waits = Vec::new();
         if runtime.schedule.has_blocked_messages {
             waits.extend(credit.find_relay_blocker(actor, runtime).map(wait_for_room));
-        } else if let Some(index) = iter_missing_pairs(actor).next() {
+        } else if let Some(index) = runtime.inputs.iter_missing_pairs(actor).next() {
             waits.push(wait_for_message(index));
         } else if runtime.step.as_ref().is_some_and(|step| step.is_waiting_for_room) {
             waits.extend(credit.find_step_blocker(actor, runtime).map(wait_for_room));

@@ -15,10 +15,10 @@ use rustc_hash::FxHashMap;
 
 use self::plan::{MessageKey, ParkingPlan, PlannedDelivery};
 use super::flow::get_backlog_limit;
-use super::inbox::{Inbox, Origin, Section};
-use super::input_table::{InputTable, Location};
-use super::mailbox::{Envelope, SectionKey};
+use super::inbox::{Inbox, Origin};
+use super::mailbox::Envelope;
 use super::reclamation::PairClose;
+use super::sections::Section;
 use super::{ActorRuntime, ShardHost};
 use crate::config::NodeConfig;
 use crate::format::chunk::{ChunkView, ChunkWriter};
@@ -147,6 +147,7 @@ impl ShardHost {
     ) {
         let mut plan = ParkingPlan::default();
         for (slot, min_age) in slots {
+            self.spill_planes(slot, log);
             let runtime = &self.runtimes[slot];
             // A client drains only what is parked.
             let is_exempt = runtime.schedule.id.group == CLIENT_GROUP
@@ -211,7 +212,7 @@ impl ShardHost {
             .max((limits.shard_inbox_bytes - quarter_bytes).saturating_sub(inbox_bytes));
         let mut added_bytes = 0;
         let has_room = |envelope: &&Envelope| {
-            let (message, payload_bytes) = locate_message(envelope, &self.inbox, &self.input_table);
+            let (message, payload_bytes) = locate_message(envelope, &self.inbox);
             added_bytes += plan.get_added_bytes(message, payload_bytes);
             added_bytes <= room_bytes
         };
@@ -236,7 +237,7 @@ impl ShardHost {
             let distance = actor.inbound.get_pending_count(pair_index) - *later_count;
             let sequence = actor.inbound.get_last_recorded(pair_index).add_count(distance);
             let tag = DeliveryTag::new(actor.id, sequence, DeliveryKind::Next);
-            let (message, payload_bytes) = locate_message(envelope, &self.inbox, &self.input_table);
+            let (message, payload_bytes) = locate_message(envelope, &self.inbox);
             plan.push(PlannedDelivery { slot, tag, message, payload_bytes });
         }
     }
@@ -249,13 +250,12 @@ impl ShardHost {
         sources: &mut BTreeMap<Slot, BTreeSet<(u32, NodeId)>>,
         log: &mut ShardLog,
     ) {
-        let key = self.inbox.sections.vacant_key() as SectionKey;
+        let key = self.inbox.sections.get_vacant_key();
         let mut chunk = ChunkWriter::default();
         for run in deliveries.chunk_by(|left, right| left.message == right.message) {
-            let MessageKey { section, location, .. } = run[0].message;
+            let MessageKey { section, offset, .. } = run[0].message;
             let origin = self.inbox.sections[section as usize].origin;
-            let message = Envelope { section, location, pair_index: 0 }
-                .read_message(&self.inbox, &self.input_table);
+            let message = Envelope { section, offset, pair_index: 0 }.read_message(&self.inbox);
             let offset = chunk.write_message(message, run.iter().map(|delivery| delivery.tag));
             let cost = message.get_cost();
             for delivery in run {
@@ -267,14 +267,14 @@ impl ShardHost {
                         .or_default()
                         .insert((envelope.pair_index, lane.peer));
                 }
-                envelope.release_message(&mut self.inbox, &mut self.input_table);
+                envelope.release_message(&mut self.inbox);
             }
         }
         let bytes = Bytes::from(chunk.finish());
         let origin = Origin::Parked(log.add_inbox_chunk(bytes.clone()));
         let (reference_count, received_at) =
             (deliveries.len() as u32, deliveries[0].message.received_at);
-        self.add_section(Section { bytes, reference_count, origin, received_at }, log);
+        self.add_section(Section { bytes, origin, received_at }, reference_count, log);
     }
 
     /// Refills the mailboxes at takeover, with the parked messages that have no recorded receipt.
@@ -282,7 +282,7 @@ impl ShardHost {
         let parked = log.image.iter_chunks().filter(|(id, _)| !id.is_outbox());
         let mut closes = Vec::new();
         for (id, bytes) in parked.map(|(id, bytes)| (id, bytes.clone())).collect::<Vec<_>>() {
-            let section = self.inbox.sections.vacant_key() as SectionKey;
+            let section = self.inbox.sections.get_vacant_key();
             let mut reference_count = 0;
             ChunkView::parse_valid(&bytes).visit_deliveries(|message, offset, tag| {
                 let Some(&slot) = self.slots.get(&tag.get_recipient()) else { return };
@@ -295,10 +295,10 @@ impl ShardHost {
                 // A pair that is missing was reclaimed after its messages were handled.
                 let Some(pair_index) = inbound.find_index(message.actor) else { return };
                 if inbound.classify_arrival(pair_index, tag.get_sequence()) == Arrival::Next {
-                    let (location, pair_index) = (Location::from_offset(offset), pair_index as u32);
+                    let pair_index = pair_index as u32;
                     self.push_parked_message(
                         slot,
-                        Envelope { section, location, pair_index },
+                        Envelope { section, offset, pair_index },
                         message,
                         log,
                     );
@@ -306,7 +306,8 @@ impl ShardHost {
                 }
             });
             self.add_section(
-                Section { bytes, reference_count, origin: Origin::Parked(id), received_at: now },
+                Section { bytes, origin: Origin::Parked(id), received_at: now },
+                reference_count,
                 log,
             );
         }
@@ -315,11 +316,8 @@ impl ShardHost {
 }
 
 /// Also returns the length of its payload.
-fn locate_message(envelope: &Envelope, inbox: &Inbox, table: &InputTable) -> (MessageKey, usize) {
-    let &Envelope { section, location, .. } = envelope;
+fn locate_message(envelope: &Envelope, inbox: &Inbox) -> (MessageKey, usize) {
+    let &Envelope { section, offset, .. } = envelope;
     let received_at = inbox.sections[section as usize].received_at;
-    (
-        MessageKey { received_at, section, location },
-        envelope.read_message(inbox, table).payload.len(),
-    )
+    (MessageKey { received_at, section, offset }, envelope.read_message(inbox).payload.len())
 }

@@ -11,7 +11,6 @@ use crate::format::chunk::MIN_SHARED_BYTES;
 use crate::format::message::DELIVERY_OVERHEAD_BYTES;
 use crate::format::tag::DeliveryTag;
 use crate::id::Slot;
-use crate::shard::input_table::Location;
 use crate::shard::mailbox::SectionKey;
 use crate::time::Instant;
 
@@ -23,7 +22,7 @@ const MAX_CHUNK_BYTES: usize = 64 << 10;
 pub(super) struct MessageKey {
     pub received_at: Instant,
     pub section: SectionKey,
-    pub location: Location,
+    pub offset: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -110,11 +109,7 @@ mod tests {
         let mut plan = ParkingPlan::default();
         for (slot, offsets) in Slot::enumerate(mailboxes) {
             for &offset in *offsets {
-                let message = MessageKey {
-                    received_at: Instant(0),
-                    section: 0,
-                    location: Location::from_offset(offset),
-                };
+                let message = MessageKey { received_at: Instant(0), section: 0, offset };
                 let payload_bytes = if offset >= 100 { MAX_CHUNK_BYTES / 2 } else { 1 };
                 plan.push(PlannedDelivery {
                     slot,
@@ -124,9 +119,7 @@ mod tests {
                 });
             }
         }
-        let describe = |delivery: &PlannedDelivery| {
-            (delivery.slot.0, delivery.message.location.get_offset().unwrap())
-        };
+        let describe = |delivery: &PlannedDelivery| (delivery.slot.0, delivery.message.offset);
         plan.into_chunks().iter().map(|chunk| chunk.iter().map(describe).collect()).collect()
     }
 

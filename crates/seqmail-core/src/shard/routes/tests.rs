@@ -74,7 +74,7 @@ impl DeliverySink for Deliveries {
         Ok(())
     }
 
-    fn add_routed(&mut self, slot: Slot, offset: u32, sequence: SequenceNumber) {
+    fn add_routed(&mut self, slot: Slot, offset: u32, sequence: SequenceNumber, _: TargetIndex) {
         self.push((slot.0.into(), offset, sequence.0));
     }
 }
@@ -499,11 +499,8 @@ fn multicast_payload_crosses_a_link_once_with_routed_and_listed_recipients() {
 
 #[test]
 fn run_is_rejected_if_a_target_differs_from_the_senders_copy() {
-    let changes: [fn(&mut Target); 3] = [
-        |target| target.next_sequence.0 -= 1,
-        |target| target.rank ^= 1,
-        |target| *target = UNBOUND,
-    ];
+    let changes: [fn(&mut Target); 3] =
+        [|target| target.fields -= 1 << 16, |target| target.rank ^= 1, |target| *target = UNBOUND];
     for change in changes {
         let mut cluster = Cluster::new(1, 1, Limits::default());
         let graph = [(0, vec![1, 2]), (2, vec![1])];

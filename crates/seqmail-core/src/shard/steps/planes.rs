@@ -1,57 +1,80 @@
 //! A step actor's votes at fixed positions, so that a step neither searches nor reorders them.
 //!
-//! Plane `d` has vote `d` of each pair's waiting ones, at the pair's index. The front plane is thus the
-//! next step's input, and early votes are already in their own steps' planes.
+//! Plane `d` has vote `d` of each voter's pending ones, at its pair's index. The front plane is thus the
+//! next step's input, and early votes are already in their own steps' planes. A step reads its votes
+//! where they are, and they stay there until its record. They are not counted as pending in their pairs,
+//! which a regular step never touches.
 
-use smallvec::SmallVec;
+use std::ops::Range;
 
-use crate::id::GroupId;
-use crate::prefetch::prefetch;
-use crate::shard::input_table::Location;
+use crate::id::StepNumber;
+use crate::prefetch::{prefetch, prefetch_line};
 use crate::shard::mailbox::{Envelope, Mailbox, SectionKey};
-use crate::shard::staging::PackedVoteStep;
+use crate::shard::vote_link::PlaneGeneration;
 
 /// Bounds the planes after the first two, of which a voter that is far ahead fills only one position.
 const MAX_POSITION_COUNT: usize = 4096;
-const VACANT: Envelope =
-    Envelope { section: SectionKey::MAX, location: Location::from_offset(0), pair_index: 0 };
+const MIN_PLANE_COUNT: usize = 2;
+const VACANT: Position = Position { section: SectionKey::MAX - 1, offset: 0 };
+/// The pair is not a voter's.
+const UNUSED: Position = Position { section: SectionKey::MAX, offset: 0 };
 
-/// While it is open, it has all of its actor's votes but those of a running step. Otherwise it is empty.
+/// While it is open, it has all of its actor's votes, and those are all from voters. Otherwise it is empty.
 #[derive(Default)]
 pub(in crate::shard) struct VotePlanes {
     /// A ring of planes, whose number is a power of two.
-    positions: Vec<Envelope>,
-    headers: SmallVec<[PlaneHeader; 2]>,
-    pair_count: u32,
-    front_index: u32,
+    positions: Box<[Position]>,
+    /// A vote of the front plane is for this step, and has at most this delay.
+    next_step: StepNumber,
+    max_delay: u16,
+    generation: PlaneGeneration,
+    /// The positions of one plane.
+    width: u32,
+    /// 0 unless it is open.
+    voter_count: u32,
+    front_vote_count: u32,
     vote_count: u32,
+    front_index: u16,
+    plane_count: u16,
     max_plane_count: u16,
-    is_open: bool,
-    /// The mailbox has one vote of each voter, which precedes those in the planes.
     is_step_running: bool,
-    expected: Option<ExpectedVotes>,
 }
 
-/// What the votes of an actor's next step look like. One that matches needs no other check, so its
-/// arrival does not load the rest of the actor.
+/// Like an envelope, it keeps its section from being acknowledged.
 #[derive(Clone, Copy)]
-pub(in crate::shard) struct ExpectedVotes {
-    pub step: PackedVoteStep,
-    pub voter_group: GroupId,
-    pub voter_count: u32,
+struct Position {
+    section: SectionKey,
+    offset: u32,
 }
 
-#[derive(Clone, Copy, Default)]
-struct PlaneHeader {
-    vote_count: u32,
-    /// The position that was filled first.
-    oldest_pair_index: u32,
+impl Position {
+    #[inline(always)]
+    fn to_envelope(self, pair_index: usize) -> Option<Envelope> {
+        let Self { section, offset } = self;
+        (section < VACANT.section).then_some(Envelope {
+            section,
+            offset,
+            pair_index: pair_index as u32,
+        })
+    }
 }
 
 impl VotePlanes {
     #[inline(always)]
     pub fn is_open(&self) -> bool {
-        self.is_open
+        self.voter_count > 0
+    }
+
+    /// It must be open.
+    #[inline(always)]
+    pub fn is_front_complete(&self) -> bool {
+        self.front_vote_count == self.voter_count
+    }
+
+    /// Whether the front plane is the input of a running turn.
+    #[inline(always)]
+    pub fn is_step_running(&self) -> bool {
+        self.is_step_running
     }
 
     #[inline(always)]
@@ -59,177 +82,244 @@ impl VotePlanes {
         self.vote_count as usize
     }
 
-    /// Every other vote follows one in the front plane.
-    pub fn find_oldest_vote(&self) -> Option<&Envelope> {
-        let header = self.headers.get(self.front_index as usize).filter(|it| it.vote_count > 0)?;
-        Some(&self.get_plane(0)[header.oldest_pair_index as usize])
+    pub fn count_votes(&self, pair_index: usize) -> u32 {
+        let get_vote = |depth| self.get_plane(depth).get(pair_index)?.to_envelope(pair_index);
+        (0..self.plane_count.into()).map_while(get_vote).count() as u32
     }
 
-    /// Iterates plane by plane, and so over each pair's votes in order.
-    pub fn iter_votes(&self) -> impl DoubleEndedIterator<Item = &Envelope> {
-        let plane_count = if self.vote_count == 0 { 0 } else { self.headers.len() };
-        let positions = (0..plane_count).flat_map(|depth| self.get_plane(depth));
-        positions.filter(|envelope| envelope.section != VACANT.section)
-    }
-
-    /// Moves the votes of `mailbox` here, unless a pair has more than `max_plane_count`. None may be
-    /// taken, parked or held by a duplicate. `count_votes` returns 0 for a pair without votes.
-    pub fn open(
-        &mut self,
-        mailbox: &mut Mailbox,
-        pair_count: usize,
-        max_plane_count: usize,
-        count_votes: impl Fn(u32) -> u32,
-    ) {
-        let max_plane_count = max_plane_count.min(MAX_POSITION_COUNT / pair_count).max(2);
-        let fits =
-            |envelope: &Envelope| count_votes(envelope.pair_index) as usize <= max_plane_count;
-        if mailbox.get_length() > max_plane_count * pair_count
-            || !mailbox.iter_envelopes(..).all(fits)
-        {
-            return;
-        }
-        self.positions.clear();
-        self.positions.resize(pair_count, VACANT);
-        self.headers = SmallVec::from_elem(PlaneHeader::default(), 1);
-        (self.pair_count, self.front_index) = (pair_count as u32, 0);
-        (self.max_plane_count, self.is_open) = (max_plane_count as u16, true);
-        let mut counts = vec![0; if mailbox.get_length() == 0 { 0 } else { pair_count }];
-        mailbox.retain_envelopes(|envelope| {
-            let count = &mut counts[envelope.pair_index as usize];
-            *count += 1;
-            count_votes(envelope.pair_index) == 0 || !self.try_insert(*envelope, *count)
-        });
-    }
-
-    /// Call whenever the actor's next step or voters have changed.
-    #[inline]
-    pub fn set_expected_votes(&mut self, expected: Option<ExpectedVotes>) {
-        self.expected = expected;
-    }
-
-    /// Whether the last of a pair's `pending_count` messages is the vote that its rank implies.
+    /// Iterates over the runs of the voters' pair indexes, which ascend.
     #[inline(always)]
-    pub fn is_expected(&self, group: GroupId, step: PackedVoteStep, pending_count: u32) -> bool {
-        self.expected.is_some_and(|it| {
-            it.voter_group == group && it.step.add_steps(pending_count - 1) == step
+    pub fn iter_pair_ranges(&self) -> impl Iterator<Item = Range<u32>> {
+        let (plane, mut end) = (self.get_plane(0), 0);
+        let is_unused = |position: &Position| position.section == UNUSED.section;
+        let mut voter_count = self.voter_count as usize;
+        std::iter::from_fn(move || {
+            let start = end + plane[end..].iter().position(|it| !is_unused(it))?;
+            end = match plane.len() - start == voter_count {
+                true => plane.len(),
+                false => start + plane[start..].iter().position(is_unused)?,
+            };
+            voter_count -= end - start;
+            Some(start as u32..end as u32)
         })
     }
 
-    /// Whether the next step certainly lacks a vote.
+    /// Iterates over the front plane's votes of `pair_indexes`, which are voters. It must be complete.
     #[inline(always)]
-    pub fn is_front_incomplete(&self) -> bool {
-        let get_front_count = || self.headers[self.front_index as usize].vote_count;
-        self.is_open && self.expected.is_some_and(|it| get_front_count() < it.voter_count)
+    pub fn select_front_votes(
+        &self,
+        pair_indexes: &[u32],
+    ) -> impl Iterator<Item = Envelope> + Clone {
+        let plane = self.get_plane(0);
+        pair_indexes.iter().map(move |&pair_index| {
+            let Position { section, offset } = plane[pair_index as usize];
+            Envelope { section, offset, pair_index }
+        })
     }
 
-    /// `vote` is the last of its pair's `pending_count`. Returns false if it has no position.
+    /// Iterates over the section and the offset of the first `max_count` positions, filled or not.
     #[inline(always)]
-    pub fn try_insert(&mut self, vote: Envelope, pending_count: u32) -> bool {
-        // It wraps around for the first vote of a sender that the running step does not name.
-        let depth = pending_count.wrapping_sub(1 + u32::from(self.is_step_running)) as usize;
-        if !self.is_open
-            || vote.pair_index >= self.pair_count
-            || (depth >= self.headers.len() && !self.add_planes(depth))
-        {
-            return false;
+    pub fn iter_front_positions(
+        &self,
+        max_count: usize,
+    ) -> impl Iterator<Item = (SectionKey, u32)> {
+        let plane = self.get_plane(0);
+        plane[..plane.len().min(max_count)]
+            .iter()
+            .map(|position| (position.section, position.offset))
+    }
+
+    #[inline(always)]
+    pub fn iter_front_votes(&self) -> impl Iterator<Item = Envelope> + Clone {
+        self.iter_plane(0)
+    }
+
+    /// Iterates plane by plane, and so over each pair's votes in order.
+    pub fn iter_votes(&self) -> impl DoubleEndedIterator<Item = Envelope> {
+        let plane_count = if self.vote_count == 0 { 0 } else { self.plane_count };
+        (0..plane_count.into()).flat_map(|depth| self.iter_plane(depth))
+    }
+
+    /// Moves the votes of `mailbox` here, unless one is of a pair that is not in `voters`, or that has
+    /// more than `max_plane_count`. None may be taken, parked or held by a duplicate.
+    pub fn open(
+        &mut self,
+        mailbox: &mut Mailbox,
+        voters: &[u32],
+        max_plane_count: usize,
+        is_vote: impl Fn(u32) -> bool,
+    ) {
+        let Some(width) = voters.iter().max().map(|index| *index as usize + 1) else { return };
+        let max_plane_count = max_plane_count.min(MAX_POSITION_COUNT / width).max(MIN_PLANE_COUNT);
+        if mailbox.get_length() > max_plane_count * width {
+            return;
         }
-        let index = self.get_plane_index(depth);
-        let position =
-            &mut self.positions[index * self.pair_count as usize + vote.pair_index as usize];
-        assert!(position.section == VACANT.section, "two votes have one position");
-        *position = vote;
-        let header = &mut self.headers[index];
-        if header.vote_count == 0 {
-            header.oldest_pair_index = vote.pair_index;
+        let mut positions = vec![UNUSED; MIN_PLANE_COUNT * width];
+        for plane in positions.chunks_mut(width) {
+            voters.iter().for_each(|index| plane[*index as usize] = VACANT);
         }
-        header.vote_count += 1;
+        let mut planes = Self {
+            positions: positions.into(),
+            generation: self.generation.wrapping_add(1).max(1),
+            width: width as u32,
+            voter_count: voters.len() as u32,
+            plane_count: MIN_PLANE_COUNT as u16,
+            max_plane_count: max_plane_count as u16,
+            ..Self::default()
+        };
+        let mut depths = vec![0; if mailbox.get_length() == 0 { 0 } else { width }];
+        for vote in mailbox.iter_envelopes(..).filter(|envelope| is_vote(envelope.pair_index)) {
+            match depths.get_mut(vote.pair_index as usize) {
+                Some(depth) if planes.try_insert(*vote, *depth) => *depth += 1,
+                _ => return,
+            }
+        }
+        mailbox.retain_envelopes(|envelope| !is_vote(envelope.pair_index));
+        *self = planes;
+    }
+
+    /// Call whenever either has changed.
+    #[inline]
+    pub fn set_expected_votes(&mut self, next_step: StepNumber, max_delay: u16) {
+        (self.next_step, self.max_delay) = (next_step, max_delay);
+    }
+
+    /// Returns the generation and the step of a vote that follows `depth` others of its pair.
+    pub fn get_link_fields(&self, depth: u32) -> (PlaneGeneration, StepNumber) {
+        (self.generation, self.next_step.add_count(depth))
+    }
+
+    /// Adds a vote whose predecessor has entered the planes of `generation`, for the step before. Returns
+    /// whether it has completed the front plane, or `None` if its position does not await it.
+    #[inline(always)]
+    pub fn try_insert_linked(
+        &mut self,
+        vote: Envelope,
+        generation: PlaneGeneration,
+        step: StepNumber,
+        delay: u16,
+    ) -> Option<bool> {
+        let depth = step.0.wrapping_sub(self.next_step.0);
+        let is_awaited = (generation == self.generation || planted_bug!(LinkOutlastsSpill))
+            && depth < self.plane_count.into()
+            && delay <= self.max_delay;
+        (is_awaited && self.try_fill_position(vote, depth as usize))
+            .then(|| (depth == 0) & self.is_front_complete())
+    }
+
+    /// `vote` follows `depth` others of its pair. Returns false if it has no position.
+    pub fn try_insert(&mut self, vote: Envelope, depth: u32) -> bool {
+        vote.pair_index < self.width
+            && (depth < self.plane_count.into() || self.add_planes(depth))
+            && self.try_fill_position(vote, depth as usize)
+    }
+
+    #[inline(always)]
+    fn try_fill_position(
+        &mut self,
+        Envelope { section, offset, pair_index }: Envelope,
+        depth: usize,
+    ) -> bool {
+        let index = self.get_plane_index(depth) * self.width as usize + pair_index as usize;
+        let is_vacant = |position: &&mut Position| {
+            position.section == VACANT.section || planted_bug!(DuplicateReplacesVote)
+        };
+        let Some(position) = self.positions.get_mut(index).filter(is_vacant) else { return false };
+        *position = Position { section, offset };
+        self.front_vote_count += u32::from(depth == 0);
         self.vote_count += 1;
         true
     }
 
-    /// Appends the front plane to `mailbox` in the order of `voters`, if it has their votes and no other.
-    #[inline]
-    pub fn start_step(&mut self, voters: &[u32], mailbox: &mut Mailbox) -> bool {
-        if !self.is_open
-            || self.headers[self.front_index as usize].vote_count as usize != voters.len()
-        {
-            return false;
-        }
-        let (index, pair_count) = (self.front_index as usize, self.pair_count as usize);
-        let plane = &mut self.positions[index * pair_count..][..pair_count];
-        let has_vote = |pair_index: &u32| {
-            plane.get(*pair_index as usize).is_some_and(|vote| vote.section != VACANT.section)
-        };
-        if !voters.iter().all(has_vote) {
-            return false;
-        }
-        mailbox.extend(
-            voters.iter().map(|index| std::mem::replace(&mut plane[*index as usize], VACANT)),
-        );
-        self.headers[index].vote_count = 0;
-        self.vote_count -= voters.len() as u32;
-        (self.front_index, self.is_step_running) = (self.get_plane_index(1) as u32, true);
-        true
+    /// The front plane must be complete.
+    #[inline(always)]
+    pub fn start_step(&mut self) {
+        self.is_step_running = true;
     }
 
-    /// Call when the receipts of the running step's votes are about to be recorded.
-    #[inline]
-    pub fn finish_step(&mut self) {
+    /// Keeps the votes of a step that has failed.
+    pub fn cancel_step(&mut self) {
         self.is_step_running = false;
     }
 
-    /// Appends every vote to `mailbox`, each pair's in order, and closes the planes.
-    #[cold]
-    pub fn spill_votes(&mut self, mailbox: &mut Mailbox) {
-        if planted_bug!(SpillReversesPlanes) {
-            mailbox.extend(self.iter_votes().rev().copied());
-        } else {
-            mailbox.extend(self.iter_votes().copied());
+    /// Empties the front plane, whose receipts the caller records. `release` gets each vote's section.
+    #[inline(always)]
+    pub fn finish_step(&mut self, mut release: impl FnMut(SectionKey)) {
+        let width = self.width as usize;
+        for position in &mut self.positions[usize::from(self.front_index) * width..][..width] {
+            if position.section != UNUSED.section {
+                release(std::mem::replace(position, VACANT).section);
+            }
         }
-        self.headers.clear();
-        (self.vote_count, self.is_open, self.is_step_running) = (0, false, false);
+        self.vote_count -= self.voter_count;
+        self.next_step = self.next_step.add_count(1_u32);
+        (self.front_index, self.is_step_running) = (self.get_plane_index(1) as u16, false);
+        self.front_vote_count = match self.vote_count {
+            0 => 0,
+            _ => self.iter_front_votes().count() as u32,
+        };
+    }
+
+    /// Appends every vote to `mailbox`, plane by plane, and closes the planes. Returns how many of the
+    /// first are the input of a running step.
+    #[cold]
+    pub fn spill_votes(&mut self, mailbox: &mut Mailbox) -> u32 {
+        if planted_bug!(SpillReversesPlanes) {
+            mailbox.extend(self.iter_votes().rev());
+        } else {
+            mailbox.extend(self.iter_votes());
+        }
+        let closed = Self { generation: self.generation, ..Self::default() };
+        let Self { is_step_running, voter_count, .. } = std::mem::replace(self, closed);
+        if is_step_running { voter_count } else { 0 }
     }
 
     #[inline(always)]
-    pub fn get_front_plane(&self) -> &[Envelope] {
-        if self.is_open { self.get_plane(0) } else { &[] }
+    pub fn prefetch_position(&self, pair_index: u32, low_step: u32) {
+        let depth = low_step.wrapping_sub(self.next_step.0 as u32) as usize;
+        let index = self.get_plane_index(depth) * self.width as usize + pair_index as usize;
+        prefetch_line(self.positions.as_ptr().wrapping_add(index).cast());
     }
 
+    /// Loads what a step and its record read.
     #[inline(always)]
-    pub fn iter_front_votes(&self) -> impl Iterator<Item = &Envelope> {
-        self.get_front_plane().iter().filter(|envelope| envelope.section != VACANT.section)
-    }
-
-    /// Loads the planes that the next votes probably go to.
-    #[inline(always)]
-    pub fn prefetch_positions(&self) {
-        prefetch(&self.positions[..]);
+    pub fn prefetch_front(&self) {
+        prefetch(self.get_plane(0));
+        if self.vote_count > self.voter_count {
+            prefetch(self.get_plane(1));
+        }
     }
 
     #[inline(always)]
     fn get_plane_index(&self, depth: usize) -> usize {
-        (self.front_index as usize + depth) & (self.headers.len() - 1)
+        (usize::from(self.front_index) + depth) & usize::from(self.plane_count.wrapping_sub(1))
     }
 
     #[inline(always)]
-    fn get_plane(&self, depth: usize) -> &[Envelope] {
-        let pair_count = self.pair_count as usize;
-        &self.positions[self.get_plane_index(depth) * pair_count..][..pair_count]
+    fn get_plane(&self, depth: usize) -> &[Position] {
+        let width = self.width as usize;
+        &self.positions[self.get_plane_index(depth) * width..][..width]
+    }
+
+    #[inline(always)]
+    fn iter_plane(&self, depth: usize) -> impl DoubleEndedIterator<Item = Envelope> + Clone {
+        let positions = self.get_plane(depth).iter().enumerate();
+        positions.filter_map(|(pair_index, position)| position.to_envelope(pair_index))
     }
 
     /// Returns false if there may be no plane at `depth`.
     #[cold]
-    fn add_planes(&mut self, depth: usize) -> bool {
-        if depth >= usize::from(self.max_plane_count) {
+    fn add_planes(&mut self, depth: u32) -> bool {
+        if depth >= self.max_plane_count.into() {
             return false;
         }
-        let front_index = std::mem::take(&mut self.front_index) as usize;
-        let (plane_count, pair_count) = ((depth + 1).next_power_of_two(), self.pair_count as usize);
-        self.positions.rotate_left(front_index * pair_count);
-        self.positions.resize(plane_count * pair_count, VACANT);
-        self.headers.rotate_left(front_index);
-        self.headers.resize(plane_count, PlaneHeader::default());
+        let plane_count = (depth as usize + 1).next_power_of_two();
+        let old_positions = (0..self.plane_count.into()).flat_map(|depth| self.get_plane(depth));
+        let empty_plane = (self.get_plane(0).iter())
+            .map(|position| if position.section == UNUSED.section { UNUSED } else { VACANT });
+        let positions = old_positions.copied().chain(empty_plane.cycle());
+        self.positions = positions.take(plane_count * self.width as usize).collect();
+        (self.front_index, self.plane_count) = (0, plane_count as u16);
         true
     }
 }
@@ -239,75 +329,79 @@ mod tests {
     use super::*;
 
     fn build_vote(pair_index: u32, step: u32) -> Envelope {
-        Envelope { section: step, location: Location::from_offset(0), pair_index }
+        Envelope { section: step, offset: 0, pair_index }
     }
 
     /// Returns each envelope's pair index and step.
-    fn take_votes(mailbox: &mut Mailbox) -> Vec<(u32, u32)> {
-        mailbox.remove_after(0).map(|vote| (vote.pair_index, vote.section)).collect()
+    fn list_votes(votes: impl Iterator<Item = Envelope>) -> Vec<(u32, u32)> {
+        votes.map(|vote| (vote.pair_index, vote.section)).collect()
     }
 
-    fn open_planes(pair_count: usize, max_plane_count: usize) -> (VotePlanes, Mailbox) {
-        let (mut planes, mut mailbox) = (VotePlanes::default(), Mailbox::default());
-        planes.open(&mut mailbox, pair_count, max_plane_count, |_| 0);
-        (planes, mailbox)
+    fn open_planes(voters: &[u32], max_plane_count: usize) -> VotePlanes {
+        let mut planes = VotePlanes::default();
+        planes.open(&mut Mailbox::default(), voters, max_plane_count, |_| true);
+        planes
     }
 
     #[test]
     fn early_votes_wait_in_their_planes_while_the_ring_turns_and_grows() {
-        let (mut planes, mut mailbox) = open_planes(2, 8);
-        let mut next_early_step = 0;
+        let (mut planes, mut next_early_step) = (open_planes(&[2, 0], 8), 0);
         for step in 0..14 {
             while next_early_step <= step + step / 2 {
-                assert!(
-                    planes.try_insert(build_vote(0, next_early_step), next_early_step - step + 1)
-                );
+                assert!(planes.try_insert(build_vote(0, next_early_step), next_early_step - step));
                 next_early_step += 1;
             }
-            assert!(!planes.start_step(&[1, 0], &mut mailbox));
-            assert!(planes.try_insert(build_vote(1, step), 1));
-            assert_eq!(planes.find_oldest_vote().map(|vote| vote.pair_index), Some(0));
-            assert!(planes.start_step(&[1, 0], &mut mailbox));
-            assert_eq!(take_votes(&mut mailbox), [(1, step), (0, step)]);
-            planes.finish_step();
+            assert!(!planes.is_front_complete());
+            assert!(planes.try_insert(build_vote(2, step), 0) && planes.is_front_complete());
+            planes.start_step();
+            assert_eq!(list_votes(planes.iter_front_votes()), [(0, step), (2, step)]);
+            let mut sections = Vec::new();
+            planes.finish_step(|section| sections.push(section));
+            assert_eq!(sections, [step, step]);
         }
         assert_eq!(planes.get_vote_count(), 6);
     }
 
     #[test]
     fn spill_during_a_step_puts_each_pairs_votes_in_order_after_those_of_the_step() {
-        let (mut planes, mut mailbox) = open_planes(3, 2);
+        let (mut planes, mut mailbox) = (open_planes(&[0, 1], 3), Mailbox::default());
         for (pair_index, step) in [(1, 0), (1, 1), (0, 0)] {
-            assert!(planes.try_insert(build_vote(pair_index, step), step + 1));
+            assert!(planes.try_insert(build_vote(pair_index, step), step));
         }
-        assert!(planes.start_step(&[0, 1], &mut mailbox));
-        assert!(planes.try_insert(build_vote(1, 2), 3) && planes.try_insert(build_vote(0, 1), 2));
-        for (pair_index, pending_count) in [(1, 4), (2, 1), (3, 2)] {
-            assert!(!planes.try_insert(build_vote(pair_index, 0), pending_count));
-        }
-        planes.spill_votes(&mut mailbox);
-        assert_eq!(take_votes(&mut mailbox), [(0, 0), (1, 0), (0, 1), (1, 1), (1, 2)]);
-        assert!(!planes.try_insert(build_vote(0, 2), 1));
+        planes.start_step();
+        assert!(planes.try_insert(build_vote(1, 2), 2) && planes.try_insert(build_vote(0, 1), 1));
+        assert!(!planes.try_insert(build_vote(1, 4), 4));
+        assert_eq!(planes.spill_votes(&mut mailbox), 2);
+        assert_eq!(list_votes(mailbox.remove_after(0)), [(0, 0), (1, 0), (0, 1), (1, 1), (1, 2)]);
+        assert!(!planes.try_insert(build_vote(0, 2), 0));
     }
 
     #[test]
-    fn plane_with_a_vote_of_another_sender_starts_no_step() {
-        let (mut planes, mut mailbox) = open_planes(3, 2);
-        assert!(planes.try_insert(build_vote(0, 0), 1) && planes.try_insert(build_vote(2, 0), 1));
-        assert!(!planes.start_step(&[0, 1], &mut mailbox));
-        assert!(planes.try_insert(build_vote(1, 0), 1));
-        assert!(!planes.start_step(&[0, 1], &mut mailbox));
+    fn vote_of_another_sender_has_no_position_in_any_plane() {
+        let mut planes = open_planes(&[0, 2], 4);
+        for (pair_index, depth) in [(1, 0), (3, 0), (1, 3)] {
+            assert!(!planes.try_insert(build_vote(pair_index, 0), depth));
+        }
+        assert_eq!(planes.get_vote_count(), 0);
+    }
+
+    #[test]
+    fn pair_ranges_have_just_the_voters() {
+        let list_ranges = |voters| Vec::from_iter(open_planes(voters, 2).iter_pair_ranges());
+        assert_eq!(list_ranges(&[7, 1, 2, 4, 6]), [1..3, 4..5, 6..8]);
+        assert_eq!(list_ranges(&[3, 0]), [0..1, 3..4]);
     }
 
     #[test]
     fn opening_takes_all_votes_or_none_and_leaves_ordinary_messages() {
         let (mut planes, mut mailbox) = (VotePlanes::default(), Mailbox::default());
         mailbox.extend([(0, 0), (1, 7), (0, 1), (0, 2), (1, 8)].map(|it| build_vote(it.0, it.1)));
-        let count_votes = |pair_index| if pair_index == 0 { 3 } else { 0 };
-        planes.open(&mut mailbox, 3, 2, count_votes);
-        assert!(!planes.is_open() && mailbox.get_length() == 5);
-        planes.open(&mut mailbox, 3, 3, count_votes);
-        assert_eq!(take_votes(&mut mailbox), [(1, 7), (1, 8)]);
-        assert_eq!(Vec::from_iter(planes.iter_votes().map(|vote| vote.section)), [0, 1, 2]);
+        for (voters, max_plane_count) in [(&[0, 2][..], 2), (&[2], 3)] {
+            planes.open(&mut mailbox, voters, max_plane_count, |pair_index| pair_index != 1);
+            assert!(!planes.is_open() && mailbox.get_length() == 5);
+        }
+        planes.open(&mut mailbox, &[0, 2], 3, |pair_index| pair_index != 1);
+        assert_eq!(list_votes(mailbox.remove_after(0)), [(1, 7), (1, 8)]);
+        assert_eq!(list_votes(planes.iter_votes()), [(0, 0), (0, 1), (0, 2)]);
     }
 }

@@ -98,7 +98,6 @@ mod tests {
     use super::*;
     use crate::id::{ActorId, SequenceNumber};
     use crate::image::{Arrival, ShardLog};
-    use crate::shard::input_table::Location;
 
     /// Voters 0 and 1 have sent all their votes, one after the other, and voter 2 keeps pace.
     #[test]
@@ -114,11 +113,7 @@ mod tests {
                 let arrival =
                     actor.get_inbound_mut().classify_arrival(pair_index as usize, sequence);
                 assert_eq!(arrival, Arrival::Next);
-                mailbox.push_envelope(Envelope {
-                    section: 0,
-                    location: Location::from_offset(step),
-                    pair_index,
-                });
+                mailbox.push_envelope(Envelope { section: 0, offset: step, pair_index });
             };
 
         for pair_index in 0..2 {
@@ -133,9 +128,7 @@ mod tests {
             total_depth += indexes.iter().map(|index| (length - index).min(*index)).sum::<u32>();
             indexes.sort_unstable();
             mailbox.mark_handled(&indexes);
-            let handled = mailbox
-                .iter_envelopes(..3)
-                .map(|vote| (vote.pair_index, vote.location.get_offset().unwrap()));
+            let handled = mailbox.iter_envelopes(..3).map(|vote| (vote.pair_index, vote.offset));
             let mut handled: Vec<_> = handled.collect();
             handled.sort_unstable();
             assert_eq!(handled, [(0, step), (1, step), (2, step)]);
