@@ -45,8 +45,12 @@ macro_rules! define_tests {
             PlantedBug::ConfirmationWithoutWitness => {}
             PlantedBug::FirstAckReleasesPart => {}
             PlantedBug::ForgottenRouteCountsAsEmpty => {}
+            PlantedBug::LinkTakesAnyStep => {}
+            PlantedBug::LinkedVoteOvertakesDeferred => {}
             PlantedBug::NewRouteKeepsTargets => {}
             PlantedBug::PartOvertakesQueue => {}
+            PlantedBug::RepeatIgnoresSequences => {}
+            PlantedBug::RepeatSkipsRound => {}
             PlantedBug::RouteIgnoresListedDelivery => {}
             PlantedBug::RouteIgnoresRecipient => {}
             PlantedBug::RouteOmitsAbsence => {}
@@ -78,11 +82,13 @@ define_tests! {
     controller_ignores_epoch: ControllerIgnoresEpoch => assert_caught_by_seeds(run_seed),
     creations_share_identity: CreationsShareIdentity => assert_caught_by_seeds(run_history_seed),
     creator_is_not_bound: CreatorIsNotBound => assert_caught_by(super::creations::administrator_keeps_the_creation_that_it_has_made),
+    duplicate_replaces_vote: DuplicateReplacesVote => assert_caught_by_seeds(run_step_model_seed),
     floors_not_journaled: FloorsNotJournaled => assert_caught_by(super::absent_machines::commit_that_only_another_shard_depends_on_is_not_lost),
     full_inbox_blocks_lane: FullInboxBlocksLane => assert_caught_by_seeds(run_seed),
     held_input_deadlock: HeldInputDeadlock => assert_caught_by_seeds(run_step_model_seed),
     joiner_vote_shift: JoinerVoteShift => assert_caught_by_seeds(run_step_model_seed),
     layer_step0_counted: LayerStep0Counted => assert_caught_by_seeds(run_step_model_seed),
+    link_outlasts_spill: LinkOutlastsSpill => assert_caught_by_seeds(run_step_model_seed),
     no_position_comparison: NoPositionComparison => assert_caught_by_seeds(run_seed),
     no_reclamation_fence: NoReclamationFence => assert_caught_by(super::reclamation::frame_of_a_moved_primary_arrives_after_its_pair_is_reclaimed),
     output_before_commit: OutputBeforeCommit => assert_caught_by_seeds(run_seed),
@@ -90,6 +96,8 @@ define_tests! {
     parked_messages_keep_old_numbers: ParkedMessagesKeepOldNumbers => assert_caught_by(super::isolation::pairs_that_restart_together_rewrite_a_parked_multicast_once),
     pause_ignores_allowance: PauseIgnoresAllowance => assert_caught_by_seeds(run_seed),
     paused_actor_loses_votes: PausedActorLosesVotes => assert_caught_by_seeds(run_step_model_seed),
+    planes_outlast_pair_move: PlanesOutlastPairMove => assert_caught_by_seeds(run_step_model_seed),
+    planes_outlast_voters: PlanesOutlastVoters => assert_caught_by_seeds(run_step_model_seed),
     pruned_actor_blocks_voters: PrunedActorBlocksVoters => assert_caught_by_seeds(run_step_model_seed),
     read_without_commit: ReadWithoutCommit => assert_caught_by(super::ownership::replaced_primary_serves_no_read),
     readmitted_voter_stays_lost: ReadmittedVoterStaysLost => assert_caught_by(super::replaced_disks::readmitted_voter_is_not_excluded_repeatedly),

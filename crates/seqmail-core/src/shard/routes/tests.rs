@@ -532,6 +532,8 @@ fn planted_bugs_are_caught() {
         PlantedBug::ForgottenRouteCountsAsEmpty,
         PlantedBug::NewRouteKeepsTargets,
         PlantedBug::PartOvertakesQueue,
+        PlantedBug::RepeatIgnoresSequences,
+        PlantedBug::RepeatSkipsRound,
         PlantedBug::RouteIgnoresListedDelivery,
         PlantedBug::RouteIgnoresRecipient,
         PlantedBug::RouteOmitsAbsence,
