@@ -122,8 +122,6 @@ pub enum PlantedBug {
     LinkedVoteOvertakesDeferred,
     /// An actor's planes stay open when a pair takes another's index.
     PlanesOutlastPairMove,
-    /// An actor's planes stay open when its voters change.
-    PlanesOutlastVoters,
     /// A spill puts a step actor's later votes before its earlier ones.
     SpillReversesPlanes,
     /// A complete round counts as a repeat, although a pair has had a listed delivery since the last.

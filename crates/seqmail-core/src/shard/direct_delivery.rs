@@ -5,6 +5,9 @@
 //! delivery is deferred to the next pass (`delivery.rs`), and so are the later ones of its pair, since
 //! they do not follow an accepted one.
 
+#[cfg(test)]
+mod tests;
+
 use super::mailbox::{Envelope, SectionKey};
 use super::recipients::{RecipientKind, Recipients};
 use super::routes::{InstalledRoutes, TargetIndex};

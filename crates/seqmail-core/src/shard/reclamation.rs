@@ -331,7 +331,10 @@ impl ShardHost {
         moves: Option<&mut PairMoves>,
         log: &mut ShardLog,
     ) -> bool {
-        self.spill_planes(close.slot, log);
+        if self.application.is_vote(close.sender.group, self.runtimes[close.slot].schedule.id.group)
+        {
+            self.spill_planes(close.slot, log);
+        }
         let actor @ ActorImage { inbound, .. } = log.image.get_actor(close.slot);
         let Some(index) = inbound.find_index(close.sender) else { return true };
         if inbound.get_last_received(index) != close.last_sequence {
@@ -389,14 +392,14 @@ impl ShardHost {
         moves: Option<&mut PairMoves>,
         log: &mut ShardLog,
     ) -> bool {
+        if !planted_bug!(PlanesOutlastPairMove) {
+            self.spill_planes(slot, log);
+        }
         let inbound = &log.image.get_actor(slot).inbound;
         let last_index = inbound.get_length() - 1;
         if inbound.get_pending_count(last_index) > 0 {
             let Some(moves) = moves else { return false };
             moves.record_move(last_index as u32, index as u32);
-        }
-        if !planted_bug!(PlanesOutlastPairMove) {
-            self.spill_planes(slot, log);
         }
         log.remove_sender(slot, index);
         true

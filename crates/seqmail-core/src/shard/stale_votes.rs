@@ -178,7 +178,7 @@ impl ShardHost {
         let old_period = log.image.get_actor(slot).get_step_period();
         let is_rewired = log.record_step_changes(slot, context, is_step);
         let mut actor = log.image.get_actor_mut(slot);
-        if is_rewired && !planted_bug!(PlanesOutlastVoters) {
+        if is_rewired {
             runtime.inputs.spill_planes(&mut actor);
         }
         let has_other_votes = || {
