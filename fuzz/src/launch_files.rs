@@ -65,10 +65,15 @@ pub fn fuzz_input_digests(input: &[u8]) {
 }
 
 /// Edits a valid file, and takes its edited body and the input as bodies under a valid checksum.
+/// The input is also a recorder's row.
 pub fn fuzz_stored_outputs(input: &[u8]) {
     let (valid_file, edits) = (encode_outputs(list_messages()), parse_input(input));
     let edited_file = apply_edits(&edits, valid_file.clone());
     assert_eq!(decode_file(&edited_file).ok(), (edited_file == valid_file).then(list_messages));
+
+    for array in seqmail::RecordedRow::decode(input).iter().flat_map(|row| &row.arrays) {
+        assert_eq!(array.iter_numbers().count(), array.shape.iter().product::<usize>());
+    }
 
     let header = get_header(&valid_file);
     let valid_body = &valid_file[header.len() + size_of::<u32>()..];

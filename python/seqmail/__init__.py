@@ -36,6 +36,7 @@ from seqmail._native import (
     StackedVotes,
     Timer,
 )
+from seqmail._recorders import Recording, read_recording
 from seqmail._reduction import Reduction
 from seqmail._start import Start
 from seqmail._startup_files import record_startup_files as _record_startup_files
@@ -64,6 +65,7 @@ __all__ = [
     "PendingRequest",
     "PendingSend",
     "Received",
+    "Recording",
     "Reduction",
     "RefusedError",
     "ReplyTo",
@@ -78,5 +80,6 @@ __all__ = [
     "UnknownOutcomeError",
     "declare_cache",
     "declare_external",
+    "read_recording",
     "read_table",
 ]

@@ -7,7 +7,7 @@ import os
 import sys
 from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
-from typing import Any, Literal, NoReturn, TypeVar, overload
+from typing import Any, Literal, NoReturn, SupportsIndex, TypeVar, overload
 
 from seqmail import _native
 from seqmail._code import build_saved_code_command, freeze_code
@@ -163,6 +163,39 @@ class App:
         """Registers a reduction in which at most one actor has a value in each step."""
         return self.add_reduction(group, senders, recipients, combine=None, value=value)
 
+    def add_recorder(
+        self,
+        name: str,
+        actor_class: type,
+        attributes: Iterable[str],
+        *,
+        every: int = 1,
+        keys: Iterable[SupportsIndex] | None = None,
+    ) -> None:
+        """Records attributes of step actors, exactly once, into `recordings/NAME.parquet`.
+
+        The dashboard plots those that are scalars.
+
+        Args:
+            name: Of the file: up to 48 ASCII letters, digits, underscores and hyphens.
+            actor_class: A registered class with steps.
+            attributes: Names such as "loss" or "layer.weights", also of properties. Each value is
+                a number, an array of numbers, or `None` for a missing one.
+            every: A row is recorded after each step whose number is a multiple of it.
+            keys: The actors to record, by default all.
+        """
+        _check_integer("every", every, 1, 2**63)
+        names = [] if isinstance(attributes, str) else list(dict.fromkeys(attributes))
+        parts = [part for text in names for part in str(text).split(".")]
+        if not names or not all(part.isidentifier() for part in parts):
+            raise ValueError(f"attributes must be a list of attribute names, not {attributes!r}")
+        actor_type = next((it for it in self._types if it.actor_class is actor_class), None)
+        if actor_type is None or not actor_type.voter_groups:
+            raise TypeError(f"{actor_class!r} is not a step actor class of this application")
+        if self._application is not None:
+            raise SeqmailError(f"cannot add recorder {name}: the application is already in use")
+        actor_type.recorders.append(_native.AttributeRecorder(name, names, every, keys))
+
     def on_start(self, hook: Hook) -> Hook:
         """Decorates the function with which `launch` places graphs and supplies input."""
         check_function("on_start", hook)
@@ -288,6 +321,7 @@ class ActorType:
     placement: str
     verify_every_save: bool | None
     stack: StackDeclaration | None
+    recorders: list[_native.AttributeRecorder] = dataclasses.field(default_factory=list)
 
 
 @dataclasses.dataclass

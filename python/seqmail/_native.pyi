@@ -19,6 +19,7 @@ __all__ = [
     "VERSION",
     "Address",
     "Application",
+    "AttributeRecorder",
     "Batch",
     "ChangeDetector",
     "Checkpoint",
@@ -388,6 +389,16 @@ class Application:
     ) -> int: ...
 
 @final
+class AttributeRecorder:
+    def __new__(
+        cls,
+        name: str,
+        attributes: Sequence[str],
+        interval: int,
+        keys: Iterable[SupportsIndex] | None,
+    ) -> Self: ...
+
+@final
 class Simulation:
     def __new__(
         cls,
@@ -404,6 +415,7 @@ class Simulation:
     def run_for(self, seconds: float) -> None: ...
     def wait_until_idle(self) -> None: ...
     def finish(self) -> None: ...
+    def export_results(self, directory: _Path) -> list[Path]: ...
     def list_outputs(self) -> list[Received]: ...
     def close(self) -> None: ...
 

@@ -18,6 +18,7 @@ from seqmail._app import App
 from seqmail._deferred_calls import check_result
 from seqmail._handler_process import prepare_simulation
 from seqmail._native import Address, Client, Received
+from seqmail._recorders import Recording, read_recording
 
 Value = TypeVar("Value")
 StepLimit = int | dict[type, int]
@@ -159,6 +160,20 @@ class Simulation:
         """Returns what the actors have emitted to `Run.RESULTS_NAME`."""
         self._handle_input()
         return self._simulation.list_outputs()
+
+    def export_results(self, directory: str | os.PathLike[str]) -> list[Path]:
+        """Writes the states, the outputs and the recordings so far, and returns their paths."""
+        self._handle_input()
+        return self._simulation.export_results(directory)
+
+    def read_recording(self, name: str) -> Recording:
+        """Returns the rows of the recorder `name` so far."""
+        with tempfile.TemporaryDirectory(prefix="seqmail-export-") as directory:
+            paths = self.export_results(directory)
+            paths_by_name = {path.stem: path for path in paths if path.parent.name == "recordings"}
+            if name not in paths_by_name:
+                raise KeyError(f"the recorders are {list(paths_by_name)}, and not {name!r}")
+            return read_recording(paths_by_name[name])
 
     def close(self) -> None:
         self._close()

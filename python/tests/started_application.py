@@ -58,6 +58,8 @@ class Cell:
 
 
 TOTAL = app.add_reduction(3, Cell, combine=np.add, value=seqmail.Array(np.float64, ()))
+app.add_recorder("loss", Cell, ["loss"])
+app.add_recorder("values", Cell, ["value", "step_count"], every=4, keys=[1, 7])
 
 
 def compute_digest(cells: list[Any]) -> str:

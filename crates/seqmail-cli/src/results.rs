@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use seqmail::{App, AuditReport, Checkpoint, Client, ExportedTable};
+use seqmail::{App, AuditReport, Checkpoint, Client, ExportedTable, TableKind};
 
 use crate::arguments::{ClusterPath, parse_timeout};
 use crate::launch::output_log::Gaps;
@@ -89,15 +89,16 @@ impl ExportArguments {
             Source::LiveRun(run) => run.export_results(app, directory, gaps)?,
             Source::Run(run) => run.export_results(app, directory, gaps)?,
         };
-        for ExportedTable { name, path, row_count, acknowledged_count, render_error, .. } in tables
+        for ExportedTable { kind, name, path, row_count, acknowledged_count, render_error } in
+            tables
         {
+            let is_stored = name == Run::RESULTS_NAME || kind == TableKind::Recording;
             let path = directory.join(path);
             write_output(format_args!("Wrote {row_count} rows to {}.\n", path.display()))?;
-            if acknowledged_count > 0 && name == Run::RESULTS_NAME && gaps == Gaps::Skipped {
+            if acknowledged_count > 0 && is_stored && gaps == Gaps::Skipped {
                 eprintln!("warning: {} lacks {acknowledged_count} lost outputs", path.display());
             } else if acknowledged_count > 0 {
-                let advice =
-                    if name == Run::RESULTS_NAME { " `--run-dir` includes them." } else { "" };
+                let advice = if is_stored { " `--run-dir` includes them." } else { "" };
                 write_output(format_args!(
                     "The client has acknowledged {acknowledged_count} earlier messages, which the \
                      cluster no longer has.{advice}\n"

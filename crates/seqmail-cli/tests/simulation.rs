@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use seqmail::testing::TestCluster;
 use seqmail::{
-    Actor, ActorId, Address, App, Client, Context, Start, StartPlan, StepActor, Topology, Votes,
+    Actor, ActorId, Address, App, Client, Context, Number, RecordedRow, Recorder, Start, StartPlan,
+    StepActor, Topology, Votes,
 };
 use seqmail_cli::{Config, Program, Simulation};
 use serde::{Deserialize, Serialize};
@@ -46,7 +47,10 @@ impl StepActor for Cell {
 }
 
 fn build_app() -> App {
-    App::new("cells", 1).register_step_actor::<Cell>()
+    App::new("cells", 1).register_step_actor::<Cell>().register_recorder(
+        Recorder::new("values").set_interval(10).set_keys([2, 4]),
+        |cell: &Cell, row| row.add_scalar("value", cell.value),
+    )
 }
 
 fn build_topology() -> Topology {
@@ -91,4 +95,75 @@ fn panic_fails_the_call_and_leaves_the_states_readable() {
     let error = simulation.run_to_step(100).unwrap_err().to_string();
     assert_eq!(error, "actor Cell/3: the handler panicked: planned");
     assert_eq!(read_values(&simulation).len() as u64, KEY_COUNT);
+}
+
+/// Counts its steps, and votes for itself.
+#[derive(Serialize, Deserialize)]
+struct BatchedCounter(u32);
+
+impl Actor for BatchedCounter {
+    const GROUP: u16 = 2;
+    const MAX_BATCH_TURNS: Option<usize> = Some(4);
+    type Message = Start;
+
+    fn create(_: u64) -> Self {
+        Self(0)
+    }
+
+    fn handle(&mut self, context: &mut Context, _: ActorId, start: &Start) {
+        context.start_steps::<Self>(start, None).unwrap();
+    }
+}
+
+impl StepActor for BatchedCounter {
+    type Vote = ();
+
+    fn handle_step(&mut self, context: &mut Context, _: &mut Votes<'_, ()>) {
+        self.0 += 1;
+        context.send_empty_vote([Address::<Self>::new(context.get_key())]).unwrap();
+    }
+}
+
+/// Returns the step, the key and the scalar of each row that is queued for `name`.
+fn receive_rows(cluster: &TestCluster, name: &str, count: usize) -> Vec<(u64, u64, Number)> {
+    let client = cluster.connect(&Recorder::new(name).get_client_name());
+    let receive_row = |_| {
+        let output = client.receive().unwrap();
+        let row = RecordedRow::decode(&output.payload).unwrap();
+        (row.step, output.sender.key, row.arrays[0].iter_numbers().next().unwrap())
+    };
+    let mut rows: Vec<_> = (0..count).map(receive_row).collect();
+    rows.sort_by_key(|&(step, key, _)| (step, key));
+    rows
+}
+
+#[test]
+fn recorders_emit_the_selected_rows_of_single_and_batched_steps() {
+    let app = (build_app().register_step_actor::<BatchedCounter>()).register_recorder(
+        Recorder::new("counts"),
+        |counter: &BatchedCounter, row| {
+            row.add_scalar("count", counter.0);
+        },
+    );
+    let cluster = TestCluster::start(app);
+    let client = cluster.connect("test");
+    client.control_steps(&cluster.app).set_step_limit(21).unwrap();
+    let (ring, loops) =
+        (build_topology(), Topology::from_edges((0..50).map(|it| (it, it))).unwrap());
+    client.start_model::<Cell, _>(&StartPlan::new::<Cell>(&ring), |_, start| start).unwrap();
+    let plan = StartPlan::new::<BatchedCounter>(&loops);
+    client.start_model::<BatchedCounter, _>(&plan, |_, start| start).unwrap();
+    client.control_steps(&cluster.app).run_to_step(21).unwrap();
+
+    let rows = receive_rows(&cluster, "values", 6);
+    let cells = [0, 10, 20].into_iter().flat_map(|step| [(step, 2), (step, 4)]);
+    assert!(rows.iter().map(|&(step, key, _)| (step, key)).eq(cells));
+    assert_eq!(rows[5].2, Number::Integer(read_values(&client)[4].into()));
+    let build_row =
+        |step: u64| (0..50).map(move |key| (step, key, Number::Integer((step + 1).into())));
+    assert_eq!(
+        receive_rows(&cluster, "counts", 21 * 50),
+        Vec::from_iter((0..21).flat_map(build_row))
+    );
+    assert_eq!(client.audit().unwrap().queued_output_count, 6 + 21 * 50);
 }

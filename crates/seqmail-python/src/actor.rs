@@ -18,6 +18,7 @@ use crate::format::Format;
 use crate::globals::{begin_turns, check_globals};
 use crate::interpreter::{attach_worker, check_call_result, import_cached};
 use crate::message::{Header, ReplyTo};
+use crate::recorder::record_step;
 use crate::settings::run_with_settings;
 use crate::simulation::retain_exception;
 use crate::stack::{MAX_BATCH_TURNS, run_steps};
@@ -208,6 +209,21 @@ impl DynamicActor for PythonActor {
             let name = intern!(turn.object.py(), "handle_step");
             turn.call_batch_handler(name, &turn.actor_type.vote_format, &mut batch)
         })?;
+        if !self.loader.get_type().recorders.is_empty() {
+            attach_worker(|py| {
+                record_step(self.loader.get_type(), self.state.object.bind(py), context).map_err(
+                    |error| {
+                        let step = context.get_step().unwrap_or_default();
+                        self.loader.describe_failure(
+                            py,
+                            self.key,
+                            step,
+                            Failure::new(RECORDING, error),
+                        )
+                    },
+                )
+            })?;
+        }
         self.state.count_step();
         Ok(())
     }
@@ -349,6 +365,7 @@ impl<'py> Turn<'_, 'py> {
 }
 
 pub const CHECKING_GLOBALS: &str = "the check of the globals";
+pub const RECORDING: &str = "recording its attributes";
 pub const DECODING: &str = "decoding its input";
 
 pub struct Failure {

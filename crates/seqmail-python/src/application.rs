@@ -18,6 +18,7 @@ use crate::errors::convert_error;
 use crate::format::Format;
 use crate::globals::{GlobalCheck, check_all_globals};
 use crate::message::add_message_header;
+use crate::recorder::AttributeRecorder;
 use crate::reduction::ReductionType;
 use crate::run::Hooks;
 use crate::stack::StackDeclaration;
@@ -47,6 +48,7 @@ pub struct ActorType {
     pub should_verify_every_save: Option<bool>,
     /// Present if the class has `handle_steps`.
     pub stack: Option<StackDeclaration>,
+    pub recorders: Vec<Py<AttributeRecorder>>,
     pub has_batch_handler: bool,
     pub has_message_handler: bool,
     has_request_handler: bool,
@@ -144,6 +146,11 @@ impl Registry {
         for (index, actor_type) in self.types.iter().enumerate() {
             let loader = Arc::new(Loader::new(self.clone(), index));
             app = app.register_dynamic(actor_type.info.clone(), loader).map_err(convert_error)?;
+            for recorder in actor_type.recorders.iter().map(|it| it.get().recorder.clone()) {
+                app = app
+                    .register_dynamic_recorder(actor_type.info.id, recorder)
+                    .map_err(convert_error)?;
+            }
             for group in actor_type.typed_vote_formats.keys() {
                 app = app
                     .register_dynamic_voter(*group, actor_type.info.id)
@@ -207,6 +214,7 @@ impl ActorType {
             typed_vote_formats: formats.collect::<PyResult<_>>()?,
             should_verify_every_save: declaration.getattr("verify_every_save")?.extract()?,
             stack: StackDeclaration::new(declaration.getattr("stack")?)?,
+            recorders: declaration.getattr("recorders")?.extract()?,
             has_batch_handler,
             has_message_handler: has_batch_handler || class.hasattr("handle")?,
             has_request_handler: class.hasattr("handle_request")?,

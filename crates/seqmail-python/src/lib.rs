@@ -22,6 +22,7 @@ mod number;
 mod pause_hook;
 mod pending;
 mod process_local;
+mod recorder;
 mod reduction;
 mod run;
 mod settings;
@@ -62,6 +63,8 @@ mod _native {
     use crate::message::ReplyTo;
     #[pymodule_export]
     use crate::pending::{PendingRequest, PendingSend, Received};
+    #[pymodule_export]
+    use crate::recorder::AttributeRecorder;
     #[pymodule_export]
     use crate::run::{Run, expand_path};
     #[pymodule_export]

@@ -86,6 +86,11 @@ impl Simulation {
         Ok(outputs.into_iter().map(Received).collect())
     }
 
+    fn export_results(&self, py: Python<'_>, directory: PathBuf) -> PyResult<Vec<PathBuf>> {
+        let tables = self.call(py, |simulation| simulation.export_results(&directory))?;
+        Ok(tables.into_iter().map(|table| directory.join(table.path)).collect())
+    }
+
     fn close(&self, py: Python<'_>) {
         let Ok(simulation) = self.simulation.get() else { return };
         let simulation = lock_mutex(simulation).take();

@@ -1,5 +1,6 @@
 //! The actor trait, and its adapter to the core's type-erased turns.
 
+use std::any::Any;
 use std::borrow::Borrow;
 use std::marker::PhantomData;
 use std::sync::Arc;
@@ -9,6 +10,7 @@ use seqmail_core::turn::{
     self, Behavior, Call, Input, MessageCursor, Messages, Placement, SaveFormat, TurnContext,
 };
 
+use crate::recorder::RecorderEntry;
 use crate::state::{ReplayChecks, StateSaver, load_state};
 use crate::step::StepFunctions;
 use crate::turn::{ActorHolder, TurnInput, run_turns};
@@ -139,6 +141,7 @@ pub(crate) struct Role<A> {
     /// The groups of step actors for which this type's messages are votes.
     pub voted_groups: Box<[GroupId]>,
     pub replay_checks: Option<ReplayChecks>,
+    pub recorders: Box<[RecorderEntry]>,
 }
 
 impl<A: Actor> Role<A> {
@@ -154,7 +157,15 @@ impl<A: Actor> Role<A> {
             }),
             Input::Step(_) => (self.get_step_functions()?.run_step_turns)(calls),
         };
-        outcomes.map(|outcomes| outcomes.apply(calls))
+        outcomes?.apply(calls);
+        if !self.recorders.is_empty() && matches!(calls[0].input, Input::Step(_)) {
+            for call in calls.iter_mut().filter(|call| call.error.is_none()) {
+                let activation = (call.behavior as &mut dyn Any).downcast_mut::<Activation<A>>();
+                call.error =
+                    activation.expect("a batch has one group").record_step(call.context).err();
+            }
+        }
+        Ok(())
     }
 
     fn get_step_functions(&self) -> Result<&StepFunctions<A>, &'static str> {
@@ -181,6 +192,14 @@ pub(crate) struct Activation<A> {
     actor: A,
     saver: StateSaver,
     role: Arc<Role<A>>,
+}
+
+impl<A: Actor> Activation<A> {
+    #[inline]
+    fn record_step(&self, turn: &mut TurnContext) -> Result<(), String> {
+        let mut context = Context { turn, voted_groups: &self.role.voted_groups };
+        self.role.recorders.iter().try_for_each(|it| it.record_actor(&self.actor, &mut context))
+    }
 }
 
 impl<A: Actor> ActorHolder for Activation<A> {
@@ -214,7 +233,8 @@ impl<A: Actor> Behavior for Activation<A> {
         votes: &mut Messages<'_>,
     ) -> Result<(), String> {
         let run_step = self.role.get_step_functions()?.run_step;
-        run_step(&mut self.actor, turn, &self.role.voted_groups, votes.clone())
+        run_step(&mut self.actor, turn, &self.role.voted_groups, votes.clone())?;
+        self.record_step(turn)
     }
 
     fn save_state(&mut self, buffer: &mut Vec<u8>) -> Result<SaveFormat, String> {

@@ -15,6 +15,7 @@ use crate::actor::{Role, load_behavior};
 use crate::dynamic::{DynamicRole, build_batch_handler, load_dynamic_behavior};
 use crate::export::OutputTypes;
 use crate::group::remove_module_paths;
+use crate::recorder::RecorderEntry;
 use crate::reduction::{combine_values, get_groups};
 use crate::render::convert_to_plain_json;
 use crate::state::{ReplayChecks, ReplaySample, load_state};
@@ -36,6 +37,7 @@ pub struct App {
     reduction_groups: BTreeSet<GroupId>,
     pub(crate) query_handler: QueryHandlers,
     pub(crate) output_types: OutputTypes,
+    pub(crate) recorders: Vec<RecorderEntry>,
     pub(crate) has_global_lock: bool,
     pub(crate) turn_check: Option<Arc<dyn TurnCheck>>,
 }
@@ -47,8 +49,12 @@ pub enum RegistrationError {
     DuplicateGroup(String, String, GroupId),
     #[error("{0} uses group 0, which is reserved for clients")]
     ClientGroup(String),
-    #[error("group {0} must be registered as a step actor before its voters and reductions")]
+    #[error(
+        "group {0} must be registered as a step actor before its voters, reductions and recorders"
+    )]
     NotAStepActor(GroupId),
+    #[error("invalid recorder {0:?}: {1}")]
+    Recorder(String, &'static str),
 }
 
 impl App {
@@ -64,6 +70,7 @@ impl App {
             reduction_groups: BTreeSet::new(),
             query_handler: QueryHandlers::default(),
             output_types: OutputTypes::default(),
+            recorders: Vec::new(),
             has_global_lock: false,
             turn_check: None,
         }
@@ -110,7 +117,7 @@ impl App {
         self.add_group(Registration {
             info,
             render_state: Arc::new(move |key, bytes| renderer.render_state(key, bytes)),
-            build_group: Arc::new(move |voted_groups, replay_checks| {
+            build_group: Arc::new(move |voted_groups, replay_checks, _| {
                 let (loader, role) =
                     (loader.clone(), Arc::new(DynamicRole { voted_groups, replay_checks }));
                 let (batch_handler, reader) = (build_batch_handler(loader.clone()), loader.clone());
@@ -188,7 +195,7 @@ impl App {
         let mut app = self.add_group(Registration {
             info: GroupInfo { id, name, placement: Placement::Hash, voter_groups },
             render_state: Arc::new(|_, bytes| ReducerSetup::load(bytes)?.render()),
-            build_group: Arc::new(move |_, _| build_reducer_group(groups, combine.clone())),
+            build_group: Arc::new(move |_, _, _| build_reducer_group(groups, combine.clone())),
         })?;
         app.reduction_groups.insert(id);
         app.register_dynamic_voter(groups.reducers, groups.recipients)
@@ -293,7 +300,9 @@ impl App {
         let groups = self.groups.iter().map(|(id, entry)| {
             let voted = self.get_groups().filter(|other| other.voter_groups.contains(id));
             let checks = samples.map(|samples| ReplayChecks::new(*id, samples.clone()));
-            let mut group = (entry.build_group)(voted.map(|other| other.id).collect(), checks);
+            let recorders = self.recorders.iter().filter(|it| it.group == *id).cloned().collect();
+            let mut group =
+                (entry.build_group)(voted.map(|other| other.id).collect(), checks, recorders);
             // Typed voters are registered after their recipients.
             group.voter_groups.clone_from(&entry.info.voter_groups);
             group.typed_voter_groups.extend(self.typed_voter_groups.get(id).into_iter().flatten());
@@ -312,9 +321,10 @@ impl App {
         let entry = Registration {
             info: GroupInfo { voter_groups: voter_groups.to_vec(), ..GroupInfo::of::<A>() },
             render_state: Arc::new(|_, bytes| load_state::<A>(bytes)?.0.render_packed()),
-            build_group: Arc::new(move |voted_groups, replay_checks| {
+            build_group: Arc::new(move |voted_groups, replay_checks, recorders| {
                 let step_functions = build_step_functions.map(|build| build());
-                let role = Arc::new(Role { step_functions, voted_groups, replay_checks });
+                let role =
+                    Arc::new(Role { step_functions, voted_groups, replay_checks, recorders });
                 let batch_handler = A::MAX_BATCH_TURNS.map(|max_length| {
                     let role = role.clone();
                     BatchHandler {
@@ -349,7 +359,7 @@ impl App {
 }
 
 #[track_caller]
-fn expect_registered(result: Result<App, RegistrationError>) -> App {
+pub(crate) fn expect_registered(result: Result<App, RegistrationError>) -> App {
     match result {
         Ok(app) => app,
         Err(error) => panic!("{error}"),
@@ -369,7 +379,8 @@ type CheckFunction = dyn Fn() -> Result<(), String> + Send + Sync;
 type RenderFunction = dyn Fn(u64, &[u8]) -> Result<serde_json::Value, CodecError> + Send + Sync;
 
 /// Takes the groups that the type votes for, which are known once every type is registered.
-type GroupFunction = dyn Fn(Box<[GroupId]>, Option<ReplayChecks>) -> Group + Send + Sync;
+type GroupFunction =
+    dyn Fn(Box<[GroupId]>, Option<ReplayChecks>, Box<[RecorderEntry]>) -> Group + Send + Sync;
 
 #[derive(Clone)]
 struct Registration {

@@ -25,6 +25,7 @@ mod node;
 mod packed_array;
 mod query;
 mod random;
+mod recorder;
 mod reduction;
 mod render;
 mod reply;
@@ -78,12 +79,13 @@ pub use data_directory::{
     DataDirectoryError, check_file_system, find_shared_file_system, verify_journal,
 };
 pub use dynamic::{ActorLoader, DynamicActor, DynamicTurn};
-pub use export::{ExportedTable, TableKind};
+pub use export::{ExportedTable, StoredOutputs, TableKind};
 pub use group::{AddressError, GroupInfo};
 pub use node::lock_wait::{begin_lock_wait, record_lock_wait};
 pub use node::{Node, NodeError, NodeOptions, TurnCheck};
 pub use query::{DiskSpace, Usage};
 pub use random::Random;
+pub use recorder::{Element, ElementType, Number, RecordedArray, RecordedRow, Recorder, RowWriter};
 pub use reduction::{Reduction, ReductionPlan};
 pub use reply::ReplyTo;
 #[doc(hidden)]

@@ -3,6 +3,7 @@
 //! One thread polls the nodes. Requests read its last snapshot, so they cost the cluster nothing.
 
 mod exposition;
+mod plots;
 mod server;
 mod snapshot;
 #[cfg(test)]
@@ -10,6 +11,7 @@ mod tests;
 mod token;
 
 use std::net::{SocketAddr, TcpListener};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -34,6 +36,9 @@ pub struct DashboardArguments {
     /// The time between updates
     #[arg(long, value_name = "SECONDS", default_value = "1", value_parser = parse_timeout)]
     interval: Duration,
+    /// Also plot the recorded scalars of these runs, which may be running, finished or not yet launched
+    #[arg(long = "compare", value_name = "RUN_DIRECTORY", num_args = 1..)]
+    compared_runs: Vec<PathBuf>,
 }
 
 impl DashboardArguments {
@@ -44,7 +49,7 @@ impl DashboardArguments {
             format!("cannot listen on {}; choose another port with --listen", self.listen)
         })?;
         let url = format!("http://{}/{token}/", listener.local_addr()?);
-        let mut recorder = Recorder::new(app, self.interval);
+        let mut recorder = Recorder::new(app, self.interval).compare_runs(self.compared_runs);
         // A wrong key is an error here. Later ones only appear on the page.
         let snapshot = recorder.build_snapshot(poller.poll_cluster()?);
         let server =

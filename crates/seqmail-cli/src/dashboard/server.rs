@@ -23,12 +23,13 @@ use super::token::Token;
 use crate::format::format_seconds;
 
 /// By path, with the content type. The page refers to them relatively, so it works behind a prefix.
-const ASSETS: [(&str, &str, &str); 8] = [
+const ASSETS: [(&str, &str, &str); 9] = [
     ("/", "text/html; charset=utf-8", include_str!("assets/index.html")),
     ("/style.css", "text/css; charset=utf-8", include_str!("assets/style.css")),
     ("/main.js", JAVASCRIPT, include_str!("assets/main.js")),
     ("/charts.js", JAVASCRIPT, include_str!("assets/charts.js")),
     ("/nodes.js", JAVASCRIPT, include_str!("assets/nodes.js")),
+    ("/plots.js", JAVASCRIPT, include_str!("assets/plots.js")),
     ("/verdict.js", JAVASCRIPT, include_str!("assets/verdict.js")),
     ("/view.js", JAVASCRIPT, include_str!("assets/view.js")),
     ("/waits.js", JAVASCRIPT, include_str!("assets/waits.js")),

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use axum::body::Bytes;
@@ -9,7 +10,9 @@ use seqmail::metrics::Counters;
 use seqmail::{App, ClusterStatus};
 use serde::Serialize;
 
+use super::plots::{RunCurves, read_curves};
 use crate::format::Timestamp;
+use crate::launch::RunRecord;
 use crate::status::{
     BlockingVoter, Monitor, NodeRow, Poll, Rates, Report, ShardCounts, SlowActor, SlowMachine,
     StepTimeline, Totals, Verdict,
@@ -37,6 +40,7 @@ pub(super) struct Recorder {
     interval: Duration,
     start_time: Instant,
     points: VecDeque<ChartPoint>,
+    compared_runs: Vec<PathBuf>,
 }
 
 /// The report without its unbounded lists of faults, which `finding_lines` summarizes.
@@ -59,6 +63,7 @@ struct PageData<'a> {
     slow_machines: &'a [SlowMachine],
     step_timeline: Option<&'a StepTimeline>,
     nodes: &'a [NodeRow],
+    recorded_runs: Vec<RunCurves>,
     interval_seconds: f64,
     /// Oldest first. The last point is the present.
     points: &'a VecDeque<ChartPoint>,
@@ -79,7 +84,11 @@ struct ChartPoint {
 impl Recorder {
     pub fn new(app: &App, interval: Duration) -> Self {
         let (monitor, start_time) = (Monitor::new(app), Instant::now());
-        Self { monitor, interval, start_time, points: VecDeque::new() }
+        Self { monitor, interval, start_time, points: VecDeque::new(), compared_runs: Vec::new() }
+    }
+
+    pub fn compare_runs(self, compared_runs: Vec<PathBuf>) -> Self {
+        Self { compared_runs, ..self }
     }
 
     pub fn build_snapshot(&mut self, poll: Poll) -> Snapshot {
@@ -103,6 +112,7 @@ impl Recorder {
         });
         let timeline_json = encode_json(&self.monitor.timeline);
         let timeline_hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(&timeline_json);
+        let run_directory = poll.run.as_ref().map(RunRecord::get_run_directory);
         let page = PageData {
             application: report.application.as_deref(),
             time: report.time,
@@ -120,6 +130,7 @@ impl Recorder {
             slow_machines: &report.slow_machines,
             step_timeline: report.step_timeline.as_ref(),
             nodes: &report.nodes,
+            recorded_runs: read_curves(run_directory, &self.compared_runs),
             interval_seconds: self.interval.as_secs_f64(),
             points: &self.points,
         };

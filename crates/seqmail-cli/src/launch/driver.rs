@@ -41,6 +41,7 @@ use super::outage::{
 };
 use super::output_log::Gaps;
 use super::parameters::{record_parameters, write_labels};
+use super::plots::Plots;
 use super::records::{
     CLUSTER_FILE_NAME, Created, LaunchDirectory, Outcome, Status, StopRequest, StopStep, Stopped,
 };
@@ -109,6 +110,7 @@ impl DriveArguments {
             machines: self.machines.clone(),
             steps: self.steps.clone(),
             hook_activity: Arc::default(),
+            plots: Plots::default(),
             ending: Mutex::default(),
         })))
     }
@@ -124,6 +126,7 @@ pub struct Driver {
     results: ResultsDirectory,
     pub events: EventCopier,
     pub hook_activity: Arc<HookActivity>,
+    plots: Plots,
     terms: Terms,
     term: u32,
     /// Held while the final checkpoint is written, so that no other thread exits meanwhile.
@@ -347,6 +350,7 @@ impl Driver {
     /// The audit and the export read the final checkpoint, so they describe the same cut.
     /// Returns false if the run may not finish at that cut.
     fn finish(&self, mut cut: FinalCut) -> Result<bool> {
+        self.wait_for_plots(&cut.backlog)?;
         self.end_launch(|checkpoint| {
             let report = checkpoint.audit()?;
             let mut counts = format!(
@@ -432,6 +436,7 @@ impl Driver {
     }
 
     fn publish_outcome(&self, outcome: &Outcome) -> Result<()> {
+        self.save_plots();
         self.launch.directory.publish(outcome)?;
         if let Err(error) = self.results.remove_copy() {
             tracing::warn!("{error:#}");

@@ -133,6 +133,10 @@ impl RunRecord {
         }))
     }
 
+    pub fn get_run_directory(&self) -> &Path {
+        &self.launch.directory.run_directory
+    }
+
     /// Returns the saved events of the cluster in the cluster file, once after each read of them.
     pub fn take_current_history(&mut self) -> Option<EventHistory> {
         self.current_history.take()

@@ -22,6 +22,7 @@ mod outage;
 mod outcome;
 pub(crate) mod output_log;
 mod parameters;
+pub(crate) mod plots;
 mod records;
 mod rendezvous;
 mod run;

@@ -1,4 +1,4 @@
-//! Moves the outputs for `Run::RESULTS_NAME` to the run directory, so that any amount reaches the
+//! Moves the outputs for `Run::RESULTS_NAME` and the rows of recorders to the run directory, so that any amount reaches the
 //! export. The cluster holds only `client_backlog_bytes` of them.
 //!
 //! A file is named by the number of its first output, and is durable before its outputs are
@@ -13,9 +13,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use crc_fast::crc32_iscsi;
-use seqmail::{ActorId, Client, Received};
+use seqmail::{ActorId, App, Client, Received, StoredOutputs};
 
 use super::outage::retry_storage_errors;
+use super::run::Run;
 use super::shared_file::{Writer, create_directory, list_names};
 use crate::Config;
 
@@ -26,6 +27,13 @@ pub struct OutputStore {
     file_bytes: usize,
     outputs: Vec<Received>,
     byte_count: usize,
+}
+
+/// A client whose outputs are stored.
+pub struct OutputStream {
+    pub client_name: String,
+    pub recorder_name: Option<String>,
+    pub directory: PathBuf,
 }
 
 /// What an export does about a file that is missing or damaged.
@@ -55,10 +63,11 @@ impl OutputStore {
             .try_for_each(|number| self.writer.remove_entry(&build_path(&self.directory, number)))
     }
 
-    /// Receives, stores and acknowledges outputs until an error.
-    pub fn store_outputs(mut self, client: &Client) -> Result<()> {
+    /// Receives, stores and acknowledges outputs until an error. `observe` gets each one.
+    pub fn store_outputs(mut self, client: &Client, observe: impl Fn(&Received)) -> Result<()> {
         loop {
             if let Some(output) = client.receive_timeout(Duration::from_secs(60))? {
+                observe(&output);
                 self.add_output(client, output)?;
             }
         }
@@ -83,6 +92,24 @@ impl OutputStore {
     }
 }
 
+pub fn list_streams(app: &App, output_directory: &Path) -> Vec<OutputStream> {
+    let recorders = app.get_recorders().map(|recorder| OutputStream {
+        client_name: recorder.get_client_name(),
+        recorder_name: Some(recorder.get_name().to_owned()),
+        directory: output_directory.join(recorder.get_client_name()),
+    });
+    let (client_name, directory) = (Run::RESULTS_NAME.to_owned(), output_directory.to_owned());
+    let results = OutputStream { client_name, recorder_name: None, directory };
+    [results].into_iter().chain(recorders).collect()
+}
+
+pub fn open_streams(app: &App, output_directory: &Path, gaps: Gaps) -> Result<Vec<StoredOutputs>> {
+    let open_stream = |OutputStream { client_name, directory, .. }| {
+        Ok(StoredOutputs { client_name, outputs: read_for_export(&directory, gaps)? })
+    };
+    list_streams(app, output_directory).into_iter().map(open_stream).collect()
+}
+
 /// Iterates from output 1, and ends with an error at the first file that is missing.
 pub fn read_outputs(directory: &Path) -> impl Iterator<Item = io::Result<Received>> + use<> {
     let (directory, mut outputs, mut number) = (directory.to_owned(), Vec::new().into_iter(), 0);
@@ -100,7 +127,7 @@ pub fn read_outputs(directory: &Path) -> impl Iterator<Item = io::Result<Receive
 }
 
 /// Like `read_outputs`, with `Received::mark_lost` for each number in a gap that is skipped.
-pub fn read_for_export(
+fn read_for_export(
     directory: &Path,
     gaps: Gaps,
 ) -> Result<Box<dyn Iterator<Item = io::Result<Received>>>> {

@@ -9,9 +9,8 @@ use seqmail::{App, Checkpoint, Client, ClusterFile, ExportedTable};
 
 use super::history::find_latest_launch;
 use super::latest_checkpoint::find_latest_checkpoint;
-use super::output_log::{Gaps, read_for_export};
+use super::output_log::{Gaps, open_streams};
 use super::records::Outcome;
-use super::run::Run;
 
 pub struct SavedRun {
     pub checkpoint: Checkpoint,
@@ -64,8 +63,8 @@ impl LiveRun {
         directory: &Path,
         gaps: Gaps,
     ) -> Result<Vec<ExportedTable>> {
-        let outputs = read_for_export(&self.output_directory, gaps)?;
-        Ok(self.client.export_results_with_outputs(app, directory, Run::RESULTS_NAME, outputs)?)
+        let outputs = open_streams(app, &self.output_directory, gaps)?;
+        Ok(self.client.export_results_with_outputs(app, directory, outputs)?)
     }
 }
 
@@ -90,12 +89,7 @@ impl SavedRun {
         directory: &Path,
         gaps: Gaps,
     ) -> Result<Vec<ExportedTable>> {
-        let outputs = read_for_export(&self.output_directory, gaps)?;
-        Ok(self.checkpoint.export_results_with_outputs(
-            app,
-            directory,
-            Run::RESULTS_NAME,
-            outputs,
-        )?)
+        let outputs = open_streams(app, &self.output_directory, gaps)?;
+        Ok(self.checkpoint.export_results_with_outputs(app, directory, outputs)?)
     }
 }

@@ -1,17 +1,20 @@
 //! Runs a program and its hooks in one process, on a `MemoryCluster`.
 
+use std::collections::BTreeMap;
 use std::ops::Deref;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use seqmail::testing::MemoryCluster;
 use seqmail::{
-    ActorFault, App, Checkpoint, Client, LimitOwner, Received, RunLimits, StepControl, StepLimit,
+    ActorFault, App, Checkpoint, Client, ExportedTable, LimitOwner, Received, RunLimits,
+    StepControl, StepLimit, StoredOutputs,
 };
 
+use super::output_log::{OutputStream, list_streams};
 use super::run::{Run, poll_with_client};
 use crate::{Config, Program};
 
@@ -27,7 +30,8 @@ pub struct Simulation {
     client: Arc<Client>,
     run: Run,
     input: Arc<InputProgress>,
-    outputs: Arc<Mutex<Vec<Received>>>,
+    /// By the name of their client.
+    outputs: BTreeMap<String, Arc<Mutex<Vec<Received>>>>,
 }
 
 #[derive(Default)]
@@ -59,13 +63,18 @@ impl Simulation {
     ) -> Result<Self> {
         let (app, options) = (&program.app, config.build_node_options(PathBuf::new())?);
         let cluster = MemoryCluster::start(app, &options, checkpoint)?;
-        let connect = |name| Client::connect(cluster.get_file(), app, name);
-        let (client, output_client) = (connect(CLIENT_NAME)?, connect(Run::RESULTS_NAME)?);
+        let client = Client::connect(cluster.get_file(), app, CLIENT_NAME)?;
+        let connect_stream = |OutputStream { client_name, .. }| {
+            Client::connect(cluster.get_file(), app, &client_name)
+                .map(|client| (client_name, client))
+        };
+        let streams = list_streams(app, Path::new("")).into_iter().map(connect_stream);
+        let streams = streams.collect::<Result<Vec<_>, _>>()?;
         let run = Run::connect(cluster.get_file(), app, config, results_directory)?;
         let control = client.control_steps(app);
         let limits = has_steps(app).then(|| control.freeze_at_highest_steps(true)).transpose()?;
         control.apply_limits(limits.as_ref())?;
-        let (input, outputs) = <(Arc<InputProgress>, Arc<Mutex<Vec<Received>>>)>::default();
+        let (input, mut outputs) = (Arc::<InputProgress>::default(), BTreeMap::new());
         let (hook, own_run, progress) = (program.input_hook.clone(), run.clone(), input.clone());
         cluster.spawn_task(move || {
             let result =
@@ -74,10 +83,12 @@ impl Simulation {
             progress.is_complete.store(result.is_ok(), Ordering::Relaxed);
             result.map_err(|error| format!("the input hook failed: {error:#}"))
         });
-        let own_outputs = outputs.clone();
-        cluster.spawn_task(move || {
-            collect_outputs(&output_client, &own_outputs).map_err(|error| format!("{error:#}"))
-        });
+        for (name, client) in streams {
+            let list = Arc::clone(outputs.entry(name).or_default());
+            cluster.spawn_task(move || {
+                collect_outputs(&client, &list).map_err(|it| format!("{it:#}"))
+            });
+        }
         Ok(Self { cluster, program, client: Arc::new(client), run, input, outputs })
     }
 
@@ -162,7 +173,26 @@ impl Simulation {
     /// Returns the outputs to [`Run::RESULTS_NAME`] so far.
     pub fn list_outputs(&self) -> Result<Vec<Received>> {
         self.client.sleep(DELIVERY_DURATION)?;
-        Ok(self.outputs.lock().unwrap_or_else(PoisonError::into_inner).clone())
+        Ok(lock_outputs(&self.outputs[Run::RESULTS_NAME]).clone())
+    }
+
+    /// Like `export --run-dir`: writes the states, the outputs and the recordings. Those that were
+    /// stored before the checkpoint are left out.
+    pub fn export_results(&self, directory: impl AsRef<Path>) -> Result<Vec<ExportedTable>> {
+        let open_stream = |(name, list): (&String, &Arc<Mutex<Vec<Received>>>)| {
+            // The cut precedes the first read, and may include further outputs.
+            let list = list.clone();
+            let outputs = (1..).map(move |number: u64| {
+                let list = lock_outputs(&list);
+                let first_number = list.first().map_or(u64::MAX, |output| output.number);
+                let output =
+                    number.checked_sub(first_number).and_then(|index| list.get(index as usize));
+                output.cloned().map_or_else(Received::mark_lost, Ok)
+            });
+            StoredOutputs { client_name: name.clone(), outputs: Box::new(outputs) }
+        };
+        let streams = self.outputs.iter().map(open_stream).collect();
+        Ok(self.client.export_results_with_outputs(&self.program.app, directory, streams)?)
     }
 
     fn continue_turns(&self) -> Result<()> {
@@ -266,7 +296,11 @@ fn collect_outputs(client: &Client, outputs: &Mutex<Vec<Received>>) -> Result<()
     loop {
         if let Some(output) = client.receive_timeout(Duration::from_secs(3600))? {
             client.start_acknowledge(output.number)?;
-            outputs.lock().unwrap_or_else(PoisonError::into_inner).push(output);
+            lock_outputs(outputs).push(output);
         }
     }
+}
+
+fn lock_outputs(outputs: &Mutex<Vec<Received>>) -> MutexGuard<'_, Vec<Received>> {
+    outputs.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -19,11 +19,12 @@ pub use self::context::StackContext;
 pub use self::declaration::StackDeclaration;
 pub use self::votes::StackedVotes;
 use self::votes::VoteRows;
-use crate::actor::{CHECKING_GLOBALS, DECODING, Failure, Loader, PythonActor};
+use crate::actor::{CHECKING_GLOBALS, DECODING, Failure, Loader, PythonActor, RECORDING};
 use crate::errors::is_caused_by_refusal;
 use crate::forked_child::call_in_parent;
 use crate::globals::{begin_turns, check_globals};
 use crate::interpreter::import_cached;
+use crate::recorder::record_step;
 use crate::state::ActorState;
 use crate::streams::lend_streams;
 
@@ -166,6 +167,10 @@ fn run_stack(
     result.map_err(|error| Failure {
         input: votes.getattr("values").ok().map(|values| (values.unbind(),)),
         ..Failure::new("handle_steps", error)
+    })?;
+    members.iter_mut().try_for_each(|member| {
+        record_step(actor_type, member.state.object.bind(py), member.context)
+            .map_err(|error| Failure::new(RECORDING, error))
     })
 }
 

@@ -9,11 +9,12 @@ use seqmail_core::checkpoint::{ActorRecord, Delivery, Record};
 use seqmail_core::id::{CLIENT_GROUP, GroupId};
 use serde_json::{Value, json};
 
+use super::recording::Recording;
 use super::shape::ScalarType;
 use super::table::{RowLocation, Spool, Table, check_depth};
 use super::{ExportedTable, LostOutput, TableKind};
 use crate::reply::split_reply;
-use crate::{ActorId, App, CodecError, Received};
+use crate::{ActorId, App, CodecError, Received, Recorder};
 
 const STATE_COLUMNS: &[(&str, ScalarType)] = &[("actor_key", ScalarType::Unsigned)];
 const OUTPUT_COLUMNS: &[(&str, ScalarType)] = &[
@@ -51,7 +52,15 @@ struct Inbox {
 impl<'a> Collector<'a> {
     pub fn new(app: &'a App, directory: &Path) -> io::Result<Self> {
         let spool = Spool::create(directory)?;
-        Ok(Self { app, spool, states: BTreeMap::new(), outputs: BTreeMap::new() })
+        // A recorder without rows gets a file too.
+        let create_inbox = |recorder: &Recorder| {
+            let mut inbox = Inbox::new(app, recorder.get_client());
+            inbox.builder =
+                TableBuilder::new(TableKind::Recording, recorder.get_name().into(), &[]);
+            (recorder.get_client(), inbox)
+        };
+        let outputs = app.get_recorders().map(create_inbox).collect();
+        Ok(Self { app, spool, states: BTreeMap::new(), outputs })
     }
 
     /// Takes the cut's records in order.
@@ -109,7 +118,8 @@ impl<'a> Collector<'a> {
             inbox.parked.extend(inbox.sent.into_values());
             (inbox.builder, inbox.parked)
         });
-        (self.spool, states.chain(outputs.filter(|(_, rows)| !rows.is_empty())).collect())
+        let outputs = outputs.filter(|(builder, rows)| !rows.is_empty() || builder.is_recording());
+        (self.spool, states.chain(outputs).collect())
     }
 
     fn add_state(&mut self, actor: &ActorRecord) -> io::Result<()> {
@@ -130,7 +140,7 @@ impl<'a> Collector<'a> {
         inbox.last_number = client.handled_total;
         inbox.last_sequences.extend(client.inbound.iter().copied());
         inbox.builder.summary.acknowledged_count = client.handled_total;
-        if let Some(name) = client.find_client_name() {
+        if let Some(name) = client.find_client_name().filter(|_| !inbox.builder.is_recording()) {
             name.clone_into(&mut inbox.builder.summary.name);
         }
     }
@@ -150,7 +160,7 @@ impl<'a> Collector<'a> {
             inbox.last_sequences.insert(sender, sequence);
             inbox.last_number += 1;
         }
-        if split_reply(payload).is_some() {
+        if !inbox.builder.is_recording() && split_reply(payload).is_some() {
             return Ok(());
         }
         let number = is_parked.then_some(inbox.last_number);
@@ -171,6 +181,10 @@ impl TableBuilder {
         let summary =
             ExportedTable { kind, name, path, row_count, acknowledged_count, render_error };
         Self { table: Table::new(columns), summary }
+    }
+
+    pub fn is_recording(&self) -> bool {
+        self.summary.kind == TableKind::Recording
     }
 
     /// What cannot be rendered is exported as its bytes, so that it is not lost.
@@ -204,6 +218,9 @@ impl Inbox {
         payload: &[u8],
         spool: &mut Spool,
     ) -> io::Result<RowLocation> {
+        if self.builder.is_recording() {
+            return Recording::spool_row(sender.key, payload, spool);
+        }
         let fixed_values =
             [json!(number), get_type_name(app, sender.group).into(), sender.key.into()];
         let value = self.builder.choose_value(app.render_output(client, payload), payload);

@@ -1,5 +1,6 @@
 //! One Parquet column: its schema, and the buffered values of a row group.
 
+use std::iter;
 use std::sync::Arc;
 
 use parquet::basic::{LogicalType, Repetition, Type as PhysicalType};
@@ -13,6 +14,7 @@ use serde_json::{Value, json};
 
 use super::shape::{ColumnType, ScalarType};
 use crate::packed_array::PackedArray;
+use crate::recorder::Number;
 use crate::render::{UntypedJson, parse_non_finite, parse_text, parse_typed_array};
 
 pub(super) struct Column {
@@ -81,6 +83,41 @@ impl Column {
     pub fn push_value(&mut self, value: &Value) {
         self.has_null |= value.is_null();
         self.push_nested(value, 0, 0);
+    }
+
+    /// Adds one cell: `None`, one number, or for a column of lists any amount. They must fit its type.
+    pub fn push_numbers(&mut self, numbers: Option<impl ExactSizeIterator<Item = Number>>) {
+        let (is_list, count) =
+            (self.column_type.list_depth > 0, numbers.as_ref().map(|it| it.len()));
+        let level = match count {
+            None => 0,
+            Some(count) => {
+                if is_list && count > 0 {
+                    3
+                } else {
+                    1
+                }
+            }
+        };
+        let level_count = count.unwrap_or(0).max(1);
+        self.has_null |= count.is_none();
+        self.definition_levels.extend(iter::repeat_n(level, level_count));
+        self.repetition_levels.extend(iter::once(0).chain(iter::repeat_n(1, level_count - 1)));
+        let Some(numbers) = numbers else { return };
+        // Parquet stores an unsigned integer as the signed one with its bits.
+        let get_bits =
+            |number| if let Number::Integer(integer) = number { integer as i64 } else { 0 };
+        match self.column_type.scalar {
+            ScalarType::Bool => self.booleans.extend(numbers.map(|it| get_bits(it) != 0)),
+            ScalarType::Signed | ScalarType::Unsigned => {
+                self.integers.extend(numbers.map(get_bits))
+            }
+            ScalarType::SmallInteger { .. } => {
+                self.small_integers.extend(numbers.map(|it| get_bits(it) as i32));
+            }
+            ScalarType::Float32 => self.small_floats.extend(numbers.map(|it| it.to_float() as f32)),
+            _ => self.floats.extend(numbers.map(Number::to_float)),
+        }
     }
 
     /// Writes and clears the buffered values.

@@ -3,6 +3,7 @@
 mod collector;
 mod column;
 mod outputs;
+mod recording;
 mod shape;
 mod source;
 mod table;
@@ -20,6 +21,7 @@ use tempfile::TempDir;
 
 use self::collector::{Collector, TableBuilder};
 pub(crate) use self::outputs::OutputTypes;
+use self::recording::Recording;
 use crate::data_directory::{PathContext, create_directory, sync_path};
 use crate::render::claim_name;
 use crate::{ActorId, App, Checkpoint, CheckpointError, Client, Received};
@@ -28,14 +30,14 @@ use crate::{ActorId, App, Checkpoint, CheckpointError, Client, Received};
 const EXPORT_VERSION: u32 = 2;
 const SUMMARY_FILE: &str = "run.json";
 /// In the order of publication: the summary marks an export as complete.
-const ENTRY_NAMES: [&str; 3] = ["states", "outputs", SUMMARY_FILE];
+const ENTRY_NAMES: [&str; 4] = ["states", "outputs", "recordings", SUMMARY_FILE];
 const MAX_FILE_STEM_LENGTH: usize = 48;
 
 /// One Parquet file of an export.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct ExportedTable {
     pub kind: TableKind,
-    /// The name of the actor type or of the client.
+    /// The name of the actor type, the client or the recorder.
     pub name: String,
     /// Relative to the output directory.
     pub path: PathBuf,
@@ -51,6 +53,14 @@ pub struct ExportedTable {
 pub enum TableKind {
     States,
     Outputs,
+    Recording,
+}
+
+/// The outputs that one client has acknowledged, in order from number 1. Any later ones are not read.
+/// Each [`Received::mark_lost`] counts in [`ExportedTable::acknowledged_count`].
+pub struct StoredOutputs {
+    pub client_name: String,
+    pub outputs: Box<dyn Iterator<Item = io::Result<Received>>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -89,11 +99,9 @@ impl Client {
         &self,
         app: &App,
         output_directory: impl AsRef<Path>,
-        client_name: &str,
-        stored_outputs: impl Iterator<Item = io::Result<Received>>,
+        stored_outputs: Vec<StoredOutputs>,
     ) -> Result<Vec<ExportedTable>, CheckpointError> {
-        self.collect_rows(app, output_directory.as_ref())?
-            .publish_with_outputs(client_name, stored_outputs)
+        self.collect_rows(app, output_directory.as_ref())?.publish_with_outputs(stored_outputs)
     }
 
     fn collect_rows<'a>(
@@ -118,18 +126,14 @@ impl Checkpoint {
         Ok(self.collect_rows(app, output_directory.as_ref())?.publish()?)
     }
 
-    /// Like [`Checkpoint::export_results`], with the outputs that `client_name` has acknowledged.
-    /// `stored_outputs` must have them in order, from number 1. Any later ones are not read.
-    /// Each [`Received::mark_lost`] counts in [`ExportedTable::acknowledged_count`].
+    /// Like [`Checkpoint::export_results`], with the outputs that clients have acknowledged.
     pub fn export_results_with_outputs(
         &self,
         app: &App,
         output_directory: impl AsRef<Path>,
-        client_name: &str,
-        stored_outputs: impl Iterator<Item = io::Result<Received>>,
+        stored_outputs: Vec<StoredOutputs>,
     ) -> Result<Vec<ExportedTable>, CheckpointError> {
-        self.collect_rows(app, output_directory.as_ref())?
-            .publish_with_outputs(client_name, stored_outputs)
+        self.collect_rows(app, output_directory.as_ref())?.publish_with_outputs(stored_outputs)
     }
 
     fn collect_rows<'a>(
@@ -177,10 +181,12 @@ impl<'a> PendingExport<'a> {
     fn publish(self) -> io::Result<Vec<ExportedTable>> {
         let Self { output_directory, staging_directory, mut attributes, collector } = self;
         let staging = staging_directory.path();
-        for name in &ENTRY_NAMES[..2] {
+        let (mut spool, tables) = collector.finish();
+        let has_recording = tables.iter().any(|(builder, _)| builder.is_recording());
+        let directory_names = &ENTRY_NAMES[..2 + usize::from(has_recording)];
+        for name in directory_names {
             fs::create_dir(staging.join(name)).with_path("write to directory", output_directory)?;
         }
-        let (mut spool, tables) = collector.finish();
         let (mut stems, mut summaries) = (BTreeSet::new(), Vec::new());
         for (TableBuilder { table, summary }, rows) in tables {
             let stem = format!(
@@ -189,7 +195,12 @@ impl<'a> PendingExport<'a> {
                 build_file_stem(&summary.name)
             );
             let path = PathBuf::from(claim_name(stem, &mut stems) + ".parquet");
-            let result = table.write_file(&staging.join(&path), &rows, &attributes, &mut spool);
+            let staged_path = staging.join(&path);
+            let result = match summary.kind {
+                TableKind::Recording => Recording::scan_rows(&rows, &mut spool)
+                    .and_then(|it| it.write_file(&staged_path, &attributes, &mut spool)),
+                _ => table.write_file(&staged_path, &rows, &attributes, &mut spool),
+            };
             result.with_path("write", &output_directory.join(&path))?;
             summaries.push(ExportedTable { path, row_count: rows.len() as u64, ..summary });
         }
@@ -197,7 +208,7 @@ impl<'a> PendingExport<'a> {
         let result = fs::write(staging.join(SUMMARY_FILE), format!("{attributes:#}\n"));
         result.with_path("write", &output_directory.join(SUMMARY_FILE))?;
         check_unused(output_directory)?;
-        for name in ENTRY_NAMES {
+        for name in directory_names.iter().chain([&SUMMARY_FILE]) {
             let (source, target) = (staging.join(name), output_directory.join(name));
             sync_path(&source)?;
             fs::rename(source, &target).with_path("write", &target)?;
@@ -208,10 +219,11 @@ impl<'a> PendingExport<'a> {
 
     fn publish_with_outputs(
         mut self,
-        client_name: &str,
-        stored_outputs: impl Iterator<Item = io::Result<Received>>,
+        stored_outputs: Vec<StoredOutputs>,
     ) -> Result<Vec<ExportedTable>, CheckpointError> {
-        self.collector.add_acknowledged(ActorId::for_client(client_name), stored_outputs)?;
+        for StoredOutputs { client_name, outputs } in stored_outputs {
+            self.collector.add_acknowledged(ActorId::for_client(&client_name), outputs)?;
+        }
         Ok(self.publish()?)
     }
 }

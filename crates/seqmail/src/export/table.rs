@@ -23,11 +23,11 @@ use crate::CodecError;
 use crate::render::claim_name;
 
 /// pyarrow adds these columns when it reads a file, and fails if the file has one.
-const RESERVED_NAMES: [&str; 4] =
+pub(super) const RESERVED_NAMES: [&str; 4] =
     ["__batch_index", "__filename", "__fragment_index", "__last_in_fragment"];
 
 /// Bounds the writer's memory, by the spooled size of a row group.
-const ROW_GROUP_BYTES: usize = 16 << 20;
+pub(super) const ROW_GROUP_BYTES: usize = 16 << 20;
 
 /// `rmp_serde` reads a spooled row only up to a depth of 1,024.
 const MAX_DEPTH: usize = 1020;
@@ -74,18 +74,27 @@ impl Spool {
     }
 
     fn append_row(&mut self, row: (&[Value], &Value)) -> io::Result<RowLocation> {
-        let bytes = rmp_serde::to_vec(&row).map_err(io::Error::other)?;
-        self.file.write_all(&bytes)?;
+        self.append_bytes(&rmp_serde::to_vec(&row).map_err(io::Error::other)?)
+    }
+
+    pub fn append_bytes(&mut self, bytes: &[u8]) -> io::Result<RowLocation> {
+        self.file.write_all(bytes)?;
         let location = RowLocation { offset: self.length, length: bytes.len() };
         self.length += bytes.len() as u64;
         Ok(location)
     }
 
     fn read_row(&mut self, location: RowLocation) -> io::Result<(Vec<Value>, Value)> {
-        self.file.flush()?;
-        let mut bytes = vec![0; location.length];
-        self.file.get_ref().read_exact_at(&mut bytes, location.offset)?;
+        let mut bytes = Vec::new();
+        self.read_bytes(location, &mut bytes)?;
         rmp_serde::from_slice(&bytes).map_err(io::Error::other)
+    }
+
+    /// Replaces the content of `bytes`.
+    pub fn read_bytes(&mut self, location: RowLocation, bytes: &mut Vec<u8>) -> io::Result<()> {
+        self.file.flush()?;
+        bytes.resize(location.length, 0);
+        self.file.get_ref().read_exact_at(bytes, location.offset)
     }
 }
 
@@ -192,7 +201,7 @@ fn build_properties(schema: &Arc<Type>, has_large_row: bool) -> WriterProperties
     builder.build()
 }
 
-fn write_row_group(
+pub(super) fn write_row_group(
     writer: &mut SerializedFileWriter<&File>,
     columns: &mut [Column],
 ) -> io::Result<()> {

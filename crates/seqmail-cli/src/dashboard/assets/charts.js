@@ -128,7 +128,7 @@ function createChart(parent, chart) {
 }
 
 /** Returns the runs of points that have a value, so that a chart shows an outage as a gap. */
-function splitAtGaps(history, getValue) {
+export function splitAtGaps(history, getValue) {
   const runs = [[]];
   for (const point of history) {
     if (getValue(point) == null) runs.push([]);
@@ -137,7 +137,7 @@ function splitAtGaps(history, getValue) {
   return runs.filter((run) => run.length > 0);
 }
 
-function createSvg(tag, attributes) {
+export function createSvg(tag, attributes) {
   const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
   Object.entries(attributes).forEach(([name, value]) => element.setAttribute(name, value));
   return element;

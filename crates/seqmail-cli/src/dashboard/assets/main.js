@@ -2,6 +2,7 @@
 
 import { createCharts } from "./charts.js";
 import { renderNodes } from "./nodes.js";
+import { renderPlots } from "./plots.js";
 import { renderEvents, renderVerdict } from "./verdict.js";
 import { renderWaits } from "./waits.js";
 import { formatAge, formatCount, formatSeconds, formatTime, getElement, renderTable, setText } from "./view.js";
@@ -76,6 +77,7 @@ function renderPage(data) {
   document.body.classList.toggle("ended", data.has_ended);
   if (data.application) setText(getElement("application"), data.application);
   setText(getElement("summary"), data.has_ended ? "" : summarizeCluster(data));
+  renderPlots(data.recorded_runs);
   renderCharts(data.points);
   const hasAnswers = data.nodes.some((node) => node.load);
   renderWaits(data, hasAnswers);

@@ -198,7 +198,7 @@ pub fn find_results(run_directory: &Path) -> Result<PathBuf> {
 const COPY_THREAD_COUNT: usize = 16;
 const SUFFIX: &str = "results";
 const EXPORT_DIRECTORY_NAME: &str = "export";
-const EXPORT_ENTRY_NAMES: [&str; 3] = ["states", "outputs", "run.json"];
+const EXPORT_ENTRY_NAMES: [&str; 4] = ["states", "outputs", "recordings", "run.json"];
 
 fn get_link_path(run_directory: &Path) -> PathBuf {
     fence::get_directory(run_directory).join(RESULTS_DIRECTORY_NAME)
