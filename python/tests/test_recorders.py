@@ -63,7 +63,7 @@ def test_rows_are_exact_through_kills_and_in_a_fork(tmp_path: Path) -> None:
     values = expected["values"]
     assert (values.keys.tolist(), values.steps.tolist()) == ([1, 7], list(range(0, 400, 4)))
     assert (values.steps + 1 == values["step_count"].T).all()
-    assert (values["value"].shape, values["value"].dtype) == ((100, 2, 4), np.float32)
+    assert (values["value"].shape, values["value"].dtype) == ((100, 2, 4), np.dtype(np.float32))
 
     # Most rows then leave the cluster for files.
     settings = ["limits.client_backlog_bytes=64KiB", "step_count=400", "step_rate=100"]

@@ -105,7 +105,7 @@ impl Plots {
             attributes.iter().map(|(attribute, series)| Curve {
                 recorder: recorder.clone(),
                 attribute: attribute.clone(),
-                points: series.buckets.values().map(Bucket::to_point).collect(),
+                points: series.buckets.values().map(Bucket::build_point).collect(),
             })
         });
         curves.collect()
@@ -139,7 +139,7 @@ impl Series {
 }
 
 impl Bucket {
-    fn to_point(&self) -> (u64, Option<[f64; 3]>) {
+    fn build_point(&self) -> (u64, Option<[f64; 3]>) {
         let values = [self.sum / self.count as f64, self.min, self.max];
         (self.last_step, self.sum.is_finite().then_some(values))
     }
@@ -172,7 +172,7 @@ mod tests {
             series.add_value(step, step as f64);
             series.add_value(step, if step == 5 { f64::NAN } else { step as f64 + 1.0 });
         }
-        let points: Vec<_> = series.buckets.values().map(Bucket::to_point).collect();
+        let points: Vec<_> = series.buckets.values().map(Bucket::build_point).collect();
         assert_eq!(points.len(), MAX_POINT_COUNT);
         let expected = [(3, Some([2.0, 0.0, 4.0])), (7, None), (11, Some([10.0, 8.0, 12.0]))];
         assert_eq!(points[..3], expected);
