@@ -19,9 +19,10 @@ pub fn compute_next_table(
     (next != *table).then(|| Table { version: table.version + 1, ..next })
 }
 
-/// Returns the version of `table` in which every shard that is not where it belongs takes a step.
-pub fn compute_next_move(table: &Table) -> Option<Table> {
+/// Returns the version of `table` that applies `reports`, and in which every shard that is not where it
+/// belongs takes a step.
+pub fn compute_next_move(table: &Table, reports: &[&ControlReport]) -> Option<Table> {
     let moves = MoveDecision { may_move: true, is_membership_stable: true, ..Default::default() };
-    let (next, _) = plan_table(table, &[], &EvictionDecision::default(), &[], &[], &moves);
+    let (next, _) = plan_table(table, reports, &EvictionDecision::default(), &[], &[], &moves);
     (next != *table).then(|| Table { version: table.version + 1, ..next })
 }

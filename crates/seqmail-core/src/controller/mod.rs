@@ -86,7 +86,7 @@ pub(crate) struct Controller {
     rebalancer: Rebalancer,
     is_plan_due: bool,
     next_plan_at: Instant,
-    /// Until when the last plan waits for more reports.
+    /// Until when the next plan waits for more reports.
     deferred_until: Option<Instant>,
     /// Under this decision the last plan changed nothing. No later one will until it, the table or a
     /// report changes.
@@ -361,13 +361,14 @@ impl Controller {
                     }
                     self.is_plan_due = true;
                     let has_few_reports = self.reports.len() <= MAX_DIRECT_RECIPIENTS;
-                    let affected = list_affected_nodes(&delta, tables).filter(|_| has_few_reports);
+                    let affected = list_affected_nodes(&delta, tables);
+                    let is_direct = has_few_reports && affected.len() <= MAX_DIRECT_RECIPIENTS;
                     tables.install_delta(delta, read_positions, storage);
                     if consensus.is_leader() {
-                        affected
-                            .filter(|peer| *peer != config.node_id)
-                            .for_each(|peer| tables.push_to(peer, links));
-                        tables.push_to_children(config.node_id, true, links);
+                        let peers =
+                            affected.iter().filter(|peer| is_direct && **peer != config.node_id);
+                        peers.for_each(|peer| tables.push_to(*peer, links));
+                        tables.push_to_root(config.node_id, !affected.is_empty(), links);
                     }
                 }
                 Output::Restored => {}
@@ -404,10 +405,10 @@ impl Controller {
             return;
         };
         let reports: Vec<_> = self.reports.values().map(|(report, _)| report).collect();
-        (self.settled_moves, self.deferred_until) = (None, None);
+        self.settled_moves = None;
         let is_bulk = reports.len() > MAX_DIRECT_RECIPIENTS
             && reports.iter().all(|report| report.suspects.is_empty())
-            && !self.rebalancer.has_paused_shard(now, table);
+            && self.rebalancer.iter_paused_shards(now, table).next().is_none();
         let factor = if is_bulk { BULK_PLAN_INTERVAL_FACTOR } else { 1 };
         self.next_plan_at = now + PLAN_INTERVAL_PER_MEMBER * table.members.len() as u32 * factor;
         // A node that reports through one member needs this long to find that it is absent.
@@ -428,6 +429,13 @@ impl Controller {
         let get_last_progress = &|peer| links.observe_peer(peer).last_progress_at;
         let leader = LeaderView { node_id: config.node_id, is_disk_hung, get_last_progress };
         let decision = self.evictions.evaluate_reports(now, &leader, timeout, table, &reports);
+        let has_request =
+            !self.administration.is_empty() || self.lost_nodes.iter_declarations().next().is_some();
+        self.deferred_until =
+            self.rebalancer.poll_plan_deadline(now, table, &reports).filter(|_| !has_request);
+        if self.deferred_until.is_some() {
+            return;
+        }
         let mut administration = mem::take(&mut self.administration);
         administration.extend(self.lost_nodes.iter_declarations());
         let current_voters = consensus.get_voters();
@@ -437,20 +445,17 @@ impl Controller {
             self.settled_moves = (current_voters == table.controllers).then_some(moves);
             return;
         };
-        self.deferred_until =
-            self.rebalancer.poll_proposal_deadline(now, [table, &next], &delta, moved_shards);
-        if self.deferred_until.is_none() {
-            let interval = CHANGE_INTERVAL_PER_MEMBER * table.members.len() as u32;
-            self.next_plan_at = self.next_plan_at.max(now + interval.min(MAX_CHANGE_INTERVAL));
-            tracing::debug!(
-                version = table.version + 1,
-                changed_count = delta.assignments.len(),
-                witness_change_count = delta.witnesses.len(),
-                paused_count = next.assignments.iter().filter(|it| !it.is_active()).count(),
-                "proposing a table"
-            );
-            consensus.propose(delta.encode_stored());
-        }
+        self.rebalancer.handle_proposal(now, &delta, moved_shards);
+        let interval = CHANGE_INTERVAL_PER_MEMBER * table.members.len() as u32;
+        self.next_plan_at = self.next_plan_at.max(now + interval.min(MAX_CHANGE_INTERVAL));
+        tracing::debug!(
+            version = table.version + 1,
+            changed_count = delta.assignments.len(),
+            witness_change_count = delta.witnesses.len(),
+            paused_count = next.assignments.iter().filter(|it| !it.is_active()).count(),
+            "proposing a table"
+        );
+        consensus.propose(delta.encode_stored());
     }
 }
 
@@ -495,10 +500,7 @@ fn is_cold_start(
 
 /// Returns the nodes that must act on `delta` before a shard commits again. They get it directly,
 /// ahead of the tree, if few.
-fn list_affected_nodes(
-    delta: &TableDelta,
-    tables: &TableCopy,
-) -> impl Iterator<Item = NodeId> + use<> {
+fn list_affected_nodes(delta: &TableDelta, tables: &TableCopy) -> BTreeSet<NodeId> {
     let was_active = |shard| {
         tables
             .table
@@ -508,12 +510,10 @@ fn list_affected_nodes(
     };
     let assignments = (delta.assignments.iter())
         .filter(|(shard, entry)| !(entry.is_active() && was_active(*shard)))
-        .flat_map(|(_, entry)| [entry.primary, entry.backup, entry.standby]);
+        .flat_map(|(_, entry)| [entry.primary, entry.backup]);
     let joined = delta
         .members
         .iter()
         .filter(|(_, member)| member.as_ref().is_some_and(|member| member.is_up));
-    let nodes: BTreeSet<_> =
-        assignments.flatten().chain(joined.map(|(node_id, _)| *node_id)).collect();
-    (nodes.len() <= MAX_DIRECT_RECIPIENTS).then_some(nodes).into_iter().flatten()
+    assignments.flatten().chain(joined.map(|(node_id, _)| *node_id)).collect()
 }

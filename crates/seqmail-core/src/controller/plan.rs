@@ -75,7 +75,7 @@ pub(super) fn plan_table(
         repair_assignment(ShardId(index as u16), assignment, &ring, &joined);
         avoid_bad_links(ShardId(index as u16), assignment, &ring, &decision.bad_links);
     }
-    let moved_shards = match moves.may_move && has_same_members {
+    let moved_shards = match has_same_members {
         true => move_replicas(&mut assignments, &ring, moves),
         false => Vec::new(),
     };

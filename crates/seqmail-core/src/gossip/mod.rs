@@ -23,7 +23,9 @@ use crate::placement::{
 use crate::storage::Storage;
 use crate::time::Instant;
 
-const TREE_FAN_OUT: usize = 8;
+/// Within these, the tree has two levels below its root.
+const MIN_TREE_FAN_OUT: usize = 8;
+const MAX_TREE_FAN_OUT: usize = 16;
 /// A node that is further behind gets the whole table.
 const MAX_RETAINED_DELTAS: usize = 256;
 /// A quiet peer may have long had the deltas that it is not known to have, so few are pushed.
@@ -208,19 +210,29 @@ impl TableCopy {
         links.get_link_mut(peer).table_version = known_version.max(version);
     }
 
-    /// Pushes the table to the node's children in the tree, and from `is_source` also to the root.
-    pub fn push_to_children(&self, node_id: NodeId, is_source: bool, links: &mut Links) {
-        let Some(table) = &self.table else { return };
+    /// Pushes the table to the node's children in the tree.
+    pub fn push_to_children(&self, node_id: NodeId, links: &mut Links) {
+        let (tree, fan_out) = self.build_tree();
+        let Some(index) = tree.iter().position(|member_id| *member_id == node_id) else { return };
+        tree.iter().skip(index * fan_out + 1).take(fan_out).for_each(|it| self.push_to(*it, links));
+    }
+
+    /// Pushes a new table to the root of the tree, and if it `is_urgent` also to the root's children.
+    pub fn push_to_root(&self, node_id: NodeId, is_urgent: bool, links: &mut Links) {
+        let (tree, fan_out) = self.build_tree();
+        let peers = tree.into_iter().take(1 + fan_out * usize::from(is_urgent));
+        peers.filter(|peer| *peer != node_id).for_each(|peer| self.push_to(peer, links));
+    }
+
+    /// Returns the members that are up, level by level, and the number of children of each.
+    fn build_tree(&self) -> (Vec<NodeId>, usize) {
+        let Some(table) = &self.table else { return Default::default() };
         let mut members: Vec<_> = table.members.iter().filter(|(_, member)| member.is_up).collect();
-        // The slow nodes are leaves, because a move waits until every sender has its table.
-        members.sort_by_key(|(_, member)| member.relief.is_some());
-        let tree: Vec<_> = members.into_iter().map(|(member_id, _)| *member_id).collect();
-        let index = tree.iter().position(|member_id| *member_id == node_id);
-        let first_child = index.map_or(tree.len(), |index| index * TREE_FAN_OUT + 1);
-        let children = tree.iter().skip(first_child).take(TREE_FAN_OUT);
-        for &peer in children.chain(tree.first().filter(|root| is_source && **root != node_id)) {
-            self.push_to(peer, links);
-        }
+        // A move waits until every sender has its table, so slow and busy nodes are leaves.
+        members
+            .sort_by_key(|(id, member)| (member.relief.is_some(), table.controllers.contains(id)));
+        let fan_out = members.len().isqrt().clamp(MIN_TREE_FAN_OUT, MAX_TREE_FAN_OUT);
+        (members.into_iter().map(|(member_id, _)| *member_id).collect(), fan_out)
     }
 
     /// Like `get_deltas`, up to the size of the table: a client passes no deltas on.

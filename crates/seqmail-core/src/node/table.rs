@@ -30,7 +30,7 @@ impl Node {
         self.outbox.handle_table(table);
         self.witness_requests.handle_table(node_id, table);
         self.controller.handle_table(self.now, table, is_joined, &self.config);
-        self.tables.push_to_children(node_id, false, &mut self.links);
+        self.tables.push_to_children(node_id, &mut self.links);
         self.is_report_due = true;
         self.measure_load();
         self.count_failovers();

@@ -114,6 +114,10 @@ impl Ring {
         self.members.get(&node_id).is_some_and(|member| member.is_relieved)
     }
 
+    pub fn has_slow_node(&self) -> bool {
+        self.members.values().any(|member| member.is_relieved && member.is_eligible)
+    }
+
     pub fn is_same_machine(&self, left: NodeId, right: NodeId) -> bool {
         self.domains.get_separation(left, [right]) == Separation::SameMachine
     }

@@ -287,13 +287,6 @@ impl Table {
     }
 }
 
-impl TableDelta {
-    pub(crate) fn changes_only_shards(&self) -> bool {
-        let Self { base_version, assignments, witnesses, .. } = self.clone();
-        *self == Self { base_version, assignments, witnesses, ..Self::default() }
-    }
-}
-
 impl Member {
     /// Whether a copy of the data directory has been admitted since the process of `hello`
     /// was. That process lacks the copy's votes and commits, yet counts as having kept running.

@@ -71,7 +71,9 @@ impl Primary {
 
     pub fn is_committing(&self, now: Instant, copy: &LocalCopy) -> bool {
         let config = &copy.config;
-        (copy.get_assignment().is_active() || planted_bug!(ReleaseBeforeCompareAndSwap))
+        // Turns continue while the backup changes, and their records commit once the pair is recorded.
+        let is_serving = copy.get_assignment().get_serving_primary().is_some();
+        (is_serving || planted_bug!(ReleaseBeforeCompareAndSwap))
             && self.uncommitted.get_byte_count() < config.limits.uncommitted_bytes
             && (self.get_uncommitted_since())
                 .is_none_or(|since| now - since < config.timeouts.failure)

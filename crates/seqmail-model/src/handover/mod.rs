@@ -64,6 +64,8 @@ pub enum Action {
     TakeOver(usize),
     Replicate(usize),
     Commit(usize),
+    /// The change that records a new pair also starts the next step.
+    CommitAndMove(usize),
     FillStandby(usize),
     LearnTable(usize),
     Admit(usize),
@@ -72,7 +74,10 @@ pub enum Action {
     Append(usize),
     Delay(usize),
     Evict(usize),
-    Crash { node: usize, is_disk_old: bool },
+    Crash {
+        node: usize,
+        is_disk_old: bool,
+    },
 }
 
 impl Model for HandoverModel {
@@ -96,7 +101,11 @@ impl Model for HandoverModel {
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         actions.extend(list_repair_actions().chain([Action::ChangeSpeed]));
         for (node, entry) in state.nodes.iter().enumerate() {
-            actions.extend([Action::Append(node), Action::Evict(node)]);
+            actions.extend([
+                Action::Append(node),
+                Action::Evict(node),
+                Action::CommitAndMove(node),
+            ]);
             if !entry.was_delayed && self.delayed_indexes.contains(&node) {
                 actions.push(Action::Delay(node));
             }
@@ -112,10 +121,11 @@ impl Model for HandoverModel {
     fn next_state(&self, previous: &State, action: Action) -> Option<State> {
         let mut state = previous.clone();
         match action {
-            Action::Move => state.set_table(compute_next_move(&previous.table)?),
+            Action::Move => state.set_table(compute_next_move(&previous.table, &[])?),
             Action::TakeOver(node) => self.take_over(&mut state, node)?,
             Action::Replicate(node) => self.replicate(&mut state, node)?,
-            Action::Commit(node) => self.commit(&mut state, node)?,
+            Action::Commit(node) => self.commit(&mut state, node, false)?,
+            Action::CommitAndMove(node) => self.commit(&mut state, node, true)?,
             Action::FillStandby(node) => self.fill_standby(&mut state, node)?,
             Action::LearnTable(node) if self.is_silent(previous, node) => return None,
             Action::LearnTable(node) => _ = state.nodes[node].stale_table.take()?,
@@ -250,7 +260,7 @@ impl HandoverModel {
     }
 
     /// Syncs the primary's disk, and reports a new pair or commits what the backup has.
-    fn commit(&self, state: &mut State, node: usize) -> Option<()> {
+    fn commit(&self, state: &mut State, node: usize, may_move: bool) -> Option<()> {
         let primary = state.nodes[node].primary.filter(|it| it.acknowledged_length > 0)?;
         let entry = state.get_assignment(node)?;
         let (is_active, may_commit) = (entry.is_active(), self.may_commit(entry));
@@ -262,7 +272,7 @@ impl HandoverModel {
         } else if !is_active {
             let index = state.nodes[node].log.partition_point(|it| it.epoch < primary.epoch) + 1;
             let position = Position { epoch: Epoch(primary.epoch.into()), index: index as u64 };
-            report_shard(state, node, ShardReport::Complete { position });
+            report_shard(state, node, ShardReport::Complete { position }, may_move);
         }
         Some(())
     }
@@ -272,7 +282,7 @@ impl HandoverModel {
         state.nodes[node].primary?;
         let entry = state.get_assignment(node).filter(|entry| entry.is_active())?;
         let standby = entry.standby.filter(|id| state.is_in_epoch(get_index(*id), entry.epoch))?;
-        report_shard(state, node, ShardReport::StandbyReady { standby });
+        report_shard(state, node, ShardReport::StandbyReady { standby }, false);
         Some(())
     }
 
@@ -335,10 +345,14 @@ fn admit_nodes(state: &mut State, nodes: impl Iterator<Item = usize>) -> Option<
 }
 
 /// The controller ignores a report that is outdated.
-fn report_shard(state: &mut State, node: usize, report: ShardReport) {
+fn report_shard(state: &mut State, node: usize, report: ShardReport, may_move: bool) {
     let shards = vec![(ShardId(0), state.get_table(node).assignments[0].epoch, report)];
     let report = ControlReport { shards, ..build_report(state, node) };
-    if let Some(table) = compute_next_table(&state.table, &[&report], None) {
+    let next = match may_move {
+        true => compute_next_move(&state.table, &[&report]),
+        false => compute_next_table(&state.table, &[&report], None),
+    };
+    if let Some(table) = next {
         state.set_table(table);
     }
 }

@@ -215,9 +215,9 @@ fn move_ends_whichever_node_dies_or_answers_late_at_whichever_step() {
                 has_step
             };
             // The node leaves at once, and returns as the standby, the backup and the primary. The
-            // table starts each of these, and records its end.
+            // table starts each of these and records its end, and the last starts with the previous record.
             let step_count = (0..).take_while(has_step).count();
-            assert!(step_count >= if is_return { 6 } else { 2 }, "the move has {step_count} steps");
+            assert!(step_count >= if is_return { 5 } else { 2 }, "the move has {step_count} steps");
         }
     }
 }

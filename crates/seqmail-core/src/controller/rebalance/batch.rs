@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use crate::format::peer::{ControlReport, ShardReport};
 use crate::id::ShardId;
 use crate::placement::{ShardHealth, Table, TableDelta};
 use crate::time::Instant;
@@ -16,6 +17,7 @@ const FILL_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Batch {
+    /// In ascending order.
     shards: Vec<ShardId>,
     started_at: Instant,
     /// Since when a takeover has been reported and not recorded.
@@ -30,50 +32,75 @@ impl Batch {
         Self { shards, started_at: now, ..Self::default() }
     }
 
-    /// Whether the batch has a shard that matches, unless nothing waits for it any longer.
-    pub fn has_health(
+    /// Iterates over the shards that are not redundant yet, unless nothing waits for them any longer.
+    pub fn iter_unfinished(
         &self,
         now: Instant,
         table: &Table,
-        is_match: fn(ShardHealth) -> bool,
-    ) -> bool {
-        now - self.started_at < FILL_WAIT && self.iter_health(table).any(is_match)
+    ) -> impl Iterator<Item = (ShardId, ShardHealth)> {
+        let shards = if now - self.started_at < FILL_WAIT { &self.shards[..] } else { &[] };
+        let entries = shards.iter().map(|it| (*it, table.assignments[it.to_index()].get_health()));
+        entries.filter(|(_, health)| *health != ShardHealth::Redundant)
     }
 
-    /// Returns until when `delta`, which turns `table` into `next`, waits for more reports. Only
-    /// witnesses and the progress of the batch's own shards wait.
+    /// Returns until when `reports` wait for the rest of the batch. They do so before they are planned,
+    /// because a plan reads the whole table and the leader runs shards too.
     pub fn poll_deadline(
         &mut self,
         now: Instant,
         table: &Table,
-        next: &Table,
-        delta: &TableDelta,
+        reports: &[&ControlReport],
     ) -> Option<Instant> {
-        let mut is_progress = delta.changes_only_shards() && now - self.started_at < FILL_WAIT;
-        let mut has_takeover = false;
-        for (shard, entry) in &delta.assignments {
-            let previous = &table.assignments[shard.to_index()];
-            is_progress &=
-                entry.epoch == previous.epoch && self.shards.binary_search(shard).is_ok();
-            has_takeover |= !previous.is_active();
-        }
-        let wait = MIN_TAKEOVER_WAIT.max(TAKEOVER_WAIT_PER_MEMBER * table.members.len() as u32);
-        let (deadline, awaited) = match has_takeover {
-            true => (*self.takeover_reported_at.get_or_insert(now) + wait, ShardHealth::Recovering),
-            false => (self.started_at + FILL_WAIT, ShardHealth::Repairing),
-        };
-        let is_awaited = |health| health == awaited || health == ShardHealth::Recovering;
-        if is_progress && now < deadline && self.iter_health(next).any(is_awaited) {
-            return Some(deadline);
-        }
-        self.takeover_reported_at = None;
-        self.shards.retain(|shard| {
-            next.assignments[shard.to_index()].get_health() != ShardHealth::Redundant
+        let deadline = self.list_reported(table, reports).and_then(|reported| {
+            let is_reported = |shard: &ShardId| reported.binary_search(shard).is_ok();
+            let (paused, filling): (Vec<_>, Vec<_>) = (self.iter_unfinished(now, table))
+                .partition(|(_, health)| *health == ShardHealth::Recovering);
+            let deadline = match paused.iter().any(|(shard, _)| is_reported(shard)) {
+                true => {
+                    let wait = TAKEOVER_WAIT_PER_MEMBER * table.members.len() as u32;
+                    *self.takeover_reported_at.get_or_insert(now) + wait.max(MIN_TAKEOVER_WAIT)
+                }
+                false => self.started_at + FILL_WAIT,
+            };
+            let awaited = if paused.is_empty() { filling } else { paused };
+            (now < deadline && !awaited.iter().all(|(it, _)| is_reported(it))).then_some(deadline)
         });
-        None
+        if deadline.is_none() {
+            self.takeover_reported_at = None;
+        }
+        deadline
     }
 
-    fn iter_health(&self, table: &Table) -> impl Iterator<Item = ShardHealth> {
-        self.shards.iter().map(|shard| table.assignments[shard.to_index()].get_health())
+    /// Returns the shards with a report that the table lacks, in ascending order, or `None` if anything
+    /// is reported that must not wait.
+    fn list_reported(&self, table: &Table, reports: &[&ControlReport]) -> Option<Vec<ShardId>> {
+        let mut reported = Vec::new();
+        for ControlReport { join, suspects, stalled_peers, shards, floors, .. } in reports {
+            if join.is_some() || floors.is_some() || suspects.len() + stalled_peers.len() > 0 {
+                return None;
+            }
+            for &(shard, epoch, report) in shards {
+                let Some(entry) = table.get_assignment(shard).filter(|it| it.epoch == epoch) else {
+                    continue;
+                };
+                let is_new = match report {
+                    ShardReport::Complete { .. } if entry.is_active() => false,
+                    ShardReport::Complete { .. } => {
+                        self.shards.binary_search(&shard).ok().map(|_| true)?
+                    }
+                    ShardReport::StandbyReady { standby } => {
+                        entry.standby == Some(standby) && !entry.is_standby_ready
+                    }
+                    ShardReport::WitnessReleased { change_version, .. } => {
+                        entry.witnesses.change_version == Some(change_version)
+                    }
+                    ShardReport::Overloaded { .. } => false,
+                    ShardReport::Unconfirmed { .. } | ShardReport::Stale { .. } => return None,
+                };
+                reported.extend(is_new.then_some(shard));
+            }
+        }
+        reported.sort_unstable();
+        Some(reported)
     }
 }

@@ -27,8 +27,9 @@ pub(super) use self::homes::{accept_overload_report, update_homes};
 use self::primaries::choose_primaries;
 pub(crate) use self::speed_planner::SpeedInput;
 use self::speed_planner::{SpeedPlan, SpeedPlanner};
-use self::steps::choose_step;
+use self::steps::{Step, choose_step, is_backup_sufficient};
 use crate::config::Timeouts;
+use crate::format::peer::ControlReport;
 use crate::id::{NodeId, ShardId};
 use crate::placement::ring::Ring;
 use crate::placement::{Assignment, SHARDS_PER_NODE, ShardHealth, Table, TableDelta};
@@ -57,6 +58,9 @@ pub(super) struct Rebalancer {
 pub(super) struct MoveDecision {
     pub speed_plan: Option<SpeedPlan>,
     pub may_move: bool,
+    /// The shards that a move has paused, in ascending order. Without `may_move`, each may take its
+    /// next step in the change that records its pair, so that both steps share one pause.
+    pub paused_shards: Vec<ShardId>,
     /// Otherwise shards move only off a slow or draining node, or to another primary.
     pub is_membership_stable: bool,
     /// Nodes that have just returned. They keep their roles, and get others only as a last resort.
@@ -88,35 +92,43 @@ impl Rebalancer {
             self.speed_planner.plan.clone().filter(|_| !table.has_unconfirmed_replica());
         let is_quiet = now - self.last_change_at >= MOVE_INTERVAL_PER_MEMBER * member_count as u32;
         let max_delayed_count = (member_count / BUDGET_DIVISOR).max(1);
-        let is_batch_running = self.batch.has_health(now, table, |it| it != ShardHealth::Redundant);
+        let is_batch_running = self.batch.iter_unfinished(now, table).next().is_some();
         MoveDecision {
             may_move: speed_plan.is_some() || (is_quiet && !is_batch_running),
+            paused_shards: self.iter_paused_shards(now, table).collect(),
             speed_plan,
             is_membership_stable: !self.arrivals.is_membership_changing(now, delay),
             delayed_nodes: self.arrivals.list_delayed_nodes(now, delay, max_delayed_count),
         }
     }
 
-    pub fn has_paused_shard(&self, now: Instant, table: &Table) -> bool {
-        self.batch.has_health(now, table, |health| health == ShardHealth::Recovering)
+    pub fn iter_paused_shards(&self, now: Instant, table: &Table) -> impl Iterator<Item = ShardId> {
+        let unfinished = self.batch.iter_unfinished(now, table);
+        unfinished.filter(|(_, health)| *health == ShardHealth::Recovering).map(|(shard, _)| shard)
     }
 
-    /// Returns until when to wait for more reports. With `None`, the caller must propose `delta`,
-    /// which turns `table` into `next` and moves `moved_shards`.
-    pub fn poll_proposal_deadline(
+    /// Returns until when to wait for more reports. With `None`, the caller must plan.
+    pub fn poll_plan_deadline(
         &mut self,
         now: Instant,
-        [table, next]: [&Table; 2],
+        table: &Table,
+        reports: &[&ControlReport],
+    ) -> Option<Instant> {
+        self.batch.poll_deadline(now, table, reports)
+    }
+
+    /// Call with each proposal. `moved_shards` take a step in it.
+    pub fn handle_proposal(
+        &mut self,
+        now: Instant,
         delta: &TableDelta,
         moved_shards: Vec<ShardId>,
-    ) -> Option<Instant> {
+    ) {
         // A drain replaces the node's witness roles before its shards move.
         let is_drain = !delta.members.is_empty() && delta.assignments.is_empty();
-        if moved_shards.is_empty() && !is_drain {
-            return self.batch.poll_deadline(now, table, next, delta);
+        if !moved_shards.is_empty() || is_drain {
+            self.batch = Batch::new(now, moved_shards, delta);
         }
-        self.batch = Batch::new(now, moved_shards, delta);
-        None
     }
 }
 
@@ -145,21 +157,38 @@ impl MoveDecision {
     }
 }
 
-/// Returns the shards that take a step, in ascending order.
+/// Returns the shards that take the first step of a new batch, in ascending order.
 pub(super) fn move_replicas(
     assignments: &mut [Assignment],
     ring: &Ring,
     decision: &MoveDecision,
 ) -> Vec<ShardId> {
+    if !decision.may_move && decision.paused_shards.is_empty() {
+        return Vec::new();
+    }
+    let mut steps = list_steps(assignments, ring, decision);
+    // Among slow nodes plans keep coming, so a backup that is only not the default one waits for the next.
+    if ring.has_slow_node() && steps.iter().all(|step| step.is_optional || step.next.is_active()) {
+        steps.retain(|step| step.next.is_active());
+    }
+    let moved_shards = steps.iter().map(|step| step.shard).filter(|_| decision.may_move).collect();
+    steps.into_iter().for_each(|step| assignments[step.shard.to_index()] = step.next);
+    moved_shards
+}
+
+fn list_steps(assignments: &[Assignment], ring: &Ring, decision: &MoveDecision) -> Vec<Step> {
     let is_filling =
         |it: &Assignment| it.is_active() && it.standby.is_some() && !it.is_standby_ready;
     let batch_limit = MIN_BATCH_LIMIT.max(assignments.len() / BATCH_DIVISOR);
     let mut room =
         batch_limit.saturating_sub(assignments.iter().filter(|it| is_filling(it)).count());
     let primaries = choose_primaries(assignments, ring, decision);
-    let mut moved_shards = Vec::new();
+    let mut steps = Vec::new();
     for ((shard, assignment), primary) in (0..).map(ShardId).zip(assignments).zip(primaries) {
-        if !assignment.is_active() || assignment.get_health() == ShardHealth::Stopped {
+        if !assignment.is_active()
+            || assignment.get_health() == ShardHealth::Stopped
+            || !(decision.may_move || decision.paused_shards.binary_search(&shard).is_ok())
+        {
             continue;
         }
         let current = [assignment.primary, assignment.backup, assignment.standby];
@@ -179,9 +208,10 @@ pub(super) fn move_replicas(
             && let Some(next) = choose_step(assignment, planned, ring)
         {
             room -= usize::from(needs_room);
-            *assignment = next;
-            moved_shards.push(shard);
+            let is_optional =
+                !has_new_primary && is_backup_sufficient(assignment, planned[1], ring);
+            steps.push(Step { shard, next, is_optional });
         }
     }
-    moved_shards
+    steps
 }

@@ -4,9 +4,26 @@
 //! it is complete. A step that changes the pair is a takeover, so a fault in it is an ordinary fault.
 
 use crate::controller::plan::start_epoch;
-use crate::id::NodeId;
+use crate::id::{NodeId, ShardId};
 use crate::placement::ring::Ring;
 use crate::placement::{Assignment, Separation};
+
+pub(super) struct Step {
+    pub shard: ShardId,
+    pub next: Assignment,
+    /// The shard has its planned primary, and a backup that is as good as the planned one.
+    pub is_optional: bool,
+}
+
+pub(super) fn is_backup_sufficient(
+    current: &Assignment,
+    planned: Option<NodeId>,
+    ring: &Ring,
+) -> bool {
+    let get_separation = |node_id| ring.get_domains().get_separation(node_id, current.primary);
+    current.backup.is_some_and(|backup| ring.is_preferred(backup))
+        && current.backup.map(get_separation) >= planned.map(get_separation)
+}
 
 /// `planned` is the primary, the backup and the standby. Returns `None` if there is nothing to do,
 /// or the next step waits for the standby.
