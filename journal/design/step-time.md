@@ -44,3 +44,7 @@ Set 2's default run took **242 ms a step, 4.8 times the limit.** Means over 107 
 - **Without moves the schedule collapses.** Three machines were always last. The others timed out on them and split their rounds, and sent more packets at 0.67 steps a second than at 4.1.
 
 So the order of work is: remove the tail (slow backups, probation, split rounds), then shorten the 123 ms before it.
+
+## After the planner, the schedule, the commit and the slots
+
+The questions: do those four changes remove the tail on real noise, and what breaks when a full-size run with 16 KiB states loses power, packets, a disk's speed and a rack?
