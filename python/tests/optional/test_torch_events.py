@@ -1,0 +1,58 @@
+"""An `EventSourced` value with PyTorch, which ignores NumPy's read-only flag."""
+
+from typing import Any
+
+import numpy as np
+import pytest
+import torch
+from numpy.typing import NDArray
+
+from seqmail import StateError
+from test_event_sourced import SHAPE, assert_same_after_reload, create_recorder, record_event
+
+pytestmark = pytest.mark.filterwarnings("ignore:The given NumPy array is not writable")
+
+
+def add_product(value: NDArray[Any], left: Any, right: Any) -> None:
+    torch.from_numpy(value).addmm_(torch.as_tensor(left), torch.as_tensor(right), alpha=0.1)
+
+
+def add_noise(value: NDArray[Any]) -> None:
+    torch.from_numpy(value).add_(torch.randn(value.shape))
+
+
+def draw_event() -> tuple[Any, Any]:
+    return torch.randn(SHAPE[0], 2), torch.randn(2, SHAPE[1]).numpy()
+
+
+def test_a_function_may_use_tensors() -> None:
+    recorder = create_recorder(add_product, *draw_event())
+    for _ in range(20):
+        record_event(recorder, *draw_event())
+        assert_same_after_reload(recorder)
+
+
+def test_a_function_that_draws_gets_its_bytes_recorded() -> None:
+    recorder = create_recorder(add_noise)
+    for _ in range(5):
+        recorder.actor.weights.apply()
+        recorder.save()
+        assert_same_after_reload(recorder)
+
+
+def test_an_optimizer_on_a_view_fails_the_save() -> None:
+    recorder = create_recorder(add_product, *draw_event())
+    expected = recorder.actor.weights.value.copy()
+    parameter = torch.nn.Parameter(torch.from_numpy(recorder.actor.weights.value))
+    parameter.sum().backward()
+    torch.optim.SGD([parameter], lr=0.1).step()
+    with pytest.raises(StateError, match="changed outside an event"):
+        recorder.save()
+    assert np.array_equal(recorder.reload().weights.value, expected)
+
+
+def test_a_tensor_of_the_value_in_the_state_fails_the_save() -> None:
+    recorder = create_recorder(add_product, *draw_event())
+    recorder.actor.other = torch.nn.Parameter(torch.from_numpy(recorder.actor.weights.value)[2:])
+    with pytest.raises(StateError, match="shares memory with an EventSourced value"):
+        recorder.save()
