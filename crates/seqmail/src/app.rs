@@ -3,7 +3,6 @@
 use std::any::type_name;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::mpsc::SyncSender;
 
 use seqmail_core::id::{CLIENT_GROUP, GroupId};
 use seqmail_core::reduction::{
@@ -18,7 +17,7 @@ use crate::group::remove_module_paths;
 use crate::recorder::RecorderEntry;
 use crate::reduction::{combine_values, get_groups};
 use crate::render::convert_to_plain_json;
-use crate::state::{ReplayChecks, ReplaySample, load_state};
+use crate::state::{ReplayChecks, load_state};
 use crate::step::StepFunctions;
 use crate::{
     Actor, ActorId, ActorLoader, Code, CodecError, GroupInfo, Placement, Reduction, State,
@@ -292,14 +291,11 @@ impl App {
         self.build_checked_application(None)
     }
 
-    /// Its actors record the events of their event-sourced values, if `samples` pass their checks.
-    pub(crate) fn build_checked_application(
-        &self,
-        samples: Option<&SyncSender<ReplaySample>>,
-    ) -> Application {
+    /// With `checks`, its actors can record the events of their event-sourced values.
+    pub(crate) fn build_checked_application(&self, checks: Option<&ReplayChecks>) -> Application {
         let groups = self.groups.iter().map(|(id, entry)| {
             let voted = self.get_groups().filter(|other| other.voter_groups.contains(id));
-            let checks = samples.map(|samples| ReplayChecks::new(*id, samples.clone()));
+            let checks = checks.map(|checks| checks.select_group(*id));
             let recorders = self.recorders.iter().filter(|it| it.group == *id).cloned().collect();
             let mut group =
                 (entry.build_group)(voted.map(|other| other.id).collect(), checks, recorders);

@@ -50,6 +50,14 @@ pub(crate) enum Query {
     StorageOutage(String),
     /// Answered by whether the node has read them without an error, as `postcard`.
     CheckExtents(SharedFile, Vec<Extent>),
-    /// Answered by the result of loading that saved state of the group, as `postcard`.
-    CheckReplay(GroupId, Bytes),
+    /// Answered by the result of loading the sample, as `postcard`.
+    CheckReplay(SampleQuery),
+}
+
+/// A saved state of `group` with events of the function.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct SampleQuery {
+    pub group: GroupId,
+    pub function_name: String,
+    pub state: Bytes,
 }

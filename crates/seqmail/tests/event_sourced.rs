@@ -143,6 +143,26 @@ fn a_replica_with_other_results_makes_every_node_record_bytes() {
 }
 
 #[test]
+fn a_mismatch_reaches_the_nodes_whose_own_replicas_agree() {
+    const NODE_COUNT: usize = 12;
+    let mut cluster = TestCluster::prepare_nodes(build_app::<1>(), Limits::default(), NODE_COUNT);
+    cluster.start_node(0);
+    cluster.app = build_app::<0>();
+    (1..NODE_COUNT).for_each(|index| cluster.start_node(index));
+    Client::create_cluster(&cluster.file, TIMEOUT).unwrap();
+    let client = cluster.connect("test");
+    client.wait_until_redundant().unwrap();
+    // A node that trusts the function logs events after 5 rounds, and again after each snapshot.
+    let mut plain_round_count = 0;
+    wait_until("no actor has logged an event for 20 rounds", || {
+        run_round(&client, false);
+        plain_round_count =
+            if count_logging_actors(&client) == 0 { plain_round_count + 1 } else { 0 };
+        (plain_round_count == 20).then_some(())
+    });
+}
+
+#[test]
 fn an_edited_function_suspends_logging_actors_but_loads_a_checkpoint() {
     let mut cluster = TestCluster::start(build_app::<0>());
     let (client, directory) = (cluster.connect("test"), TempDir::new().unwrap());

@@ -202,7 +202,7 @@ impl StateRecorder {
         let group = crate::address::extract_group(&actor.get_type())?;
         let state = ActorState::new(actor.clone().unbind());
         let (sample_feed, samples) = sync_channel(1);
-        let (replay_checks, samples) = (ReplayChecks::new(group, sample_feed), Mutex::new(samples));
+        let (replay_checks, samples) = (ReplayChecks::new(sample_feed), Mutex::new(samples));
         Ok(Self { application, group, state, saved_state: Vec::new(), replay_checks, samples })
     }
 
@@ -216,7 +216,7 @@ impl StateRecorder {
         for sample in self.samples.get_mut().iter().flat_map(|samples| samples.try_iter()) {
             match ActorState::load(py, actor_type, &sample.state) {
                 Ok(_) => sample.confirm(),
-                Err(_) => drop(sample.reject()),
+                Err(_) => _ = sample.reject(),
             }
         }
         Ok(byte_count)

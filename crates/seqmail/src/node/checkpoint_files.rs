@@ -8,17 +8,16 @@ use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 
-use bytes::Bytes;
 use rustix::fs::{Advice, fadvise};
 use seqmail_core::checkpoint::{Extent, SharedFile, read_extent};
 use seqmail_core::format::client::{RequestId, SnapshotContent};
 use seqmail_core::format::encode_value;
-use seqmail_core::id::{ConnectionId, GroupId};
+use seqmail_core::id::ConnectionId;
 use seqmail_core::node::{ConversionJob, FileJob};
-use seqmail_core::turn::Application;
 
-use super::replay_checks::load_sample;
+use super::replay_checks::Replayer;
 use super::runtime::{Runtime, Stopped};
+use crate::query::SampleQuery;
 
 /// Joins small states into one write.
 const WRITE_BUFFER_BYTES: usize = 256 << 10;
@@ -35,19 +34,18 @@ pub(super) enum FileWork {
     CheckReplay {
         connection: ConnectionId,
         request_id: RequestId,
-        group: GroupId,
-        state: Bytes,
+        sample: SampleQuery,
     },
 }
 
 /// Its `flush` makes the written bytes durable.
 struct DurableFile(BufWriter<File>);
 
-/// Returns when the node stops. `application` has no replay checks, so it saves plain values.
+/// Returns when the node stops.
 pub(super) fn serve_files(
     runtime: &Arc<Runtime>,
     queue: Receiver<FileWork>,
-    application: &Application,
+    replayer: &Replayer,
 ) -> Result<(), Stopped> {
     for work in queue {
         let mut state = match work {
@@ -60,7 +58,7 @@ pub(super) fn serve_files(
                 state
             }
             FileWork::Convert(mut job) => {
-                job.run(application);
+                job.run(&replayer.application);
                 let mut state = runtime.lock_state()?;
                 state.core.handle_finished_conversion(*job);
                 state
@@ -71,8 +69,8 @@ pub(super) fn serve_files(
                 state.core.answer_query(connection, request_id, answer.into());
                 state
             }
-            FileWork::CheckReplay { connection, request_id, group, state } => {
-                let answer = load_sample(application, group, &state);
+            FileWork::CheckReplay { connection, request_id, sample } => {
+                let answer = encode_value(&replayer.load_sample(&sample));
                 let mut state = runtime.lock_state()?;
                 state.core.answer_query(connection, request_id, answer.into());
                 state

@@ -253,8 +253,8 @@ impl Io {
                 let check = FileWork::Check { connection, request_id, file, extents };
                 drop(self.queries.files.send(check));
             }
-            Ok(Query::CheckReplay(group, state)) => {
-                let check = FileWork::CheckReplay { connection, request_id, group, state };
+            Ok(Query::CheckReplay(sample)) => {
+                let check = FileWork::CheckReplay { connection, request_id, sample };
                 drop(self.queries.files.send(check));
             }
             Ok(Query::StorageOutage(message)) => {

@@ -40,7 +40,7 @@ use self::io_pass::Io;
 use self::io_thread::run_io_thread;
 pub use self::options::NodeOptions;
 use self::queries::{create_query_queue, serve_queries};
-use self::replay_checks::{create_sample_queue, send_samples};
+use self::replay_checks::{Replayer, send_samples};
 use self::runtime::{Clock, Runtime};
 use self::turn_markers::TurnMarkers;
 pub use self::unchecked_turns::TurnCheck;
@@ -149,8 +149,8 @@ impl Node {
                 options.timeouts.failure,
             ),
         };
-        let (sample_feed, samples) = create_sample_queue();
-        let application = Arc::new(app.build_checked_application(Some(&sample_feed)));
+        let (replayer, samples) = Replayer::new(app);
+        let application = Arc::new(app.build_checked_application(Some(&replayer.checks)));
         let location = Location { machine: machine.clone(), address: address.clone() };
         let (mut core, clock) =
             recover_core(config, &application, &mut directory, options.data_directory.clone())?;
@@ -210,9 +210,9 @@ impl Node {
         // From here on, an error drops `node`, which ends the threads that have started.
         let mut node =
             Self { runtime: runtime.clone(), watchdog: None, recorder: None, journal_bytes };
-        let (handler, plain) = (app.query_handler.clone(), app.build_application());
+        let handler = app.query_handler.clone();
         (runtime.spawn_thread("seqmail-query", |runtime| {
-            serve_queries(runtime, queries, handler, plain)
+            serve_queries(runtime, queries, handler, replayer)
         }))
         .map_err(NodeError::Start)?;
         let (weak_runtime, cluster) = (Arc::downgrade(&runtime), cluster.clone());

@@ -10,10 +10,10 @@ use rustix::time::{ClockId, clock_gettime};
 use seqmail_core::format::client::RequestId;
 use seqmail_core::format::encode_value;
 use seqmail_core::id::ConnectionId;
-use seqmail_core::turn::Application;
 
 use super::NodeError;
 use super::checkpoint_files::{FileWork, serve_files};
+use super::replay_checks::Replayer;
 use super::runtime::{Runtime, Stopped};
 use crate::app::QueryHandlers;
 use crate::{DiskSpace, Usage};
@@ -48,15 +48,14 @@ pub(super) fn serve_queries(
     runtime: &Arc<Runtime>,
     ([queries, checks], file_work): QueryReceivers,
     QueryHandlers { application, process_check }: QueryHandlers,
-    plain_application: Application,
+    replayer: Replayer,
 ) -> Result<(), Stopped> {
     // An `App::on_query` function that does not return must not prevent a checkpoint.
     let check = move |_: &[u8]| encode_value(&process_check.as_ref().map_or(Ok(()), |run| run()));
     (runtime.spawn_thread("seqmail-check", |runtime| answer_queries(runtime, checks, check)))
         .map_err(|error| runtime.fail(NodeError::Start(error)))?;
-    (runtime.spawn_thread("seqmail-files", move |runtime| {
-        serve_files(runtime, file_work, &plain_application)
-    }))
+    (runtime
+        .spawn_thread("seqmail-files", move |runtime| serve_files(runtime, file_work, &replayer)))
     .map_err(|error| runtime.fail(NodeError::Start(error)))?;
     answer_queries(runtime, queries, |body| {
         application.as_ref().map(|handler| handler(body)).unwrap_or_default()

@@ -3,24 +3,61 @@
 use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Weak;
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::mpsc::{Receiver, sync_channel};
 
 use bytes::Bytes;
-use seqmail_core::format::{decode_value, encode_value};
-use seqmail_core::id::{GroupId, NodeId};
+use seqmail_core::format::decode_value;
+use seqmail_core::id::NodeId;
 use seqmail_core::placement::Table;
 use seqmail_core::status::summarize_error;
 use seqmail_core::turn::{Application, get_panic_message};
 
 use super::runtime::Runtime;
-use crate::query::Query;
-use crate::{Client, ClusterFile, ReplaySample};
+use crate::query::{Query, SampleQuery};
+use crate::{App, Client, ClusterFile, ReplayChecks, ReplaySample};
 
 /// Each sample is a whole state.
 const MAX_QUEUED_SAMPLE_COUNT: usize = 8;
 
-pub(super) fn create_sample_queue() -> (SyncSender<ReplaySample>, Receiver<ReplaySample>) {
-    sync_channel(MAX_QUEUED_SAMPLE_COUNT)
+/// Loads states outside any turn.
+pub(super) struct Replayer {
+    /// It has no checks, so it saves plain values.
+    pub application: Application,
+    pub checks: ReplayChecks,
+}
+
+impl Replayer {
+    pub fn new(app: &App) -> (Self, Receiver<ReplaySample>) {
+        let (sample_feed, samples) = sync_channel(MAX_QUEUED_SAMPLE_COUNT);
+        (
+            Self { application: app.build_application(), checks: ReplayChecks::new(sample_feed) },
+            samples,
+        )
+    }
+
+    /// Also fails after any earlier mismatch of the function. That spreads it through the cluster,
+    /// in which a shard can move to any node.
+    pub fn load_sample(
+        &self,
+        SampleQuery { group, function_name, state }: &SampleQuery,
+    ) -> Result<(), String> {
+        let load =
+            &self.application.groups.get(group).ok_or("the node has no such actor type")?.load;
+        let checks = self.checks.select_group(*group);
+        if checks.has_failed(function_name) {
+            return Err("that node knows of an earlier mismatch".to_owned());
+        }
+        let result = catch_unwind(AssertUnwindSafe(|| load(0, Some(state)).map(drop)))
+            .unwrap_or_else(|panic| {
+                Err(format!("the load panicked: {}", get_panic_message(&*panic)))
+            });
+        if let Err(error) = &result
+            && checks.reject_function(function_name)
+        {
+            report_mismatch(function_name, "another node's sample", error);
+        }
+        result
+    }
 }
 
 /// Returns when the runtime is dropped, which holds the senders of `samples`.
@@ -45,42 +82,33 @@ pub(super) fn send_samples(
     }
 }
 
-/// Answers a `Query::CheckReplay`.
-pub(super) fn load_sample(application: &Application, group: GroupId, state: &[u8]) -> Vec<u8> {
-    let load = || {
-        let group = application.groups.get(&group).ok_or("the node has no such actor type")?;
-        (group.load)(0, Some(state)).map(drop)
-    };
-    let result = catch_unwind(AssertUnwindSafe(load))
-        .unwrap_or_else(|panic| Err(format!("the load panicked: {}", get_panic_message(&*panic))));
-    encode_value(&result)
-}
-
 /// A sample that some replica has not answered decides nothing.
 fn check_sample(client: &Client, addresses: &[String], mut sample: ReplaySample) {
-    let query = Query::CheckReplay(sample.group, Bytes::from(std::mem::take(&mut sample.state)));
+    let state = Bytes::from(std::mem::take(&mut sample.state));
+    let (group, name) = sample.get_function();
+    let query = Query::CheckReplay(SampleQuery { group, function_name: name.to_owned(), state });
     let mut passed_count = 0;
     for (address, answer) in addresses.iter().zip(client.query_addresses(addresses, &query)) {
         match answer.and_then(|body| decode_value::<Result<(), String>>(&body).ok()) {
             Some(Ok(())) => passed_count += 1,
-            Some(Err(error)) => {
-                for function in sample.reject() {
-                    tracing::warn!(
-                        error = summarize_error(&error),
-                        "the node at {address} does not reproduce the events of {function}, so \
-                         this node records the bytes of its values, which is slower. Make the \
-                         function depend only on its arguments, and use the same libraries and \
-                         kind of CPU on every machine"
-                    );
-                }
-                return;
+            Some(Err(error)) if sample.reject() => {
+                report_mismatch(name, &format!("a sample on {address}"), &error);
             }
-            None => {}
+            _ => {}
         }
     }
     if passed_count == addresses.len() && passed_count > 0 {
         sample.confirm();
     }
+}
+
+fn report_mismatch(function_name: &str, sample_name: &str, error: &str) {
+    tracing::warn!(
+        error = summarize_error(error),
+        "the replay of {sample_name} does not reproduce the events of {function_name}, so this node \
+         records the bytes of its values, which is slower. Make the function depend only on its \
+         arguments, and use the same libraries and kind of CPU on every machine"
+    );
 }
 
 /// Lists the nodes that can take over from `node_id`, or that node itself if there are none.

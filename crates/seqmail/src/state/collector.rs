@@ -46,7 +46,7 @@ pub(super) enum Purpose {
     #[default]
     Save,
     Copy,
-    /// An event-sourced value that has a sample is written as that.
+    /// The first event-sourced value that has a sample is written as that.
     Sample,
 }
 
@@ -68,8 +68,8 @@ pub(super) struct Collector {
     reserved_log_bytes: usize,
     pub purpose: Purpose,
     pub allows_event_logs: bool,
-    pub has_sample: bool,
-    pub sampled_calls: Vec<(Arc<FunctionCheck>, CallKind)>,
+    pub sample_count: usize,
+    pub sampled_call: Option<(Arc<FunctionCheck>, CallKind)>,
     /// `postcard` drops the text of a serializer's error.
     pub failure: Option<CodecError>,
 }
@@ -126,7 +126,7 @@ impl Collector {
     ) -> Result<(), String> {
         self.previous_regions_end = previous.as_ref().map_or(0, |layout| layout.tail_offset);
         (self.previous, self.id) = (previous, None);
-        (self.reserved_log_bytes, self.has_sample) = (0, false);
+        (self.reserved_log_bytes, self.sample_count) = (0, 0);
         self.entries.clear();
         self.changes.clear();
         self.bytes.clear();

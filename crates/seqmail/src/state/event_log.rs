@@ -148,14 +148,16 @@ impl EventLog {
                 let result = self.save_changes(function_name, value, collector);
                 result.inspect_err(|error| collector.failure = Some(error.clone()))
             }
-            Purpose::Copy => Ok(collector.add_copy(value)),
-            Purpose::Sample => Ok(match self.sample.take().zip(self.check.clone()) {
-                Some(((kind, bytes), check)) => {
-                    collector.sampled_calls.push((check, kind));
-                    collector.add_copy(&bytes)
-                }
-                None => collector.add_copy(value),
-            }),
+            Purpose::Sample if collector.sampled_call.is_none() => {
+                Ok(match self.sample.take().zip(self.check.clone()) {
+                    Some(((kind, bytes), check)) => {
+                        collector.sampled_call = Some((check, kind));
+                        collector.add_copy(&bytes)
+                    }
+                    None => collector.add_copy(value),
+                })
+            }
+            Purpose::Copy | Purpose::Sample => Ok(collector.add_copy(value)),
         });
         let index = index.map_err(S::Error::custom)?;
         let checksum = self.checksum.get_or_insert_with(|| compute_checksum(value)).to_le_bytes();
@@ -177,7 +179,7 @@ impl EventLog {
         self.sample.take_if(|_| self.needs_snapshot || trust == Trust::Never);
         if let Some((_, bytes)) = &mut self.sample {
             bytes.extend_from_slice(&self.pending);
-            collector.has_sample = true;
+            collector.sample_count += 1;
         }
         let old = collector.claim_region(self.origin);
         self.capacity = old.map_or(self.capacity, |old| old.capacity - value.len());

@@ -52,7 +52,7 @@ impl Host {
     fn new(lengths: &[usize]) -> Self {
         let values = lengths.iter().map(|length| EventSourced::new(vec![0; *length])).collect();
         let (sample_feed, samples) = sync_channel(16);
-        let (saver, checks) = (StateSaver::default(), ReplayChecks::new(1, sample_feed));
+        let (saver, checks) = (StateSaver::default(), ReplayChecks::new(sample_feed));
         Self { actor: Model { values, ..Model::default() }, saver, saved: vec![], checks, samples }
     }
 
@@ -88,7 +88,7 @@ impl Host {
     fn check_samples(&self) -> usize {
         let check_sample = |sample: ReplaySample| match load_state::<Model>(&sample.state) {
             Ok(_) => sample.confirm(),
-            Err(_) => drop(sample.reject()),
+            Err(_) => _ = sample.reject(),
         };
         self.samples.try_iter().map(check_sample).count()
     }
@@ -164,7 +164,7 @@ fn a_failed_sample_replaces_the_logged_events_with_bytes() {
         host.apply_and_save(&[2; 100]);
         host.samples.try_recv().ok()
     });
-    assert_eq!(sample.reject(), [std::any::type_name::<Mix>()]);
+    assert!(sample.reject());
     assert!(host.save() > VALUE_BYTES);
     assert!(host.apply_and_save(&[3; 100]) > VALUE_BYTES);
     assert!(!has_event_log(&host.saved));

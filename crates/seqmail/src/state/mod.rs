@@ -85,9 +85,7 @@ impl StateSaver {
             if should_verify_every_save || (is_first_save && collector.has_all_contents()) {
                 verify_encoding(state, output, collector)?;
             }
-            if collector.has_sample {
-                submit_sample(state);
-            }
+            (0..collector.sample_count).for_each(|_| submit_sample(state));
             self.layout = collector.write_state(output);
             Ok(if self.layout.is_some() { SaveFormat::Patches } else { SaveFormat::Whole })
         })
@@ -104,8 +102,9 @@ fn submit_sample(state: &impl State) {
     collector.assign_regions(output.len());
     if collector.write_state(&mut output).is_some()
         && apply_patches(&mut sample, &mut Reader::new(&output)).is_ok()
+        && let Some(call) = collector.sampled_call
     {
-        replay_checks::submit_sample(sample, collector.sampled_calls);
+        replay_checks::submit_sample(sample, call);
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use scoped_tls_hkt::scoped_thread_local;
-use seqmail_core::id::GroupId;
+use seqmail_core::id::{CLIENT_GROUP, GroupId};
 
 /// The samples of one `CallKind` that must pass before its events are recorded.
 const INITIAL_SAMPLE_COUNT: u32 = 3;
@@ -25,18 +25,19 @@ pub enum CallKind {
     Stack,
 }
 
-/// What one node knows about the event functions of one actor type.
+/// What one node knows about event functions, as one of its actor types sees it.
+#[derive(Clone)]
 pub struct ReplayChecks {
     group: GroupId,
-    functions: Mutex<Vec<Arc<FunctionCheck>>>,
+    functions: Arc<Mutex<Vec<Arc<FunctionCheck>>>>,
     samples: SyncSender<ReplaySample>,
 }
 
-/// A saved state that loads only where the events of some functions give the same bits.
+/// A saved state that loads only where the events of one value give the same bits.
 pub struct ReplaySample {
-    pub group: GroupId,
     pub state: Vec<u8>,
-    calls: Vec<(Arc<FunctionCheck>, CallKind)>,
+    check: Arc<FunctionCheck>,
+    kind: CallKind,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -47,6 +48,7 @@ pub(super) enum Trust {
 }
 
 pub(super) struct FunctionCheck {
+    group: GroupId,
     name: Box<str>,
     results: Mutex<Results>,
 }
@@ -76,24 +78,12 @@ pub(super) fn update_function_check(check: &mut Option<Arc<FunctionCheck>>, func
     if !has_checks() {
         return *check = None;
     }
-    CHECKS.with(|checks| {
-        let mut functions = checks.functions.lock().unwrap_or_else(PoisonError::into_inner);
-        if check.as_ref().is_some_and(|check| functions.iter().any(|it| Arc::ptr_eq(it, check))) {
-            return;
-        }
-        *check = functions.iter().find(|it| *it.name == *function_name).cloned().or_else(|| {
-            let (name, results) = (function_name.into(), Mutex::default());
-            functions.push(Arc::new(FunctionCheck { name, results }));
-            functions.last().cloned()
-        });
-    });
+    *check = Some(CHECKS.with(|checks| checks.find_function(function_name)));
 }
 
 /// A sample that is dropped only delays the next result.
-pub(super) fn submit_sample(state: Vec<u8>, calls: Vec<(Arc<FunctionCheck>, CallKind)>) {
-    CHECKS.with(|checks| {
-        drop(checks.samples.try_send(ReplaySample { group: checks.group, state, calls }));
-    });
+pub(super) fn submit_sample(state: Vec<u8>, (check, kind): (Arc<FunctionCheck>, CallKind)) {
+    CHECKS.with(|checks| drop(checks.samples.try_send(ReplaySample { state, check, kind })));
 }
 
 impl CallKind {
@@ -103,8 +93,21 @@ impl CallKind {
 }
 
 impl ReplayChecks {
-    pub fn new(group: GroupId, samples: SyncSender<ReplaySample>) -> Self {
-        Self { group, functions: Mutex::default(), samples }
+    pub fn new(samples: SyncSender<ReplaySample>) -> Self {
+        Self { group: CLIENT_GROUP, functions: Arc::default(), samples }
+    }
+
+    pub(crate) fn select_group(&self, group: GroupId) -> Self {
+        Self { group, ..self.clone() }
+    }
+
+    pub(crate) fn has_failed(&self, function_name: &str) -> bool {
+        self.find_function(function_name).lock_results().has_failed
+    }
+
+    /// Returns whether that is new.
+    pub(crate) fn reject_function(&self, function_name: &str) -> bool {
+        self.find_function(function_name).reject()
     }
 
     /// Lets `save` record events. Any other save writes plain values.
@@ -115,22 +118,32 @@ impl ReplayChecks {
             None => save(),
         }
     }
+
+    fn find_function(&self, name: &str) -> Arc<FunctionCheck> {
+        let mut functions = self.functions.lock().unwrap_or_else(PoisonError::into_inner);
+        let index = functions.iter().position(|it| it.group == self.group && *it.name == *name);
+        let index = index.unwrap_or_else(|| {
+            let (group, name, results) = (self.group, name.into(), Mutex::default());
+            functions.push(Arc::new(FunctionCheck { group, name, results }));
+            functions.len() - 1
+        });
+        functions[index].clone()
+    }
 }
 
 impl ReplaySample {
-    /// Every replica has loaded the state.
-    pub fn confirm(self) {
-        for (check, kind) in self.calls {
-            check.lock_results().kinds[kind as usize].passed_count += 1;
-        }
+    pub(crate) fn get_function(&self) -> (GroupId, &str) {
+        (self.check.group, &self.check.name)
     }
 
-    /// A replica could not load the state. Returns the functions for which that is new.
-    pub fn reject(self) -> Vec<String> {
-        let checks = self.calls.iter().map(|(check, _)| check);
-        let is_new =
-            |it: &&Arc<FunctionCheck>| !std::mem::replace(&mut it.lock_results().has_failed, true);
-        checks.filter(is_new).map(|check| check.name.to_string()).collect()
+    /// Every replica has loaded the state.
+    pub fn confirm(self) {
+        self.check.lock_results().kinds[self.kind as usize].passed_count += 1;
+    }
+
+    /// A replica could not load the state. Returns whether that is the function's first failure.
+    pub fn reject(&self) -> bool {
+        self.check.reject()
     }
 }
 
@@ -162,6 +175,10 @@ impl FunctionCheck {
             sampling.next_sample_time = Some(now + interval.min(MAX_SAMPLE_INTERVAL));
         }
         true
+    }
+
+    fn reject(&self) -> bool {
+        !std::mem::replace(&mut self.lock_results().has_failed, true)
     }
 
     fn lock_results(&self) -> MutexGuard<'_, Results> {
