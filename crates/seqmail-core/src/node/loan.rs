@@ -86,6 +86,11 @@ impl Node {
         self.admission.is_some() && !self.crashes.has_suspects()
     }
 
+    /// Whether large rounds of steps run as fast as they can, so that more threads raise the step rate.
+    pub fn is_step_rate_limited_by_turns(&self) -> bool {
+        self.schedule.is_step_rate_limited_by_turns(self.now)
+    }
+
     /// Lends a shard that has a ready turn and has been flushed recently.
     pub fn lend_shard(&mut self) -> Option<ShardLoan> {
         let admission = self.admission.clone().filter(|_| self.can_lend())?;

@@ -14,6 +14,7 @@ use std::{fs, thread};
 use seqmail_core::speed::{CpuSample, SPEED_PERIOD};
 
 use super::runtime::{Runtime, Stopped};
+use super::spare_cores::{CoreTicks, has_spare_cores};
 
 /// A prime does not stay in phase with a periodic stop.
 const WAKE_INTERVAL: Duration = Duration::from_micros(9_973);
@@ -36,16 +37,21 @@ struct KernelTimes {
     read_at: Instant,
     threads: BTreeMap<OsString, CpuTimes>,
     machine: CpuTimes,
+    cores: CoreTicks,
 }
 
 /// The body of the sampler's thread. Returns when the node stops.
 pub(super) fn run_cpu_sampler(runtime: &Arc<Runtime>) -> Result<(), Stopped> {
     let core_count = thread::available_parallelism().map_or(1, NonZeroUsize::get);
-    let mut previous = None;
+    let (mut previous, mut is_spare) = (None, false);
     loop {
         let sample = match previous.take() {
             Some(earlier) => {
                 let (sample, times) = measure_period(&earlier, core_count);
+                let idle_share = times.cores.compute_idle_share(earlier.cores);
+                let wait_share =
+                    times.sum_threads(&earlier).compute_wait_share(sample.duration, usize::MAX);
+                is_spare = has_spare_cores(is_spare, core_count, idle_share, wait_share);
                 previous = Some(times);
                 sample
             }
@@ -56,6 +62,7 @@ pub(super) fn run_cpu_sampler(runtime: &Arc<Runtime>) -> Result<(), Stopped> {
         };
         let mut state = runtime.lock_state()?;
         state.core.record_cpu_sample(sample);
+        state.scheduler.has_spare_cores = is_spare;
         let is_active = state.core.is_cluster_active();
         drop(state);
         previous = is_active.then(|| previous.unwrap_or_else(KernelTimes::read));
@@ -66,14 +73,8 @@ fn measure_period(earlier: &KernelTimes, core_count: usize) -> (CpuSample, Kerne
     let (late_share, wake_delay) = measure_wake_delays();
     let later = KernelTimes::read();
     let duration = later.read_at - earlier.read_at;
-    let mut process = CpuTimes::default();
-    for (id, times) in &later.threads {
-        let added = times.subtract(earlier.threads.get(id).copied().unwrap_or_default());
-        process.run_time += added.run_time;
-        process.wait_time += added.wait_time;
-    }
     let share = late_share
-        .max(process.compute_wait_share(duration, core_count))
+        .max(later.sum_threads(earlier).compute_wait_share(duration, core_count))
         .max(later.machine.subtract(earlier.machine).compute_wait_share(duration, usize::MAX));
     (CpuSample { duration, wait_time: duration.mul_f64(share), wake_delay }, later)
 }
@@ -104,8 +105,22 @@ impl KernelTimes {
             Some((task.file_name(), parse_thread_times(&text)?))
         });
         let threads = threads.collect();
-        let machine = fs::read_to_string("/proc/stat").ok().and_then(|it| parse_machine_times(&it));
-        Self { read_at: Instant::now(), threads, machine: machine.unwrap_or_default() }
+        let [stat, status] = ["/proc/stat", "/proc/self/status"]
+            .map(|it| fs::read_to_string(it).unwrap_or_default());
+        let machine = parse_machine_times(&stat).unwrap_or_default();
+        let cores = CoreTicks::parse(&stat, &status).unwrap_or_default();
+        Self { read_at: Instant::now(), threads, machine, cores }
+    }
+
+    /// Returns the process's times since `earlier`.
+    fn sum_threads(&self, earlier: &Self) -> CpuTimes {
+        let mut process = CpuTimes::default();
+        for (id, times) in &self.threads {
+            let added = times.subtract(earlier.threads.get(id).copied().unwrap_or_default());
+            process.run_time += added.run_time;
+            process.wait_time += added.wait_time;
+        }
+        process
     }
 }
 

@@ -105,6 +105,10 @@ impl Io {
         loop {
             self.inputs.needs_full_flush = false;
             state.core.flush();
+            state.scheduler.is_saturated =
+                self.transport.poll_saturation(mem::take(&mut state.loan_time));
+            state.scheduler.is_step_rate_limited_by_turns =
+                state.core.is_step_rate_limited_by_turns();
             let has_ready_turn = state.must_skip_poll();
             let is_dispatch_due = has_ready_turn && state.scheduler.has_global_lock();
             loop {
@@ -187,8 +191,6 @@ impl Io {
         self.table_feed.publish_table(&state.core);
         self.creation_feed.publish_creation(&state.core);
         self.outputs.extend(std::iter::from_fn(|| state.core.poll_output()));
-        state.scheduler.is_saturated =
-            self.transport.poll_saturation(mem::take(&mut state.loan_time));
         if state.is_lending() {
             let ready_count = state.core.count_ready_shards();
             state.scheduler.dispatch_loans(ready_count);

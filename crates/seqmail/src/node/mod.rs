@@ -16,6 +16,7 @@ mod queries;
 mod replay_checks;
 mod runtime;
 mod scheduler;
+mod spare_cores;
 mod turn_markers;
 mod turn_source;
 mod unchecked_turns;

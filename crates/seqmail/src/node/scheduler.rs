@@ -4,7 +4,8 @@
 //! has stalled the loop run on other threads until one of them is quick again. Actors often block
 //! together, so after a turn has blocked, the next few also start on threads of their own.
 //!
-//! While that thread is saturated, it only does the I/O, and other threads each borrow a shard.
+//! While that thread is saturated, it only does the I/O, and other threads each borrow a shard. They also
+//! do so while cores are idle and the length of a round limits the step rate.
 //!
 //! If handlers share a global lock, another thread does the I/O, and the loop exists only while turns
 //! are ready. More threads than that would only contend for the lock.
@@ -34,6 +35,9 @@ const RESERVED_WORKER_COUNT: usize = 64;
 /// With shorter turns, more threads would mostly contend for the node's mutex.
 const MIN_PARALLEL_TURN_DURATION: Duration = Duration::from_micros(50);
 
+/// Without saturation, a round gets at most this many threads. Other nodes may run theirs at the same time.
+const MAX_ROUND_LOAN_COUNT: usize = 4;
+
 /// The loop starts no turns while this many more threads compute than there are cores. Otherwise
 /// the first turns of many CPU-bound actors would leave no CPU time for heartbeats.
 const MAX_EXCESS_COMPUTING_COUNT: usize = 16;
@@ -54,6 +58,10 @@ pub(super) struct Scheduler {
     has_global_lock: bool,
     /// One thread cannot keep up, and the machine has cores to spare.
     pub is_saturated: bool,
+    /// From `spare_cores.rs`.
+    pub has_spare_cores: bool,
+    /// From the core.
+    pub is_step_rate_limited_by_turns: bool,
     /// Whether the last slice had turns of at least `MIN_PARALLEL_TURN_DURATION`.
     has_long_turns: bool,
     /// Dispatched, and not yet taken by a worker.
@@ -195,7 +203,7 @@ impl Scheduler {
     /// Whether turns should run under loans. Longer turns run in parallel even within one shard.
     #[inline]
     pub fn should_lend(&self) -> bool {
-        self.is_saturated
+        (self.is_saturated || (self.has_spare_cores && self.is_step_rate_limited_by_turns))
             && self.pending_offload_count == 0
             && !self.has_long_turns
             && !self.has_global_lock
@@ -208,7 +216,8 @@ impl Scheduler {
         for _ in waiting_count..ready_count {
             let loan_count = self.get_count(Role::Loans);
             let has_idle_core = 1 + loan_count + self.get_count(Role::Computing) < self.core_count;
-            if loan_count == 0 || (has_idle_core && self.has_unreserved_worker()) {
+            let is_allowed = self.is_saturated || loan_count < MAX_ROUND_LOAN_COUNT;
+            if loan_count == 0 || (has_idle_core && is_allowed && self.has_unreserved_worker()) {
                 self.dispatch(Task::Loans);
             }
         }
@@ -331,6 +340,8 @@ impl Scheduler {
             core_count,
             has_global_lock,
             is_saturated: false,
+            has_spare_cores: false,
+            is_step_rate_limited_by_turns: false,
             has_long_turns: false,
             tasks: VecDeque::new(),
             roles: vec![None; MAX_WORKER_COUNT],
@@ -518,6 +529,18 @@ mod tests {
         scheduler.handle_stall(1, Workload::Blocking);
         assert!(!scheduler.handle_loan_end(1, ACTOR, LONG));
         assert_eq!(scheduler.get_workload(ACTOR), Some(Workload::Blocking));
+    }
+
+    #[test]
+    fn round_that_limits_the_step_rate_gets_a_few_spare_cores() {
+        let mut scheduler = start_scheduler(32);
+        for (is_spare, is_limited) in [(true, false), (false, true), (true, true)] {
+            scheduler.has_spare_cores = is_spare;
+            scheduler.is_step_rate_limited_by_turns = is_limited;
+            assert_eq!(scheduler.should_lend(), is_spare && is_limited);
+        }
+        scheduler.dispatch_loans(8);
+        assert_eq!(scheduler.get_busy_count(), 1 + MAX_ROUND_LOAN_COUNT);
     }
 
     #[test]

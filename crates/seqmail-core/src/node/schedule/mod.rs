@@ -72,6 +72,8 @@ const BACKGROUND_WRITE_DELAY: Duration = Duration::from_millis(120);
 const ROUND_EXPECTATION_TIME: Duration = Duration::from_millis(250);
 /// Handling this many frames takes about as long as the transport may defer them.
 const MANY_FRAME_COUNT: usize = 16;
+/// A round of this many deliveries takes several milliseconds, and so repays waking other threads.
+const MIN_PARALLEL_ROUND_SIZE: usize = 16_000;
 /// Nothing of an older round is remembered.
 const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -93,6 +95,8 @@ pub(super) struct Schedule {
     round_opened_at: Instant,
     round_started_at: Instant,
     is_step_round: bool,
+    /// Until when the steps count as waiting for their period.
+    rate_limited_until: Instant,
     /// In deliveries: of the last round, and the one before.
     round_sizes: [usize; 2],
     /// The peers' frames for a round of timers.
@@ -129,6 +133,7 @@ impl Schedule {
             round_opened_at: Instant(0),
             round_started_at: Instant(0),
             is_step_round: false,
+            rate_limited_until: Instant(0),
             round_sizes: [0; 2],
             frames: Barrier::default(),
             records: Barrier::default(),
@@ -146,6 +151,12 @@ impl Schedule {
     /// Whether a large round is about to bring a frame for each link and a journal write.
     pub fn is_running_rounds(&self, now: Instant) -> bool {
         now - self.round_started_at < ROUND_EXPECTATION_TIME && !self.get_timer_wait().is_zero()
+    }
+
+    pub fn is_step_rate_limited_by_turns(&self, now: Instant) -> bool {
+        self.is_step_round
+            && now >= self.rate_limited_until
+            && self.round_sizes[0].max(self.round_sizes[1]) >= MIN_PARALLEL_ROUND_SIZE
     }
 
     /// Returns the number of peers that have sent data recently.
@@ -253,6 +264,9 @@ impl Schedule {
 
     /// Returns when cohort `id` runs, if it stays in `state`.
     pub fn poll_cohort_start(&mut self, now: Now, id: CohortId, state: CohortState) -> Instant {
+        if state.deferred_until > now.wall {
+            self.rate_limited_until = now.monotonic + Duration::from_micros(id.period) * 2;
+        }
         self.steps.poll_start(now, id, state, self.get_step_timeouts())
     }
 

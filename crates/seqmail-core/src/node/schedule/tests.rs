@@ -38,13 +38,17 @@ fn receive_frames(schedule: &mut Schedule, time: u64, peers: impl Iterator<Item 
 
 fn run_timers(schedule: &mut Schedule, time: u64, sent_count: usize) {
     schedule.start_timer_round(to_now(time), 1, &[SHARD]);
+    record_turn(schedule, sent_count, false);
+}
+
+fn record_turn(schedule: &mut Schedule, sent_count: usize, is_step: bool) {
     schedule.record_turn(&TurnSummary {
         owner: TurnOwner::default(),
         has_failed: false,
-        is_step: false,
+        is_step,
         handled_count: 0,
         sent_count,
-        timer: Some(TimerSummary { sent_bytes: 0, min_interval: Some(100_000) }),
+        timer: (!is_step).then_some(TimerSummary { sent_bytes: 0, min_interval: Some(100_000) }),
         arrival_time: None,
         refusal_counts: None,
     });
@@ -119,6 +123,42 @@ fn frames_wait_for_every_peer_only_after_a_large_round_of_timers() {
         assert_eq!(receive_frames(&mut schedule, 1110, 0..7), expected);
         assert_eq!(receive_frames(&mut schedule, 1110, 7..8), 1110);
     }
+}
+
+#[test]
+fn only_large_steps_that_wait_for_no_period_are_limited_by_their_turns() {
+    let mut schedule = build_schedule();
+    start_step(&mut schedule, 1000, 0);
+    for (sent_count, expected) in [(100, false), (50_000, true)] {
+        record_turn(&mut schedule, sent_count, true);
+        assert_eq!(schedule.is_step_rate_limited_by_turns(to_instant(1000)), expected);
+    }
+    let state = CohortState { deferred_until: 1_100_000, ..COMPLETE };
+    poll_cohort_time(&mut schedule, 1050, CohortId { period: 100_000, ..COHORT }, state);
+    let times = [1100, 1300].map(to_instant);
+    assert_eq!(times.map(|time| schedule.is_step_rate_limited_by_turns(time)), [false, true]);
+}
+
+#[test]
+fn large_record_of_a_step_is_sealed_once_its_own_shard_has_finished() {
+    let (mut schedule, other) = (build_schedule(), ShardId(1));
+    schedule.start_step_round(to_instant(1000), COHORT, 0, 100, &[SHARD, other]);
+    assert!(!schedule.poll_turns_finished(|shard| *shard == other));
+    let results = [(other, 1 << 20), (SHARD, 1000), (SHARD, 1 << 20)].map(|(shard, byte_count)| {
+        schedule.poll_early_seal(to_instant(1002), shard, byte_count, 0)
+    });
+    assert_eq!(results, [false, false, true]);
+    assert_eq!(schedule.get_early_seals(), Some(to_instant(1002)..=to_instant(1002 + TIMEOUT)));
+    end_round(&mut schedule, 1004);
+    assert_eq!(schedule.get_early_seals(), Some(to_instant(1002)..=to_instant(1004)));
+}
+
+#[test]
+fn step_waits_for_a_shared_write_for_two_of_the_fastest_recent_ones() {
+    let mut schedule = build_schedule();
+    start_step(&mut schedule, 1000, 0);
+    [9, 2, 30].into_iter().for_each(|it| schedule.record_write_duration(Duration::from_millis(it)));
+    assert_eq!(schedule.get_sharing_wait(), Duration::from_micros(4500));
 }
 
 #[test]
