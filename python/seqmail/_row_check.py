@@ -187,6 +187,9 @@ class _RepeatingContext(_ContextProxy):
     def set_voters(self, voters: Any, **options: Any) -> None:
         pass
 
+    def update_edges(self, reduction: Any, name: str) -> None:
+        pass
+
     def get_votes(self, actor_type: Any) -> StackedVotes:
         return self._context.get_votes(actor_type)._select_rows(self._rows)
 

@@ -157,17 +157,19 @@ impl Client {
     }
 
     /// Starts `reduction` for the actors with these keys. By default the recipients have those of the
-    /// contributors. Their step `n + delay` gets the result of the contributors' step `n`.
-    #[pyo3(signature = (reduction, contributors, recipients = None, *, delay))]
+    /// contributors. Their step `n + delay` gets the result of the contributors' step `n`. With
+    /// `key_limit`, actors with lower keys can join, leave and connect through it.
+    #[pyo3(signature = (reduction, contributors, recipients = None, *, delay, key_limit = None))]
     fn start_reduction(
         &self,
         reduction: &Bound<'_, PyAny>,
         contributors: &Bound<'_, PyAny>,
         recipients: Option<&Bound<'_, PyAny>>,
         delay: u64,
+        key_limit: Option<u64>,
     ) -> PyResult<()> {
         let plan =
-            self.registry.get_reduction(reduction)?.build_plan(contributors, recipients, delay)?;
+            self.registry.get_reduction(reduction)?.build_plan(contributors, recipients, delay, key_limit)?;
         let sends: Vec<_> = self.call(reduction.py(), |client| {
             client.check_sends_enabled()?;
             let start_send = |(recipient, payload): (_, &[u8])| PendingSend {

@@ -10,6 +10,7 @@ use pyo3::types::PyDict;
 use seqmail::{ActorId, Refusals, SendError, TimerId};
 use seqmail_core::id::GroupId;
 use seqmail_core::reduction::{get_combiner_key, get_distributor_key};
+use seqmail_core::turn::WiringChange;
 
 use crate::address::{Address, extract_group, extract_keys};
 use crate::application::Registry;
@@ -18,6 +19,7 @@ use crate::errors::convert_refusals;
 use crate::format::{Encoded, Format};
 use crate::interpreter::{convert_seconds, extract_plain_number, import_cached};
 use crate::message::ReplyTo;
+use crate::reduction::update_recipients;
 
 /// Collects a turn's sends and timer changes. They commit together with the actor's state and the
 /// receipts of its messages, or not at all. Sends never block: a refusal raises `RefusedError`.
@@ -190,6 +192,51 @@ impl Context {
         bytes.map(|bytes| reduction.format.decode(py, &bytes)).transpose()
     }
 
+    /// Makes the actor with the key `voter` vote for `recipient` from `step` on. Both have the running
+    /// actor's class, and are members of `reduction`. The turn's `contribute` to it must follow.
+    #[pyo3(signature = (reduction, voter, recipient, *, step))]
+    fn connect(&self, reduction: &Bound<'_, PyAny>, voter: u64, recipient: u64, step: u64) -> PyResult<()> {
+        let change = WiringChange::Edge { voter_key: voter, recipient_key: recipient };
+        self.request_change(reduction, change, true, step)
+    }
+
+    /// Like `connect`, and removes the edge from `step` on.
+    #[pyo3(signature = (reduction, voter, recipient, *, step))]
+    fn disconnect(&self, reduction: &Bound<'_, PyAny>, voter: u64, recipient: u64, step: u64) -> PyResult<()> {
+        let change = WiringChange::Edge { voter_key: voter, recipient_key: recipient };
+        self.request_change(reduction, change, false, step)
+    }
+
+    /// Makes `address` a member of `reduction` from `step` on. The turn's `contribute` must follow.
+    #[pyo3(signature = (reduction, address, *, step))]
+    fn join(&self, reduction: &Bound<'_, PyAny>, address: Address, step: u64) -> PyResult<()> {
+        self.request_change(reduction, WiringChange::Member(address.0), true, step)
+    }
+
+    /// Like `join`, and removes the member from `step` on.
+    #[pyo3(signature = (reduction, address, *, step))]
+    fn leave(&self, reduction: &Bound<'_, PyAny>, address: Address, step: u64) -> PyResult<()> {
+        self.request_change(reduction, WiringChange::Member(address.0), false, step)
+    }
+
+    /// Applies the changes of edges that are due in this step to the actor's voters, and returns the
+    /// keys `recipients` with them. Each member of `reduction` calls it in every step, before its vote.
+    fn update_edges<'py>(
+        &self,
+        reduction: &Bound<'py, PyAny>,
+        recipients: Bound<'py, PyAny>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        let group = self.registry.get_reduction(reduction)?.groups.reducers;
+        let changes = self.use_context(|context| context.take_recipient_changes(group))?;
+        update_recipients(recipients, changes.map_err(|error| PyValueError::new_err(error.to_string()))?)
+    }
+
+    /// Deletes the step actor's state at the end of the turn. It then reads as `None`, and its later
+    /// votes, messages and timers have no effect.
+    fn remove_actor(&self) -> PyResult<()> {
+        self.use_context(|context| context.remove_actor())
+    }
+
     /// Makes `step` the actor's next step, so that it can join a model that is already running.
     fn skip_to_step(&self, step: u64) -> PyResult<()> {
         self.use_context(|context| context.skip_to_step(step))
@@ -316,6 +363,17 @@ impl Context {
     #[inline]
     pub fn close(&self) -> Option<Py<PyAny>> {
         self.lock_turn().take().and_then(|turn| turn.generator)
+    }
+
+    fn request_change(
+        &self,
+        reduction: &Bound<'_, PyAny>,
+        change: WiringChange,
+        is_added: bool,
+        step: u64,
+    ) -> PyResult<()> {
+        let group = self.registry.get_reduction(reduction)?.groups.reducers;
+        self.use_context(|context| context.request_change(group, change, is_added, step))
     }
 
     #[inline]

@@ -47,10 +47,11 @@ impl ReductionType {
         contributors: &Bound<'_, PyAny>,
         recipients: Option<&Bound<'_, PyAny>>,
         delay: u64,
+        key_limit: Option<u64>,
     ) -> PyResult<ReductionPlan> {
         let contributors = extract_keys(contributors)?;
         let recipients = recipients.map_or_else(|| Ok(contributors.clone()), extract_keys)?;
-        ReductionPlan::for_groups(self.groups, contributors, recipients, delay)
+        ReductionPlan::for_groups(self.groups, contributors, recipients, delay, key_limit)
             .map_err(|error| PyValueError::new_err(error.to_string()))
     }
 
@@ -94,4 +95,18 @@ impl Registry {
         }
         Ok(app)
     }
+}
+
+/// Returns `recipients` itself if there is no change, and otherwise a new `int64` array.
+pub fn update_recipients(
+    recipients: Bound<'_, PyAny>,
+    changes: Vec<(u64, bool)>,
+) -> PyResult<Bound<'_, PyAny>> {
+    if changes.is_empty() {
+        return Ok(recipients);
+    }
+    let mut keys = extract_keys(&recipients)?.into_vec();
+    seqmail::apply_recipient_changes(&mut keys, changes);
+    let keys = keys.into_iter().map(i64::try_from).collect::<Result<_, _>>()?;
+    Ok(numpy::PyArray1::from_vec(recipients.py(), keys).call_method0("copy")?)
 }

@@ -245,16 +245,17 @@ impl Run {
     }
 
     /// Like `Client.start_reduction`, as input.
-    #[pyo3(signature = (reduction, contributors, recipients = None, *, delay))]
+    #[pyo3(signature = (reduction, contributors, recipients = None, *, delay, key_limit = None))]
     fn start_reduction(
         &self,
         reduction: &Bound<'_, PyAny>,
         contributors: &Bound<'_, PyAny>,
         recipients: Option<&Bound<'_, PyAny>>,
         delay: u64,
+        key_limit: Option<u64>,
     ) -> PyResult<()> {
         let plan =
-            self.registry.get_reduction(reduction)?.build_plan(contributors, recipients, delay)?;
+            self.registry.get_reduction(reduction)?.build_plan(contributors, recipients, delay, key_limit)?;
         run_blocking(reduction.py(), || self.run.start_reduction(&plan))?.map_err(convert_error)
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use seqmail_core::id::{CLIENT_GROUP, GroupId};
 use seqmail_core::reduction::{
-    CombineFunction, ReducerSetup, ReductionGroups, build_reducer_group,
+    CombineFunction, ReducerState, ReductionGroups, build_reducer_group,
 };
 use seqmail_core::turn::{Application, BatchHandler, Group};
 
@@ -17,10 +17,11 @@ use crate::group::remove_module_paths;
 use crate::recorder::RecorderEntry;
 use crate::reduction::{combine_values, get_groups};
 use crate::render::convert_to_plain_json;
+use crate::render::render_value;
 use crate::state::{ReplayChecks, load_state};
 use crate::step::StepFunctions;
 use crate::{
-    Actor, ActorId, ActorLoader, Code, CodecError, GroupInfo, Placement, Reduction, State,
+    Actor, ActorId, ActorLoader, Code, CodecError, GroupInfo, Placement, Reduction,
     StepActor, TurnCheck, Voter,
 };
 
@@ -193,7 +194,7 @@ impl App {
         let (id, voter_groups) = (groups.reducers, vec![groups.contributors, groups.reducers]);
         let mut app = self.add_group(Registration {
             info: GroupInfo { id, name, placement: Placement::Hash, voter_groups },
-            render_state: Arc::new(|_, bytes| ReducerSetup::load(bytes)?.render()),
+            render_state: Arc::new(|_, bytes| render_value(&ReducerState::decode(bytes).map_err(CodecError::new)?)),
             build_group: Arc::new(move |_, _, _| build_reducer_group(groups, combine.clone())),
         })?;
         app.reduction_groups.insert(id);

@@ -29,6 +29,7 @@ mod recorder;
 mod reduction;
 mod render;
 mod reply;
+mod rewiring;
 mod start;
 mod state;
 mod step;
@@ -89,7 +90,9 @@ pub use recorder::{Element, ElementType, Number, RecordedArray, RecordedRow, Rec
 pub use reduction::{Reduction, ReductionPlan};
 pub use reply::ReplyTo;
 #[doc(hidden)]
+pub use rewiring::apply_recipient_changes;
 pub use start::{Start, StartError, StartPlan};
+#[doc(hidden)]
 pub use state::{CallKind, EventLog, EventStart, ReplayChecks, ReplaySample, SavedValue};
 pub use state::{EventFunction, EventSourced, StateSaver, TrackedBuffer, load_state};
 pub use step::{StepActor, Votes};

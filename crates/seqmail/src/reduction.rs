@@ -2,9 +2,8 @@
 
 use std::any::type_name;
 
-use seqmail_core::format::encode_value;
 use seqmail_core::id::{ActorId, GroupId};
-use seqmail_core::reduction::{ReductionError, ReductionGroups, get_distributor_key};
+use seqmail_core::reduction::{ReducerState, ReductionError, ReductionGroups, get_distributor_key};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -52,7 +51,18 @@ impl ReductionPlan {
         recipient_keys: impl IntoIterator<Item = u64>,
         delay: u64,
     ) -> Result<Self, ReductionError> {
-        Self::for_groups(get_groups::<R>(), contributor_keys, recipient_keys, delay)
+        Self::for_groups(get_groups::<R>(), contributor_keys, recipient_keys, delay, None)
+    }
+
+    /// Like [`ReductionPlan::new`], for a reduction through which actors with keys below `key_limit`
+    /// [join](Context::join), [leave](Context::leave) and [connect](Context::connect).
+    pub fn with_key_limit<R: Reduction>(
+        contributor_keys: impl IntoIterator<Item = u64>,
+        recipient_keys: impl IntoIterator<Item = u64>,
+        delay: u64,
+        key_limit: u64,
+    ) -> Result<Self, ReductionError> {
+        Self::for_groups(get_groups::<R>(), contributor_keys, recipient_keys, delay, Some(key_limit))
     }
 
     /// Like [`ReductionPlan::new`], for a reduction that is defined at run time.
@@ -61,9 +71,20 @@ impl ReductionPlan {
         contributor_keys: impl IntoIterator<Item = u64>,
         recipient_keys: impl IntoIterator<Item = u64>,
         delay: u64,
+        key_limit: Option<u64>,
     ) -> Result<Self, ReductionError> {
-        let reducers = groups.plan_reducers(contributor_keys, recipient_keys, delay)?.into_iter();
-        Ok(Self { messages: reducers.map(|(id, setup)| (id, encode_value(&setup))).collect() })
+        let reducers = match key_limit {
+            Some(limit) => groups.plan_rewirable_reducers(contributor_keys, recipient_keys, delay, limit)?,
+            None => (groups.plan_reducers(contributor_keys, recipient_keys, delay)?.into_iter())
+                .map(|(id, setup)| (id, ReducerState::Fixed(setup)))
+                .collect(),
+        };
+        let encode = |(id, state): (_, ReducerState)| {
+            let mut payload = Vec::new();
+            state.write_to(&mut payload);
+            (id, payload)
+        };
+        Ok(Self { messages: reducers.into_iter().map(encode).collect() })
     }
 
     /// Iterates over the recipient and the payload of each message that starts the reduction.
@@ -107,14 +128,16 @@ impl Context<'_> {
     /// Like [`Context::get_result`], with the encoded result of the reduction `group`.
     #[inline]
     pub fn get_encoded_result(&self, group: GroupId) -> Result<Option<&[u8]>, CodecError> {
-        let (_, result) = self.turn.iter_typed_votes(group).next().ok_or_else(|| {
-            CodecError::new(format!(
-                "the turn has no result of the reduction with group {group}: name the reduction \
-                 in set_voters, and read its result in a step"
-            ))
-        })?;
-        Ok(result)
+        self.turn.get_result(group).ok_or_else(|| describe_missing_result(group))
     }
+}
+
+#[cold]
+pub(crate) fn describe_missing_result(group: GroupId) -> CodecError {
+    CodecError::new(format!(
+        "the turn has no result of the reduction with group {group}: name the reduction in \
+         set_voters, and read its result in a step"
+    ))
 }
 
 pub(crate) fn get_groups<R: Reduction>() -> ReductionGroups {

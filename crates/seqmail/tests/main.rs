@@ -30,6 +30,7 @@ mod resource_bounds;
 mod slow_batches;
 mod step_actors;
 mod step_adoption;
+mod step_control;
 mod unused_votes;
 mod vote_numbering;
 mod vote_steps;

@@ -143,7 +143,12 @@ impl VoteGraph {
             // A lead or a higher step rate can take a recipient beyond an input that it still lacks.
             let awaits_shorter_input = awaited_lengths[queue.recipient as usize]
                 .is_some_and(|length| Some(length) < input_length);
-            let required_end = if recipient.may_keep_any_vote(voter, application) {
+            let is_reducer = |vertex: &Vertex| application.is_reduction(vertex.id.group);
+            // The reducer of a block without contributors is ahead of the others.
+            let has_no_contribution = is_reducer(voter)
+                && is_reducer(recipient)
+                && voter.voters.iter().all(|index| is_reducer(&self.vertices[*index as usize]));
+            let required_end = if has_no_contribution || recipient.may_keep_any_vote(voter, application) {
                 start
             } else if queue.is_numbered && voter.has_steps() && !awaits_shorter_input {
                 let outside_steps = voter.find_votes_outside_steps(recipient.id.group);
@@ -170,6 +175,8 @@ impl VoteGraph {
                 [queue.voter, queue.recipient].map(|index| &self.vertices[index as usize]);
             let count = queue.steps.end - queue.steps.start;
             (application.is_reduction(recipient.id.group)
+                && !application.is_reduction(voter.id.group)
+                && (recipient.voters.is_empty() || queue.steps.start <= recipient.progress.next_step)
                 && recipient.voters.binary_search(&queue.voter).is_err())
             .then_some(Queue { sender: voter.id, recipient: recipient.id, count })
         };

@@ -45,9 +45,10 @@ impl ActorMut<'_> {
         &mut self.0.outbound
     }
 
-    /// Applies the state's waiting patches. Returns `None` until a turn is recorded.
+    /// Applies the state's waiting patches. Returns `None` until a turn is recorded, and after a removal.
     pub fn load_state(&mut self) -> Option<&[u8]> {
-        self.0.state.as_mut().map(SavedState::get_bytes)
+        let is_removed = self.0.is_removed();
+        self.0.state.as_mut().filter(|_| !is_removed).map(SavedState::get_bytes)
     }
 
     /// Like `load_state`, for a caller that outlives the borrow.

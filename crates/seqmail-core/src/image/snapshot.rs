@@ -162,7 +162,8 @@ impl ShardSnapshot {
 
 impl ActorImage {
     pub(super) fn build_record(&mut self, content: SnapshotContent) -> ActorRecord {
-        let state = self.state.as_mut().filter(|_| content == SnapshotContent::Everything);
+        let has_state = content == SnapshotContent::Everything && !self.is_removed();
+        let state = self.state.as_mut().filter(|_| has_state);
         ActorRecord {
             id: self.id,
             accepted_total: self.accepted_total,

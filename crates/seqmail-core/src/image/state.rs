@@ -133,14 +133,23 @@ impl SavedState {
     ) -> Result<(), DecodeError> {
         let bytes = match self {
             Self::Small(bytes) => bytes,
-            Self::Logged(state) => return state.log_patches(range, jitter, reader),
+            Self::Logged(state) => {
+                state.log_patches(range, jitter, reader)?;
+                // A removed actor frees its memory on every replica.
+                if state.state_length == 0 {
+                    *self = Self::default();
+                }
+                return Ok(());
+            }
         };
         // The hardware does not stream a record fast enough for the copies of its later patches.
         if let Some(later) = reader.get_remainder().get(RECORD_PREFETCH_BYTES..) {
             prefetch(&later[..later.len().min(bytes.len() + 64)]);
         }
         apply_patches(bytes, reader)?;
-        if bytes.len() >= MIN_LOGGED_STATE_BYTES {
+        if bytes.is_empty() {
+            bytes.shrink_to_fit();
+        } else if bytes.len() >= MIN_LOGGED_STATE_BYTES {
             *self = Self::Logged(Box::new(LoggedState {
                 state_length: bytes.len(),
                 bytes: Arc::new(mem::take(bytes)),

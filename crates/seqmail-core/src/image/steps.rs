@@ -8,7 +8,7 @@ use super::operation::{END_VOTERS, VOTE_HISTORY, VOTE_SUMMARY};
 use super::{ActorImage, ShardImage, ShardLog};
 use crate::id::{GroupId, Slot, StepNumber};
 use crate::prefetch::prefetch;
-use crate::turn::{
+use crate::turn::{MAX_STEP, 
     InitialVotes, StepOrigin, StepProgress, TurnContext, VoteHistory, VoteSummary, VoterKind,
 };
 
@@ -91,6 +91,13 @@ impl ActorImage {
         self.vote_history.as_deref().into_iter().for_each(prefetch);
     }
 
+    /// Whether the actor has called `remove_actor`.
+    #[inline]
+    pub fn is_removed(&self) -> bool {
+        self.step_progress.as_ref().is_some_and(|progress| progress.next_step == MAX_STEP)
+            && self.state.as_ref().is_none_or(|state| state.get_length() == 0)
+    }
+
     /// Returns the next step if the actor has run one since it last skipped any, and otherwise 0.
     pub fn count_run_steps(&self) -> u64 {
         let progress = self.step_progress.as_ref().filter(|it| it.next_step > it.first_step);
@@ -134,8 +141,8 @@ impl ShardLog {
     ) -> bool {
         let (actor, numbering) = (&self.image.actors[slot], &context.numbering);
         let old_voters = actor.voters.iter().map(|index| actor.inbound.get_peer(*index as usize));
-        let new_voters =
-            context.voters.as_ref().filter(|voters| !old_voters.eq(voters.iter().copied()));
+        let voters = context.resolve_voters(old_voters.clone());
+        let new_voters = voters.as_deref().filter(|voters| !old_voters.eq(voters.iter().copied()));
         let is_numbered = numbering.voter_kind == VoterKind::Numbered;
         let old_progress = actor.step_progress.as_deref().unwrap_or(&INITIAL_PROGRESS);
         // The votes that arrived while the step was unknown have not been checked.
@@ -143,7 +150,7 @@ impl ShardLog {
             || (is_numbered && actor.get_vote_history().summary.step_origin == StepOrigin::Unknown)
             || (is_numbered && old_progress.voters_step != numbering.progress.voters_step);
         let has_skipped = is_numbered && old_progress.first_step != numbering.progress.first_step;
-        let has_voters = new_voters.map_or(actor.voters.len(), Vec::len) > 0;
+        let has_voters = new_voters.map_or(actor.voters.len(), <[_]>::len) > 0;
         let end_step = old_progress.next_step + u64::from(is_step);
         if is_rewired && actor.step_progress.is_some() && end_step > old_progress.voters_step {
             self.record_value(END_VOTERS, slot, &end_step).end_voters(end_step);

@@ -5,29 +5,34 @@
 //! `journal/design/reductions.md` compares the designs.
 
 mod reducer;
+mod rewirable;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-pub use self::reducer::{CombineFunction, build_reducer_group};
+pub use self::reducer::{CombineFunction, ReducerState, build_reducer_group};
+use self::rewirable::{RewirableReducer, Settings};
+use crate::format::encode_value;
 use crate::id::{ActorId, GroupId};
 use crate::turn::MAX_VOTE_DELAY;
 pub use crate::types::{BLOCK_LENGTH, get_combiner_key, get_distributor_key};
 
+/// The root of a rewirable reduction votes for two reducers of each block below its key limit.
+pub const MAX_KEY_LIMIT: u64 = 1 << 22;
 const ROOT_KEY: u64 = u64::MAX;
 /// Without a root, each block's value goes to every block. That saves a commit, and is chosen while
 /// it takes at most one delivery for this many contributors and recipients.
 const MIN_ACTORS_PER_DELIVERY: usize = 8;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReductionGroups {
     pub reducers: GroupId,
     pub contributors: GroupId,
     pub recipients: GroupId,
 }
 
-/// A reducer's first message, and then its state.
+/// A reducer of a reduction with fixed members.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReducerSetup {
     voter_group: GroupId,
@@ -46,6 +51,8 @@ pub enum ReductionError {
     LongDelay(u64),
     #[error("actor {0} is a contributor and a recipient, so the delay must be at least 1")]
     Cycle(ActorId),
+    #[error("key_limit is {0}; it must be above every member's key, and at most {MAX_KEY_LIMIT}")]
+    KeyLimit(u64),
 }
 
 impl ReductionGroups {
@@ -95,6 +102,29 @@ impl ReductionGroups {
             add_reducer(key, sources.clone(), (self.recipients, keys), delay);
         }
         Ok(reducers)
+    }
+
+    /// Like `plan_reducers`, for a reduction that actors with keys below `key_limit` can join and leave.
+    pub fn plan_rewirable_reducers(
+        self,
+        contributor_keys: impl IntoIterator<Item = u64>,
+        recipient_keys: impl IntoIterator<Item = u64>,
+        delay: u64,
+        key_limit: u64,
+    ) -> Result<Vec<(ActorId, ReducerState)>, ReductionError> {
+        let keys: [BTreeSet<_>; 2] =
+            [contributor_keys.into_iter().collect(), recipient_keys.into_iter().collect()];
+        let [contributors, recipients] = &keys;
+        // The same plans are invalid.
+        self.plan_reducers(contributors.iter().copied(), recipients.iter().copied(), delay)?;
+        if key_limit > MAX_KEY_LIMIT || keys.iter().flatten().any(|key| *key >= key_limit) {
+            return Err(ReductionError::KeyLimit(key_limit));
+        }
+        let member_digest = crc_fast::crc32_iscsi(&encode_value(&keys)).into();
+        let settings = Settings { groups: self, delay, key_limit, member_digest };
+        let reducers = RewirableReducer::build_all(settings, contributors, recipients);
+        let group = self.reducers;
+        Ok(reducers.map(|(key, it)| (ActorId { group, key }, ReducerState::Rewirable(it))).collect())
     }
 }
 

@@ -1,29 +1,45 @@
 //! The step actor that combines its votes and sends the result on.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
+use serde::Serialize;
+
+use super::rewirable::RewirableReducer;
 use super::{ReducerSetup, ReductionGroups};
 use crate::format::patch::PatchWriter;
 use crate::format::{append_value, decode_value};
-use crate::id::ActorId;
+use crate::id::{ActorId, GroupId};
 use crate::turn::{
-    Behavior, Group, Messages, Pacing, Placement, SaveFormat, Timer, TurnContext, Vote,
+    Behavior, Envelope, Group, Messages, Pacing, Placement, SaveFormat, Timer, TurnContext, Vote,
 };
 
 /// Combines two or more encoded values, which are in the order of their contributors' keys.
 pub type CombineFunction = dyn Fn(&[&[u8]]) -> Result<Vec<u8>, String> + Send + Sync;
 
+/// Starts an encoded `RewirableReducer`. No `ReducerSetup` does, since group 0 never votes.
+const REWIRABLE_TAG: u8 = 0;
+
+/// A reducer's first message, and then its state.
+#[derive(Serialize)]
+#[serde(untagged)]
+pub enum ReducerState {
+    Fixed(ReducerSetup),
+    Rewirable(RewirableReducer),
+}
+
 struct Reducer {
-    setup: Option<ReducerSetup>,
-    /// The length of the saved `setup`, which never changes.
+    state: Option<ReducerState>,
+    /// The length of the saved `state`, unless that has changed since.
     saved_length: Option<usize>,
     combine: Arc<CombineFunction>,
 }
 
 pub fn build_reducer_group(groups: ReductionGroups, combine: Arc<CombineFunction>) -> Group {
     let load = move |_, state: Option<&[u8]>| -> Result<Box<dyn Behavior>, String> {
-        let (setup, saved_length) = (state.map(decode_setup).transpose()?, state.map(<[u8]>::len));
-        Ok(Box::new(Reducer { setup, saved_length, combine: combine.clone() }))
+        let saved_length = state.map(<[u8]>::len);
+        let state = state.map(ReducerState::decode).transpose()?;
+        Ok(Box::new(Reducer { state, saved_length, combine: combine.clone() }))
     };
     Group {
         placement: Placement::Hash,
@@ -43,10 +59,10 @@ impl Behavior for Reducer {
         messages: &mut Messages<'_>,
     ) -> Result<(), String> {
         for message in messages {
-            let setup = decode_setup(message.payload)?;
-            match &self.setup {
-                None => self.setup.insert(setup).start_steps(context)?,
-                Some(old_setup) if *old_setup == setup => {}
+            let state = ReducerState::decode(message.payload)?;
+            match &self.state {
+                None => self.state.insert(state).start_steps(context)?,
+                Some(old_state) if old_state.has_setup_of(&state) => {}
                 Some(_) => {
                     return Err("the reduction has already been started with other contributors, \
                                 other recipients or another delay"
@@ -58,7 +74,7 @@ impl Behavior for Reducer {
     }
 
     fn handle_timer(&mut self, context: &mut TurnContext, _: Timer) -> Result<(), String> {
-        self.setup.as_ref().ok_or("a reducer has a timer and no setup")?.start_steps(context)
+        self.state.as_ref().ok_or("a reducer has a timer and no setup")?.start_steps(context)
     }
 
     fn handle_step(
@@ -66,15 +82,25 @@ impl Behavior for Reducer {
         context: &mut TurnContext,
         votes: &mut Messages<'_>,
     ) -> Result<(), String> {
-        let setup = self.setup.as_ref().ok_or("a reducer has voters and no setup")?;
-        let mut values = Vec::with_capacity(setup.voter_keys.len());
-        for message in votes {
-            values.extend(Vote::decode(message.payload).map_err(|error| error.to_string())?.value);
-        }
-        match values[..] {
-            [] => setup.send_result(context, None),
-            [value] => setup.send_result(context, Some(value)),
-            _ => setup.send_result(context, Some(&(self.combine)(&values)?)),
+        let decode = |payload| Envelope::decode(Vote::decode(payload)?.value);
+        let votes = votes.map(|message| decode(message.payload)).collect::<Result<Vec<_>, _>>();
+        let votes = votes.map_err(|error| error.to_string())?;
+        match self.state.as_mut().ok_or("a reducer has voters and no setup")? {
+            ReducerState::Fixed(setup) => {
+                if let Some(request) = votes.iter().find_map(|vote| vote.requests.first()) {
+                    return Err(format!(
+                        "actor {} has requested {:?}, which needs a key_limit in start_reduction",
+                        request.requester, request.change
+                    ));
+                }
+                setup.send_result(context, combine_values(&votes, &*self.combine)?.as_deref())
+            }
+            ReducerState::Rewirable(reducer) => {
+                if reducer.handle_step(context, votes, &*self.combine)? {
+                    self.saved_length = None;
+                }
+                Ok(())
+            }
         }
     }
 
@@ -83,7 +109,7 @@ impl Behavior for Reducer {
             PatchWriter::new(buffer, length).finish();
             return Ok(SaveFormat::Patches);
         }
-        append_value(buffer, self.setup.as_ref().ok_or("a reducer is saved before its setup")?);
+        self.state.as_ref().ok_or("a reducer is saved before its setup")?.write_to(buffer);
         self.saved_length = Some(buffer.len());
         Ok(SaveFormat::Whole)
     }
@@ -92,9 +118,7 @@ impl Behavior for Reducer {
 impl ReducerSetup {
     fn start_steps(&self, context: &mut TurnContext) -> Result<(), String> {
         let key = *self.recipient_keys.first().ok_or("a reducer has no recipient")?;
-        let recipient = ActorId { group: self.recipient_group, key };
-        if context.is_awaiting_graph(recipient.group) {
-            context.set_paced_timer(0, 0, Pacing::Recipient(recipient));
+        if defer_until_placed(context, self.recipient_group, key) {
             return Ok(());
         }
         let group = self.voter_group;
@@ -109,15 +133,72 @@ impl ReducerSetup {
     }
 
     fn send_result(&self, context: &mut TurnContext, value: Option<&[u8]>) -> Result<(), String> {
-        let (keys, mut result) = (self.recipient_keys.iter().copied(), Ok(()));
+        let (keys, vote) = (self.recipient_keys.iter().copied(), Envelope { value, ..Envelope::default() });
         let step = context.get_step().filter(|_| self.delay == 0);
-        context.send_vote(self.recipient_group, keys, step, value, |recipient, error| {
-            result = Err(format!("cannot send the result of a reduction to {recipient}: {error}"));
-        });
-        result
+        send_vote(context, self.recipient_group, keys, step, &vote)
     }
 }
 
-fn decode_setup(bytes: &[u8]) -> Result<ReducerSetup, String> {
-    decode_value(bytes).map_err(|error| format!("invalid setup of a reducer: {error}"))
+impl ReducerState {
+    pub fn decode(bytes: &[u8]) -> Result<Self, String> {
+        let result = match bytes {
+            [REWIRABLE_TAG, bytes @ ..] => decode_value(bytes).map(Self::Rewirable),
+            _ => decode_value(bytes).map(Self::Fixed),
+        };
+        result.map_err(|error| format!("invalid setup of a reducer: {error}"))
+    }
+
+    pub fn write_to(&self, buffer: &mut Vec<u8>) {
+        buffer.extend(matches!(self, Self::Rewirable(_)).then_some(REWIRABLE_TAG));
+        append_value(buffer, self);
+    }
+
+    fn has_setup_of(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Fixed(left), Self::Fixed(right)) => left == right,
+            (Self::Rewirable(left), Self::Rewirable(right)) => left.settings == right.settings,
+            _ => false,
+        }
+    }
+
+    fn start_steps(&self, context: &mut TurnContext) -> Result<(), String> {
+        match self {
+            Self::Fixed(setup) => setup.start_steps(context),
+            Self::Rewirable(reducer) => reducer.start_steps(context),
+        }
+    }
+}
+
+pub(super) fn combine_values<'a>(
+    votes: &[Envelope<'a>],
+    combine: &CombineFunction,
+) -> Result<Option<Cow<'a, [u8]>>, String> {
+    let values: Vec<_> = votes.iter().filter_map(|vote| vote.value).collect();
+    match values[..] {
+        [] | [_] => Ok(values.first().copied().map(Cow::Borrowed)),
+        _ => Ok(Some(combine(&values)?.into())),
+    }
+}
+
+/// If `group` waits for its graph, it sets a timer for then and returns true.
+pub(super) fn defer_until_placed(context: &mut TurnContext, group: GroupId, key: u64) -> bool {
+    let is_awaiting_graph = context.is_awaiting_graph(group);
+    if is_awaiting_graph {
+        context.set_paced_timer(0, 0, Pacing::Recipient(ActorId { group, key }));
+    }
+    is_awaiting_graph
+}
+
+pub(super) fn send_vote(
+    context: &mut TurnContext,
+    group: GroupId,
+    keys: impl IntoIterator<Item = u64>,
+    step: Option<u64>,
+    vote: &Envelope<'_>,
+) -> Result<(), String> {
+    let mut result = Ok(());
+    context.send_vote(group, keys, step, vote.encode().as_deref(), |recipient, error| {
+        result = Err(format!("cannot send the result of a reduction to {recipient}: {error}"));
+    });
+    result
 }

@@ -256,7 +256,7 @@ impl ShardHost {
         Some(match kind {
             ReadKind::State => Bytes::copy_from_slice(actor.load_state()?),
             ReadKind::PairCounts => {
-                actor.state.as_ref()?;
+                (actor.state.is_some() || actor.is_removed()).then_some(())?;
                 let has_client =
                     |(peer, _): &(ActorId, u64)| [peer.group, id.group].contains(&CLIENT_GROUP);
                 let counts = PairCounts {

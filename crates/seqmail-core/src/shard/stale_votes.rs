@@ -87,7 +87,7 @@ impl ShardHost {
         let actor = log.image.get_actor(slot);
         let mut pairs = vec![PairScan::default(); actor.inbound.get_length()];
         actor.voters.iter().for_each(|index| pairs[*index as usize].is_voter = true);
-        let has_fixed_voters =
+        let is_reducer =
             self.application.is_reduction(actor.id.group) && !actor.voters.is_empty();
         let base_counts = &actor.get_vote_history().base_counts;
         let (mut stale_indexes, mut has_irregular_vote) = (Vec::new(), false);
@@ -100,12 +100,6 @@ impl ShardHost {
             let vote = Vote::decode(payload)
                 .map_err(|error| format!("invalid vote from {voter}: {error}"))?;
             let pair = &mut pairs[envelope.pair_index as usize];
-            if !pair.is_voter && has_fixed_voters {
-                return Err(format!(
-                    "actor {voter} has contributed, but is not a contributor in start_reduction. A \
-                     reduction's members are fixed at its start"
-                ));
-            }
             let sequence = actor
                 .inbound
                 .get_last_recorded(envelope.pair_index as usize)
@@ -113,7 +107,13 @@ impl ShardHost {
             let expected = next_step.add_count(pair.kept_count);
             let step =
                 vote.get_step(sequence, base_counts.get(&voter).copied()).unwrap_or(expected);
-            if pair.kept_count == 0 && step < next_step {
+            // A later contribution may be from an actor that joins.
+            if is_reducer && !pair.is_voter && step <= next_step {
+                return Err(format!(
+                    "actor {voter} has contributed, but is not a contributor in start_reduction, \
+                     and no `join` has made it one for step {step}"
+                ));
+            } else if pair.kept_count == 0 && step < next_step {
                 if !vote.has_certain_step() {
                     return Err(format!(
                         "vote {sequence} of voter {voter} has no step number, so it counts for \

@@ -219,6 +219,7 @@ impl ShardHost {
         }
         if self.runtimes[slot].step.is_some() {
             let actor = log.image.get_actor(slot);
+            turn.context.rewiring.is_removed = actor.is_removed();
             turn.context.numbering.start_turn(
                 actor.get_step_progress(),
                 actor.get_vote_history(),

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
+use super::rewiring::TurnRewiring;
 use super::typed_votes::TypedVotes;
 use super::vote_numbering::VoteNumbering;
 use super::{Admission, SendError};
@@ -66,6 +67,7 @@ pub struct TurnContext {
     pub(crate) voters: Option<Vec<ActorId>>,
     pub(crate) numbering: VoteNumbering,
     pub(crate) typed_votes: TypedVotes,
+    pub(crate) rewiring: TurnRewiring,
     /// The recipients of the latest send with refusals that a wait could prevent. The handler has
     /// continued after the earlier ones.
     pub(crate) backlogged_recipients: Vec<ActorId>,
@@ -199,6 +201,7 @@ impl TurnContext {
         self.voters = None;
         self.numbering.reset();
         self.typed_votes.clear();
+        self.rewiring.reset();
         self.backlogged_recipients.clear();
         (self.is_paced, self.exempt_recipients) = (false, None);
         (self.has_outbox_reservation, self.is_dry_run) = (false, false);

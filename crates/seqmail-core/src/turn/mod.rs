@@ -11,6 +11,7 @@ mod call;
 mod context;
 mod edge_history;
 mod input_buffers;
+mod rewiring;
 mod send_sources;
 mod typed_votes;
 mod unwinding;
@@ -33,6 +34,8 @@ pub(crate) use call::prefetch_message;
 pub use call::{Call, Input, MessageCursor, Messages};
 pub use context::{Timer, TimerId, TurnContext};
 pub use edge_history::EdgeHistory;
+pub use rewiring::WiringChange;
+pub(crate) use rewiring::{ChangeRequest, Envelope, Notice, NoticeKind};
 pub use send_sources::{SendSource, SendSources};
 pub use vote::{MAX_STEP, MAX_VOTE_DELAY, Vote};
 pub(crate) use vote::{MAX_VOTE_HEADER_BYTES, VoteStep};
@@ -118,6 +121,7 @@ impl Turn {
     #[inline]
     pub fn get_kind(&self) -> Option<TurnKind> {
         match self.timer {
+            _ if self.context.rewiring.is_removed => None,
             Some(_) => Some(TurnKind::Timer),
             None if self.is_step => Some(TurnKind::Step),
             None => (!self.inputs.is_empty()).then_some(TurnKind::Messages),
@@ -179,7 +183,9 @@ impl Turn {
     #[inline(always)]
     fn load_behavior(&mut self, application: &Application) -> Result<(), String> {
         self.handled_count = 0;
-        if self.behavior.is_none() {
+        if self.context.rewiring.is_removed {
+            self.handled_count = self.inputs.len();
+        } else if self.behavior.is_none() {
             let actor = self.get_actor();
             let group = (application.groups.get(&actor.group))
                 .ok_or_else(|| format!("the application has no group {}", actor.group))?;
@@ -223,6 +229,7 @@ impl Turn {
     #[inline(always)]
     fn save_effects(&mut self, application: &Application) -> Result<(), String> {
         let actor = self.get_actor();
+        self.context.finish_rewiring(application)?;
         if let Some(voters) = &self.context.voters {
             let voter_groups = application.get_voter_groups(actor.group);
             if let Some(voter) = voters.iter().find(|voter| !voter_groups.contains(&voter.group)) {
@@ -231,7 +238,10 @@ impl Turn {
         }
         self.context.numbering.check_turn(&self.context.recipients)?;
         self.should_save |= self.context.has_outputs();
-        if self.should_save {
+        if self.context.rewiring.is_removing || self.context.rewiring.is_removed {
+            self.state.clear();
+            (self.behavior, self.saved_state, self.save_format) = (None, None, SaveFormat::Whole);
+        } else if self.should_save {
             self.state.clear();
             let behavior = self.behavior.as_mut().expect("the actor is loaded");
             self.save_format = behavior.save_state(&mut self.state)?;

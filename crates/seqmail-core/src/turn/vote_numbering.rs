@@ -88,7 +88,7 @@ impl StepProgress {
         lead.map(|lead| lead.step_count)
     }
 
-    fn find_lead(&self, group: GroupId) -> Option<u64> {
+    pub(super) fn find_lead(&self, group: GroupId) -> Option<u64> {
         self.vote_leads.iter().find(|lead| lead.group == group).map(|lead| lead.step_count)
     }
 }
@@ -369,7 +369,8 @@ impl TurnContext {
             self.numbering.error = Some("a step actor can contribute only in a step".into());
         }
         let keys = [get_combiner_key(self.get_actor().key)];
-        self.send_vote(group, keys, step, value, |_, error| result = Err(error));
+        let vote = self.rewiring.encode_contribution(group, value);
+        self.send_vote(group, keys, step, vote.as_deref(), |_, error| result = Err(error));
         result
     }
 

@@ -18,6 +18,7 @@ use crate::address::extract_group;
 use crate::application::{ActorType, Registry};
 use crate::context::Context;
 use crate::errors::convert_refusals;
+use crate::reduction::update_recipients;
 use crate::state::ActorState;
 
 /// The `Context` of `handle_steps`. `context[i]` is the ordinary one of the actor in row `i`.
@@ -107,6 +108,29 @@ impl StackContext {
             if let Err(error) = values.read_row(row, |value| context.contribute_to(group, value)) {
                 refusals.push((ActorId { group, key: get_combiner_key(self.keys[row]) }, error));
             }
+        })
+    }
+
+    /// Like `Context.update_edges`, for each actor's attribute `name`, which must not be stacked.
+    fn update_edges(&self, reduction: &Bound<'_, PyAny>, name: &Bound<'_, PyString>) -> PyResult<()> {
+        let (py, group) = (name.py(), self.registry.get_reduction(reduction)?.groups.reducers);
+        if self.is_stacked(name)? {
+            return Err(PyValueError::new_err(format!("{name} is stacked, so its length cannot change")));
+        }
+        let updates = self.use_turns(|turns| {
+            let mut updates = Vec::new();
+            for turn in turns {
+                let changes = turn.get_context().take_recipient_changes(group)?;
+                if !changes.is_empty() {
+                    turn.get_state().require_capture();
+                    updates.push((turn.get_state().object.bind(py).clone(), changes));
+                }
+            }
+            Ok::<_, seqmail::CodecError>(updates)
+        })?;
+        let updates = updates.map_err(|error| PyValueError::new_err(error.to_string()))?;
+        updates.into_iter().try_for_each(|(actor, changes)| {
+            actor.setattr(name, update_recipients(actor.getattr(name)?, changes)?)
         })
     }
 
@@ -208,16 +232,20 @@ impl StackContext {
         let Ok(name) = keys.cast::<PyString>() else {
             return KeyRows::extract(keys, self.keys.len());
         };
-        let (py, (_, stack)) = (keys.py(), self.get_declarations()?);
-        if stack.names.iter().any(|other| name.as_any().eq(other).unwrap_or(false)) {
+        if self.is_stacked(name)? {
             return Err(PyValueError::new_err(format!(
                 "{name} is a stacked attribute, so pass state.{name} as keys"
             )));
         }
         let actors: Vec<_> = self.use_turns(|turns| {
-            turns.iter_mut().map(|turn| turn.get_state().object.bind(py).clone()).collect()
+            turns.iter_mut().map(|turn| turn.get_state().object.bind(keys.py()).clone()).collect()
         })?;
         KeyRows::collect(actors.iter().map(|actor| actor.getattr(name)))
+    }
+
+    fn is_stacked(&self, name: &Bound<'_, PyString>) -> PyResult<bool> {
+        let mut names = self.get_declarations()?.1.names.iter();
+        Ok(names.any(|other| name.as_any().eq(other).unwrap_or(false)))
     }
 
     fn extract_mask(&self, is_empty: Option<&Bound<'_, PyAny>>) -> PyResult<Vec<bool>> {

@@ -1,0 +1,228 @@
+//! Changes of edges and of a reduction's members, each from a named step, and the removal of an actor.
+//!
+//! A request travels inside a contribution, and its notices inside results. A step waits for its
+//! result, so no actor can be past a change when it learns of it.
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Application, MAX_STEP, TurnContext};
+use crate::format::{DecodeError, append_value};
+use crate::id::{ActorId, GroupId};
+
+/// Starts an encoded `Envelope`. A plain value that starts with it is put in an envelope too.
+const ENVELOPE_PREFIX: &[u8; 16] = b"\xffseqmail:change\x01";
+
+/// These types are in stored votes, so only append.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WiringChange {
+    /// The actor joins or leaves as a contributor, a recipient or both, as its type allows.
+    Member(ActorId),
+    /// Between two recipients of the reduction.
+    Edge { voter_key: u64, recipient_key: u64 },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct ChangeRequest {
+    pub change: WiringChange,
+    pub is_added: bool,
+    pub step: u64,
+    pub requester: ActorId,
+    /// Of the requester's votes for its own type.
+    pub vote_lead: u64,
+}
+
+/// What a reducer or an actor must do about the actor `key`, in the step that gets it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Notice {
+    pub key: u64,
+    pub kind: NoticeKind,
+    pub is_added: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum NoticeKind {
+    Contributor,
+    ResultRecipient,
+    /// With the key of the edge's other end.
+    Voter(u64),
+    VoteRecipient(u64),
+}
+
+/// A vote from or for a reducer. One with only a value is encoded as that value.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Envelope<'a> {
+    pub requests: Vec<ChangeRequest>,
+    pub notices: Vec<Notice>,
+    /// From a reducer whose block has no contributor.
+    pub is_block_empty: bool,
+    pub value: Option<&'a [u8]>,
+}
+
+/// The running turn's part in rewiring.
+#[derive(Default)]
+pub(crate) struct TurnRewiring {
+    /// By reduction. The contribution takes them.
+    requests: Vec<(GroupId, ChangeRequest)>,
+    /// The reductions whose notices `update_edges` has applied.
+    updated_groups: Vec<GroupId>,
+    /// Whether each is added. They apply after any `set_voters`.
+    voter_changes: Vec<(ActorId, bool)>,
+    pub is_removing: bool,
+    /// An earlier turn has removed the actor, so this one calls no handler.
+    pub is_removed: bool,
+}
+
+impl<'a> Envelope<'a> {
+    #[inline]
+    pub fn decode(vote: Option<&'a [u8]>) -> Result<Self, DecodeError> {
+        match vote.and_then(|bytes| bytes.strip_prefix(ENVELOPE_PREFIX)) {
+            Some(bytes) => postcard::from_bytes(bytes).map_err(|_| DecodeError("invalid envelope")),
+            None => Ok(Self { value: vote, ..Self::default() }),
+        }
+    }
+
+    #[inline]
+    pub fn encode(&self) -> Option<Cow<'a, [u8]>> {
+        let is_plain = self.requests.is_empty() && self.notices.is_empty() && !self.is_block_empty;
+        if is_plain && !self.value.is_some_and(|value| value.starts_with(ENVELOPE_PREFIX)) {
+            return self.value.map(Cow::Borrowed);
+        }
+        let mut bytes = ENVELOPE_PREFIX.to_vec();
+        append_value(&mut bytes, self);
+        Some(bytes.into())
+    }
+}
+
+impl TurnRewiring {
+    #[inline]
+    pub fn reset(&mut self) {
+        self.requests.clear();
+        self.updated_groups.clear();
+        self.voter_changes.clear();
+        (self.is_removing, self.is_removed) = (false, false);
+    }
+
+    /// Returns the contribution of `value` to `group`, with the requests so far.
+    #[inline]
+    pub fn encode_contribution<'a>(
+        &mut self,
+        group: GroupId,
+        value: Option<&'a [u8]>,
+    ) -> Option<Cow<'a, [u8]>> {
+        let requests = self.requests.extract_if(.., |(other, _)| *other == group);
+        Envelope { requests: requests.map(|it| it.1).collect(), value, ..Envelope::default() }.encode()
+    }
+}
+
+impl TurnContext {
+    /// Asks the reduction `group` to add or remove a member or an edge, from `step` on. The turn's
+    /// contribution to it must follow.
+    pub fn request_change(&mut self, group: GroupId, change: WiringChange, is_added: bool, step: u64) {
+        let requester = self.get_actor();
+        let vote_lead = self.get_step().and(self.numbering.progress.find_lead(requester.group));
+        let vote_lead = vote_lead.unwrap_or(1);
+        self.rewiring.requests.push((group, ChangeRequest { change, is_added, step, requester, vote_lead }));
+    }
+
+    /// Returns the running step's result of the reduction `group`, or `None` if that is no voter.
+    #[inline]
+    pub fn get_result(&self, group: GroupId) -> Option<Option<&[u8]>> {
+        Some(self.read_result(group)?.value)
+    }
+
+    /// Applies the step's notices from the reduction `group` to the actor's voters. Returns the keys
+    /// of the recipients to add or remove before the step's vote, or `None` as `get_result` does.
+    #[inline]
+    pub fn update_edges(&mut self, group: GroupId) -> Option<Vec<(u64, bool)>> {
+        let (notices, mut recipient_changes) = (self.read_result(group)?.notices, Vec::new());
+        for Notice { kind, is_added, .. } in notices {
+            match kind {
+                NoticeKind::Voter(key) => {
+                    self.rewiring.voter_changes.push((ActorId { key, ..self.get_actor() }, is_added));
+                }
+                NoticeKind::VoteRecipient(key) => recipient_changes.push((key, is_added)),
+                NoticeKind::Contributor | NoticeKind::ResultRecipient => {}
+            }
+        }
+        self.rewiring.updated_groups.push(group);
+        Some(recipient_changes)
+    }
+
+    /// Deletes the step actor's state at the end of the turn. Its later input has no effect.
+    pub fn remove_actor(&mut self) {
+        self.rewiring.is_removing = true;
+    }
+
+    /// Call after the handler.
+    #[inline]
+    pub(super) fn finish_rewiring(&mut self, application: &Application) -> Result<(), String> {
+        if let Some((group, _)) = self.rewiring.requests.first() {
+            return Err(format!(
+                "the turn has requested a change through the reduction with group {group}, and has \
+                 not contributed to it afterwards"
+            ));
+        } else if self.rewiring.is_removing {
+            self.get_step().ok_or("only a step actor can be removed")?;
+            self.rewiring.voter_changes.clear();
+            self.set_voters([]);
+            self.skip_to_step(MAX_STEP);
+            return Ok(());
+        }
+        let is_unread = |(voter, vote): &(ActorId, Option<&[u8]>)| {
+            vote.is_some_and(|bytes| bytes.starts_with(ENVELOPE_PREFIX))
+                && application.is_reduction(voter.group)
+                && !self.rewiring.updated_groups.contains(&voter.group)
+                && self.read_result(voter.group).is_some_and(|result| !result.notices.is_empty())
+        };
+        self.iter_all_typed_votes().find(is_unread).map_or(Ok(()), |(voter, _)| {
+            Err(format!(
+                "an edge of the actor changes in this step, which has not called update_edges with \
+                 the reduction of group {}. Call it in every step, before the vote",
+                voter.group
+            ))
+        })
+    }
+
+    /// Returns the actor's sorted voters after the turn, if it may have changed them.
+    #[inline]
+    pub(crate) fn resolve_voters(
+        &self,
+        old_voters: impl Iterator<Item = ActorId>,
+    ) -> Option<Cow<'_, [ActorId]>> {
+        if self.rewiring.voter_changes.is_empty() {
+            return self.voters.as_deref().map(Cow::Borrowed);
+        }
+        let mut voters = self.voters.clone().unwrap_or_else(|| old_voters.collect());
+        for (voter, is_added) in &self.rewiring.voter_changes {
+            match (voters.binary_search(voter), is_added) {
+                (Err(index), true) => voters.insert(index, *voter),
+                (Ok(index), false) => drop(voters.remove(index)),
+                _ => {}
+            }
+        }
+        Some(voters.into())
+    }
+
+    #[inline]
+    fn read_result(&self, group: GroupId) -> Option<Envelope<'_>> {
+        let (_, vote) = self.iter_typed_votes(group).next()?;
+        Some(Envelope::decode(vote).expect("a reducer has encoded the result"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn value_that_starts_like_an_envelope_stays_a_value() {
+        let lookalike = [ENVELOPE_PREFIX, &[1, 2, 3][..]].concat();
+        for value in [None, Some(&[][..]), Some(&[7][..]), Some(&lookalike[..])] {
+            let encoded = Envelope { value, ..Envelope::default() }.encode();
+            assert_eq!(encoded.as_deref() == value, value != Some(&lookalike));
+            assert_eq!(Envelope::decode(encoded.as_deref()).unwrap().value, value);
+        }
+    }
+}
