@@ -168,8 +168,12 @@ impl Client {
         delay: u64,
         key_limit: Option<u64>,
     ) -> PyResult<()> {
-        let plan =
-            self.registry.get_reduction(reduction)?.build_plan(contributors, recipients, delay, key_limit)?;
+        let plan = self.registry.get_reduction(reduction)?.build_plan(
+            contributors,
+            recipients,
+            delay,
+            key_limit,
+        )?;
         let sends: Vec<_> = self.call(reduction.py(), |client| {
             client.check_sends_enabled()?;
             let start_send = |(recipient, payload): (_, &[u8])| PendingSend {

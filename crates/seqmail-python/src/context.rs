@@ -195,14 +195,26 @@ impl Context {
     /// Makes the actor with the key `voter` vote for `recipient` from `step` on. Both have the running
     /// actor's class, and are members of `reduction`. The turn's `contribute` to it must follow.
     #[pyo3(signature = (reduction, voter, recipient, *, step))]
-    fn connect(&self, reduction: &Bound<'_, PyAny>, voter: u64, recipient: u64, step: u64) -> PyResult<()> {
+    fn connect(
+        &self,
+        reduction: &Bound<'_, PyAny>,
+        voter: u64,
+        recipient: u64,
+        step: u64,
+    ) -> PyResult<()> {
         let change = WiringChange::Edge { voter_key: voter, recipient_key: recipient };
         self.request_change(reduction, change, true, step)
     }
 
     /// Like `connect`, and removes the edge from `step` on.
     #[pyo3(signature = (reduction, voter, recipient, *, step))]
-    fn disconnect(&self, reduction: &Bound<'_, PyAny>, voter: u64, recipient: u64, step: u64) -> PyResult<()> {
+    fn disconnect(
+        &self,
+        reduction: &Bound<'_, PyAny>,
+        voter: u64,
+        recipient: u64,
+        step: u64,
+    ) -> PyResult<()> {
         let change = WiringChange::Edge { voter_key: voter, recipient_key: recipient };
         self.request_change(reduction, change, false, step)
     }
@@ -228,7 +240,10 @@ impl Context {
     ) -> PyResult<Bound<'py, PyAny>> {
         let group = self.registry.get_reduction(reduction)?.groups.reducers;
         let changes = self.use_context(|context| context.take_recipient_changes(group))?;
-        update_recipients(recipients, changes.map_err(|error| PyValueError::new_err(error.to_string()))?)
+        update_recipients(
+            recipients,
+            changes.map_err(|error| PyValueError::new_err(error.to_string()))?,
+        )
     }
 
     /// Deletes the step actor's state at the end of the turn. It then reads as `None`, and its later

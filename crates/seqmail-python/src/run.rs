@@ -254,8 +254,12 @@ impl Run {
         delay: u64,
         key_limit: Option<u64>,
     ) -> PyResult<()> {
-        let plan =
-            self.registry.get_reduction(reduction)?.build_plan(contributors, recipients, delay, key_limit)?;
+        let plan = self.registry.get_reduction(reduction)?.build_plan(
+            contributors,
+            recipients,
+            delay,
+            key_limit,
+        )?;
         run_blocking(reduction.py(), || self.run.start_reduction(&plan))?.map_err(convert_error)
     }
 

@@ -21,8 +21,8 @@ use crate::render::render_value;
 use crate::state::{ReplayChecks, load_state};
 use crate::step::StepFunctions;
 use crate::{
-    Actor, ActorId, ActorLoader, Code, CodecError, GroupInfo, Placement, Reduction,
-    StepActor, TurnCheck, Voter,
+    Actor, ActorId, ActorLoader, Code, CodecError, GroupInfo, Placement, Reduction, StepActor,
+    TurnCheck, Voter,
 };
 
 /// An application: a name, a version and its actor types.

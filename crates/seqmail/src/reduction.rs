@@ -62,7 +62,13 @@ impl ReductionPlan {
         delay: u64,
         key_limit: u64,
     ) -> Result<Self, ReductionError> {
-        Self::for_groups(get_groups::<R>(), contributor_keys, recipient_keys, delay, Some(key_limit))
+        Self::for_groups(
+            get_groups::<R>(),
+            contributor_keys,
+            recipient_keys,
+            delay,
+            Some(key_limit),
+        )
     }
 
     /// Like [`ReductionPlan::new`], for a reduction that is defined at run time.
@@ -74,7 +80,9 @@ impl ReductionPlan {
         key_limit: Option<u64>,
     ) -> Result<Self, ReductionError> {
         let reducers = match key_limit {
-            Some(limit) => groups.plan_rewirable_reducers(contributor_keys, recipient_keys, delay, limit)?,
+            Some(limit) => {
+                groups.plan_rewirable_reducers(contributor_keys, recipient_keys, delay, limit)?
+            }
             None => (groups.plan_reducers(contributor_keys, recipient_keys, delay)?.into_iter())
                 .map(|(id, setup)| (id, ReducerState::Fixed(setup)))
                 .collect(),

@@ -58,14 +58,23 @@ impl Context<'_> {
 
     /// For an interpreter: any request, through the reduction `group`.
     #[doc(hidden)]
-    pub fn request_change(&mut self, group: GroupId, change: WiringChange, is_added: bool, step: u64) {
+    pub fn request_change(
+        &mut self,
+        group: GroupId,
+        change: WiringChange,
+        is_added: bool,
+        step: u64,
+    ) {
         self.turn.request_change(group, change, is_added, step);
     }
 
     /// For an interpreter: like [`Context::update_edges`], but it returns whether each key is added.
     #[doc(hidden)]
     #[inline]
-    pub fn take_recipient_changes(&mut self, group: GroupId) -> Result<Vec<(u64, bool)>, CodecError> {
+    pub fn take_recipient_changes(
+        &mut self,
+        group: GroupId,
+    ) -> Result<Vec<(u64, bool)>, CodecError> {
         self.turn.update_edges(group).ok_or_else(|| describe_missing_result(group))
     }
 }

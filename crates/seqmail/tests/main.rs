@@ -27,6 +27,7 @@ mod refusal_retries;
 mod removed_edges;
 mod requests;
 mod resource_bounds;
+mod rewiring;
 mod slow_batches;
 mod step_actors;
 mod step_adoption;

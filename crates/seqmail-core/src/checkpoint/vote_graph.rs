@@ -148,7 +148,9 @@ impl VoteGraph {
             let has_no_contribution = is_reducer(voter)
                 && is_reducer(recipient)
                 && voter.voters.iter().all(|index| is_reducer(&self.vertices[*index as usize]));
-            let required_end = if has_no_contribution || recipient.may_keep_any_vote(voter, application) {
+            let required_end = if has_no_contribution
+                || recipient.may_keep_any_vote(voter, application)
+            {
                 start
             } else if queue.is_numbered && voter.has_steps() && !awaits_shorter_input {
                 let outside_steps = voter.find_votes_outside_steps(recipient.id.group);
@@ -176,7 +178,8 @@ impl VoteGraph {
             let count = queue.steps.end - queue.steps.start;
             (application.is_reduction(recipient.id.group)
                 && !application.is_reduction(voter.id.group)
-                && (recipient.voters.is_empty() || queue.steps.start <= recipient.progress.next_step)
+                && (recipient.voters.is_empty()
+                    || queue.steps.start <= recipient.progress.next_step)
                 && recipient.voters.binary_search(&queue.voter).is_err())
             .then_some(Queue { sender: voter.id, recipient: recipient.id, count })
         };

@@ -8,8 +8,9 @@ use super::operation::{END_VOTERS, VOTE_HISTORY, VOTE_SUMMARY};
 use super::{ActorImage, ShardImage, ShardLog};
 use crate::id::{GroupId, Slot, StepNumber};
 use crate::prefetch::prefetch;
-use crate::turn::{MAX_STEP, 
-    InitialVotes, StepOrigin, StepProgress, TurnContext, VoteHistory, VoteSummary, VoterKind,
+use crate::turn::{
+    InitialVotes, MAX_STEP, StepOrigin, StepProgress, TurnContext, VoteHistory, VoteSummary,
+    VoterKind,
 };
 
 static EMPTY_HISTORY: VoteHistory = VoteHistory {

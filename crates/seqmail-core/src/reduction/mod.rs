@@ -124,7 +124,9 @@ impl ReductionGroups {
         let settings = Settings { groups: self, delay, key_limit, member_digest };
         let reducers = RewirableReducer::build_all(settings, contributors, recipients);
         let group = self.reducers;
-        Ok(reducers.map(|(key, it)| (ActorId { group, key }, ReducerState::Rewirable(it))).collect())
+        Ok(reducers
+            .map(|(key, it)| (ActorId { group, key }, ReducerState::Rewirable(it)))
+            .collect())
     }
 }
 

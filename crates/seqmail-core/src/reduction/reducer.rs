@@ -133,7 +133,8 @@ impl ReducerSetup {
     }
 
     fn send_result(&self, context: &mut TurnContext, value: Option<&[u8]>) -> Result<(), String> {
-        let (keys, vote) = (self.recipient_keys.iter().copied(), Envelope { value, ..Envelope::default() });
+        let (keys, vote) =
+            (self.recipient_keys.iter().copied(), Envelope { value, ..Envelope::default() });
         let step = context.get_step().filter(|_| self.delay == 0);
         send_vote(context, self.recipient_group, keys, step, &vote)
     }

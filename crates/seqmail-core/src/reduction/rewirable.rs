@@ -52,7 +52,8 @@ impl RewirableReducer {
         recipient_keys: &BTreeSet<u64>,
     ) -> impl Iterator<Item = (u64, Self)> {
         let blocks = settings.iter_blocks().flat_map(|start| {
-            let select = |keys: &BTreeSet<u64>| keys.range(start..start + BLOCK_LENGTH).copied().collect();
+            let select =
+                |keys: &BTreeSet<u64>| keys.range(start..start + BLOCK_LENGTH).copied().collect();
             [
                 (get_combiner_key(start), Role::Combiner { keys: select(contributor_keys) }),
                 (get_distributor_key(start), Role::Distributor { keys: select(recipient_keys) }),
@@ -109,7 +110,8 @@ impl RewirableReducer {
         let (value, groups) = (value.as_deref(), settings.groups);
         match &mut self.role {
             Role::Combiner { keys } => {
-                let vote = Envelope { requests, is_block_empty: keys.is_empty(), value, notices: vec![] };
+                let vote =
+                    Envelope { requests, is_block_empty: keys.is_empty(), value, notices: vec![] };
                 send_vote(context, groups.reducers, [ROOT_KEY], Some(step), &vote)?;
                 notices.iter().for_each(|notice| apply_notice(keys, notice));
                 if !notices.is_empty() {
@@ -123,7 +125,9 @@ impl RewirableReducer {
                 Ok(false)
             }
             Role::Root(root) => {
-                requests.iter().try_for_each(|request| root.add_request(settings, step, request))?;
+                requests
+                    .iter()
+                    .try_for_each(|request| root.add_request(settings, step, request))?;
                 let notices = root.due_notices.remove(&step).unwrap_or_default();
                 let has_changed = !requests.is_empty() || !notices.is_empty();
                 settings.send_root_votes(context, step, value, notices).map(|()| has_changed)
@@ -132,7 +136,9 @@ impl RewirableReducer {
                 let (members, edges): (Vec<_>, _) =
                     notices.into_iter().partition(|it| it.kind == NoticeKind::ResultRecipient);
                 members.iter().for_each(|notice| apply_notice(keys, notice));
-                settings.send_results(context, step, keys, value, edges).map(|()| !members.is_empty())
+                settings
+                    .send_results(context, step, keys, value, edges)
+                    .map(|()| !members.is_empty())
             }
         }
     }
@@ -145,8 +151,11 @@ impl Root {
         own_step: u64,
         &ChangeRequest { change, is_added, step, requester, vote_lead }: &ChangeRequest,
     ) -> Result<(), String> {
-        let (Settings { groups, delay, key_limit, .. }, lookahead) = (settings, settings.get_lookahead());
-        let describe = |cause| format!("actor {requester} has requested {change:?} in step {own_step}, {cause}");
+        let (Settings { groups, delay, key_limit, .. }, lookahead) =
+            (settings, settings.get_lookahead());
+        let describe = |cause| {
+            format!("actor {requester} has requested {change:?} in step {own_step}, {cause}")
+        };
         let first_step = own_step + lookahead + vote_lead.max(1);
         if step < first_step {
             return Err(describe(format!(
@@ -165,8 +174,14 @@ impl Root {
                     notices.push((step - delay, key, NoticeKind::ResultRecipient));
                 }
             }
-            WiringChange::Edge { voter_key, recipient_key } if requester.group == groups.recipients => {
-                notices.push((step - vote_lead - delay, voter_key, NoticeKind::VoteRecipient(recipient_key)));
+            WiringChange::Edge { voter_key, recipient_key }
+                if requester.group == groups.recipients =>
+            {
+                notices.push((
+                    step - vote_lead - delay,
+                    voter_key,
+                    NoticeKind::VoteRecipient(recipient_key),
+                ));
                 notices.push((step - 1 - delay, recipient_key, NoticeKind::Voter(voter_key)));
             }
             WiringChange::Edge { .. } => {}
@@ -176,7 +191,9 @@ impl Root {
         }
         for (due_step, key, kind) in notices {
             if key >= key_limit {
-                return Err(describe(format!("and key {key} is not below key_limit ({key_limit})")));
+                return Err(describe(format!(
+                    "and key {key} is not below key_limit ({key_limit})"
+                )));
             }
             self.due_notices.entry(due_step).or_default().push(Notice { key, kind, is_added });
         }
@@ -196,7 +213,9 @@ impl Settings {
 
     fn set_combiner_voters(self, context: &mut TurnContext, keys: &BTreeSet<u64>) {
         let contributors = keys.iter().map(|&key| ActorId { group: self.groups.contributors, key });
-        context.set_voters(contributors.chain([ActorId { group: self.groups.reducers, key: ROOT_KEY }]));
+        context.set_voters(
+            contributors.chain([ActorId { group: self.groups.reducers, key: ROOT_KEY }]),
+        );
     }
 
     fn send_root_votes(
@@ -213,7 +232,8 @@ impl Settings {
             (get_distributor_key, Some(step), value, others),
         ];
         targets.into_iter().try_for_each(|(get_key, step, value, notices)| {
-            let (keys, notices) = (self.iter_blocks().map(get_key), group_notices(notices, get_key));
+            let (keys, notices) =
+                (self.iter_blocks().map(get_key), group_notices(notices, get_key));
             send_with_notices(context, (self.groups.reducers, keys), step, value, notices)
         })
     }
@@ -228,7 +248,8 @@ impl Settings {
     ) -> Result<(), String> {
         // An actor that has left has no edges to remove.
         notices.retain(|notice| notice.is_added || keys.contains(&notice.key));
-        if let Some(Notice { key, .. }) = notices.iter().find(|notice| !keys.contains(&notice.key)) {
+        if let Some(Notice { key, .. }) = notices.iter().find(|notice| !keys.contains(&notice.key))
+        {
             return Err(format!(
                 "the actor with key {key} is no member of the reduction in step {}, in which it must \
                  prepare a new edge. An actor that joins at step n can have edges from n plus the vote \
@@ -238,17 +259,29 @@ impl Settings {
         }
         let (recipients, notices) =
             ((self.groups.recipients, keys.iter().copied()), group_notices(notices, |key| key));
-        send_with_notices(context, recipients, Some(step).filter(|_| self.delay == 0), value, notices)
+        send_with_notices(
+            context,
+            recipients,
+            Some(step).filter(|_| self.delay == 0),
+            value,
+            notices,
+        )
     }
 }
 
 fn apply_notice(keys: &mut BTreeSet<u64>, notice: &Notice) {
-    if notice.is_added { keys.insert(notice.key) } else { keys.remove(&notice.key) };
+    if notice.is_added {
+        keys.insert(notice.key)
+    } else {
+        keys.remove(&notice.key)
+    };
 }
 
 fn group_notices(notices: Vec<Notice>, get_key: fn(u64) -> u64) -> BTreeMap<u64, Vec<Notice>> {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
-    notices.into_iter().for_each(|notice| groups.entry(get_key(notice.key)).or_default().push(notice));
+    notices
+        .into_iter()
+        .for_each(|notice| groups.entry(get_key(notice.key)).or_default().push(notice));
     groups
 }
 

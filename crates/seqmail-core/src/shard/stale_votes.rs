@@ -87,8 +87,7 @@ impl ShardHost {
         let actor = log.image.get_actor(slot);
         let mut pairs = vec![PairScan::default(); actor.inbound.get_length()];
         actor.voters.iter().for_each(|index| pairs[*index as usize].is_voter = true);
-        let is_reducer =
-            self.application.is_reduction(actor.id.group) && !actor.voters.is_empty();
+        let is_reducer = self.application.is_reduction(actor.id.group) && !actor.voters.is_empty();
         let base_counts = &actor.get_vote_history().base_counts;
         let (mut stale_indexes, mut has_irregular_vote) = (Vec::new(), false);
         let mailbox = runtime.inputs.open_mailbox();

@@ -112,18 +112,27 @@ impl TurnRewiring {
         value: Option<&'a [u8]>,
     ) -> Option<Cow<'a, [u8]>> {
         let requests = self.requests.extract_if(.., |(other, _)| *other == group);
-        Envelope { requests: requests.map(|it| it.1).collect(), value, ..Envelope::default() }.encode()
+        Envelope { requests: requests.map(|it| it.1).collect(), value, ..Envelope::default() }
+            .encode()
     }
 }
 
 impl TurnContext {
     /// Asks the reduction `group` to add or remove a member or an edge, from `step` on. The turn's
     /// contribution to it must follow.
-    pub fn request_change(&mut self, group: GroupId, change: WiringChange, is_added: bool, step: u64) {
+    pub fn request_change(
+        &mut self,
+        group: GroupId,
+        change: WiringChange,
+        is_added: bool,
+        step: u64,
+    ) {
         let requester = self.get_actor();
         let vote_lead = self.get_step().and(self.numbering.progress.find_lead(requester.group));
         let vote_lead = vote_lead.unwrap_or(1);
-        self.rewiring.requests.push((group, ChangeRequest { change, is_added, step, requester, vote_lead }));
+        self.rewiring
+            .requests
+            .push((group, ChangeRequest { change, is_added, step, requester, vote_lead }));
     }
 
     /// Returns the running step's result of the reduction `group`, or `None` if that is no voter.
@@ -140,7 +149,9 @@ impl TurnContext {
         for Notice { kind, is_added, .. } in notices {
             match kind {
                 NoticeKind::Voter(key) => {
-                    self.rewiring.voter_changes.push((ActorId { key, ..self.get_actor() }, is_added));
+                    self.rewiring
+                        .voter_changes
+                        .push((ActorId { key, ..self.get_actor() }, is_added));
                 }
                 NoticeKind::VoteRecipient(key) => recipient_changes.push((key, is_added)),
                 NoticeKind::Contributor | NoticeKind::ResultRecipient => {}

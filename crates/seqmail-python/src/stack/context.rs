@@ -112,10 +112,16 @@ impl StackContext {
     }
 
     /// Like `Context.update_edges`, for each actor's attribute `name`, which must not be stacked.
-    fn update_edges(&self, reduction: &Bound<'_, PyAny>, name: &Bound<'_, PyString>) -> PyResult<()> {
+    fn update_edges(
+        &self,
+        reduction: &Bound<'_, PyAny>,
+        name: &Bound<'_, PyString>,
+    ) -> PyResult<()> {
         let (py, group) = (name.py(), self.registry.get_reduction(reduction)?.groups.reducers);
         if self.is_stacked(name)? {
-            return Err(PyValueError::new_err(format!("{name} is stacked, so its length cannot change")));
+            return Err(PyValueError::new_err(format!(
+                "{name} is stacked, so its length cannot change"
+            )));
         }
         let updates = self.use_turns(|turns| {
             let mut updates = Vec::new();

@@ -19,6 +19,7 @@ use crate::config::draw_any_timeouts;
 use crate::disk::{DiskCondition, DiskImage};
 use crate::network::HostId;
 use crate::random::{Draw, Rng, micros, millis};
+use crate::step_model::{raise_step_limit, set_first_step_limit};
 use crate::world::{Fault, Slowdown, World};
 
 const MAX_NODE_COUNT: usize = 16;
@@ -129,6 +130,7 @@ pub(crate) fn inject_random_faults(world: &mut World) -> Result<bool, Violation>
         interrupt_creation(world, &mut rng)?;
     }
     world.finish_creation()?;
+    set_first_step_limit(world)?;
     world.start_steps();
     let mut schedule = FaultSchedule {
         world,
@@ -176,6 +178,7 @@ impl FaultSchedule<'_> {
             self.advance(interval, should_stop_at_change)?;
             let delay = self.rng.draw_duration(micros(100), millis(50));
             self.advance(delay, false)?;
+            raise_step_limit(self.world);
             if let Some(kind) = self.rng.choice(kinds) {
                 self.inject_kind(*kind)?;
             }

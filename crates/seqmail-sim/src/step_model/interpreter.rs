@@ -17,6 +17,7 @@ use super::program::{
     Action, CELL_GROUPS, Command, MESSENGER_GROUP, REDUCTION_GROUP, RELAY_GROUP, ScriptIndex,
     StepModel, mix_value,
 };
+use super::step_limit::RisingLimit;
 use super::traffic::ModelTraffic;
 use crate::checker::violation;
 use crate::random::Draw;
@@ -42,6 +43,7 @@ pub(crate) struct ModelRun {
     pub(super) hung_nodes: BTreeSet<usize>,
     /// Each (key, step) that has run, whether or not it has committed.
     pub(super) attempted_steps: BTreeSet<(u64, u64)>,
+    pub(super) step_limit: Option<RisingLimit>,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -147,7 +149,11 @@ impl Behavior for Actor {
         let value = inputs.iter().copied().fold(value, mix_value);
         let mut workload = self.workload.lock();
         tracing::debug!("{actor} runs step {step}");
-        if cell.expected_values.get(count) != Some(&value) {
+        let limit = get_run(&mut workload).step_limit.as_ref().map(|limit| limit.step_count);
+        if let Some(limit) = limit.filter(|limit| step >= *limit) {
+            let error = violation!(Step, "{actor} runs step {step} under a limit of {limit}");
+            return Err(workload.turn.violation.insert(error).to_string());
+        } else if cell.expected_values.get(count) != Some(&value) {
             let error = violation!(Step, "{actor} got the wrong step number and votes {inputs:?}");
             return Err(workload.turn.violation.insert(error).to_string());
         }

@@ -6,6 +6,7 @@ mod generator;
 mod interpreter;
 mod program;
 mod restore;
+mod step_limit;
 mod traffic;
 
 use std::collections::BTreeSet;
@@ -23,6 +24,8 @@ pub(crate) use self::interpreter::{DRIVER, INJECTED_ERROR, ModelRun, is_model_ac
 use self::interpreter::{State, build_groups, decode_state, get_run};
 pub use self::program::StepModel;
 use self::restore::restore_with_other_voter_groups;
+use self::step_limit::{RisingLimit, check_pause};
+pub(crate) use self::step_limit::{raise_step_limit, set_first_step_limit};
 pub(crate) use self::traffic::ModelTraffic;
 use crate::checker::{Violation, violation};
 use crate::config::WorldConfig;
@@ -51,14 +54,18 @@ pub fn run_step_model_seed(seed: u64) -> SeedReport {
             hang_duration,
             hung_nodes: BTreeSet::new(),
             attempted_steps: BTreeSet::new(),
+            step_limit: None,
         });
         let restore_rng = &mut Rng::with_seed(seed.rotate_left(20));
         if restore_rng.draw_bool(0.25) {
             restore_with_other_voter_groups(world, restore_rng)?;
+        } else {
+            get_run(&mut workload.lock()).step_limit = RisingLimit::draw(seed);
         }
         inject_random_faults(world)?;
         world.set_load(false);
         world.lift_all()?;
+        check_pause(world, &model)?;
         if rng.draw_bool(0.3) {
             check_step_limit(world, rng)?;
         }

@@ -8,7 +8,7 @@ use seqmail_core::checkpoint::{Backlog, BacklogCounter, decode_records};
 use seqmail_core::client::{SnapshotKind, SnapshotStep};
 use seqmail_core::format::client::{Administration, ReadKind, SnapshotContent};
 use seqmail_core::id::{ActorId, GroupId};
-use seqmail_core::placement::{LimitOwner, RunLimits};
+use seqmail_core::placement::{LimitOwner, RunLimits, StepCounts};
 use seqmail_core::status::{ActorFault, NodeStatus};
 use seqmail_core::turn::Group;
 
@@ -44,13 +44,46 @@ impl World {
 
     /// Runs until the administrator's table has `limits`.
     pub fn set_run_limits(&mut self, limits: RunLimits) -> Result<(), Violation> {
-        let expected_version = self.get_table().limits.version;
-        let owner = LimitOwner::Launch;
-        self.apply_administration(Administration::SetRunLimits { expected_version, owner, limits })
+        self.set_owned_limits(LimitOwner::Launch, limits)
+    }
+
+    pub(crate) fn set_owned_limits(
+        &mut self,
+        owner: LimitOwner,
+        limits: RunLimits,
+    ) -> Result<(), Violation> {
+        // An earlier request may take the version first.
+        loop {
+            self.apply_administration(self.build_limit_request(owner, limits.clone()))?;
+            if self.get_table().limits.get_limits(owner) == limits {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Like `set_owned_limits`, without waiting.
+    pub(crate) fn request_limits(&mut self, owner: LimitOwner, limits: RunLimits) {
+        let request = self.build_limit_request(owner, limits);
+        self.administrator.start_operation(&mut self.environment, |core| core.administer(request));
+    }
+
+    fn build_limit_request(&self, owner: LimitOwner, limits: RunLimits) -> Administration {
+        Administration::SetRunLimits {
+            expected_version: self.get_table().limits.version,
+            owner,
+            limits,
+        }
     }
 
     /// Runs until the administrator has read a cut.
     pub fn measure_backlog(&mut self) -> Result<Backlog, Violation> {
+        self.measure_lag(None)
+    }
+
+    pub(crate) fn measure_lag(
+        &mut self,
+        limits: Option<&StepCounts>,
+    ) -> Result<Backlog, Violation> {
         let (application, deadline) =
             (self.environment.application.clone(), self.get_time() + WAIT_TIMEOUT);
         let kind = SnapshotKind::Live(SnapshotContent::Counters);
@@ -71,7 +104,7 @@ impl World {
             }
         }
         self.administrator.cancel_operation(operation);
-        Ok(counter.finish())
+        Ok(counter.with_step_limits(limits).finish())
     }
 }
 
