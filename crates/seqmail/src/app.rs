@@ -194,7 +194,9 @@ impl App {
         let (id, voter_groups) = (groups.reducers, vec![groups.contributors, groups.reducers]);
         let mut app = self.add_group(Registration {
             info: GroupInfo { id, name, placement: Placement::Hash, voter_groups },
-            render_state: Arc::new(|_, bytes| render_value(&ReducerState::decode(bytes).map_err(CodecError::new)?)),
+            render_state: Arc::new(|_, bytes| {
+                render_value(&ReducerState::decode(bytes).map_err(CodecError::new)?)
+            }),
             build_group: Arc::new(move |_, _, _| build_reducer_group(groups, combine.clone())),
         })?;
         app.reduction_groups.insert(id);

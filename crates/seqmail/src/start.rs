@@ -214,10 +214,11 @@ impl Context<'_> {
         self.turn.check_unstarted();
         self.set_voters(voters.chain(start.other_voters.iter().copied()));
         self.set_step_period(start.step_period);
+        // Also without recipients, since `connect` may add some.
+        self.set_vote_delay_to(group, start.vote_delay);
         if start.recipient_keys.is_empty() {
             return Ok(());
         }
-        self.set_vote_delay_to(group, start.vote_delay);
         // Each actor sends this vote once, so it need not wait for room.
         self.turn.reserve_room();
         self.send_vote_to(group, start.recipient_keys.iter().copied(), first_vote)

@@ -64,6 +64,11 @@ impl ActorState {
         self.stacked.as_ref().is_some_and(|stacked| stacked.is_captured)
     }
 
+    /// Call it when a step changes an attribute that is not stacked.
+    pub fn require_capture(&mut self) {
+        self.get_stacked_mut().is_captured = false;
+    }
+
     /// Takes back `Context.random`, from which the handler may have drawn.
     pub fn return_generator(&mut self, generator: Py<PyAny>) {
         self.generator = Some(generator);

@@ -60,7 +60,12 @@ pub(super) fn check_pause(world: &mut World, model: &StepModel) -> Result<(), Vi
     // A model may end below the limit, or its input may wait for room.
     while world.get_time() - start_time < WAIT_TIMEOUT / 10 {
         let backlog = world.measure_lag(Some(&counts))?;
-        if backlog.lagging_actor.is_none() && !backlog.has_timers && backlog.messages.is_empty() {
+        let is_reached = backlog.step_counts.iter().any(|(group, count)| *count >= counts[group]);
+        if is_reached
+            && backlog.lagging_actor.is_none()
+            && !backlog.has_timers
+            && backlog.messages.is_empty()
+        {
             let states = read_step_counts(world, &actors)?;
             world.run_for(SAMPLE_INTERVAL * 4)?;
             ensure!(

@@ -52,12 +52,15 @@ impl World {
         owner: LimitOwner,
         limits: RunLimits,
     ) -> Result<(), Violation> {
+        let deadline = self.get_time() + WAIT_TIMEOUT;
         // An earlier request may take the version first.
         loop {
             self.apply_administration(self.build_limit_request(owner, limits.clone()))?;
             if self.get_table().limits.get_limits(owner) == limits {
                 return Ok(());
             }
+            ensure!(self.get_time() < deadline, Liveness, "the limits have not been set");
+            self.run_for(millis(5))?;
         }
     }
 
