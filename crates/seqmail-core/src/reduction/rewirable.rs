@@ -227,15 +227,13 @@ impl Settings {
     ) -> Result<(), String> {
         let (combiner_notices, others): (Vec<_>, _) =
             notices.into_iter().partition(|notice| notice.kind == NoticeKind::Contributor);
-        let targets: [(fn(u64) -> u64, _, _, _); 2] = [
-            (get_combiner_key, None, None, combiner_notices),
-            (get_distributor_key, Some(step), value, others),
-        ];
-        targets.into_iter().try_for_each(|(get_key, step, value, notices)| {
+        let mut send = |get_key: fn(u64) -> u64, step, value, notices| {
             let (keys, notices) =
                 (self.iter_blocks().map(get_key), group_notices(notices, get_key));
             send_with_notices(context, (self.groups.reducers, keys), step, value, notices)
-        })
+        };
+        send(get_combiner_key, None, None, combiner_notices)?;
+        send(get_distributor_key, Some(step), value, others)
     }
 
     fn send_results(
