@@ -108,5 +108,6 @@ pub fn update_recipients(
     let mut keys = extract_keys(&recipients)?.into_vec();
     seqmail::apply_recipient_changes(&mut keys, changes);
     let keys = keys.into_iter().map(i64::try_from).collect::<Result<_, _>>()?;
-    Ok(numpy::PyArray1::from_vec(recipients.py(), keys).call_method0("copy")?)
+    // An array of NumPy's own is saved faster than one whose memory Rust holds.
+    numpy::PyArray1::from_vec(recipients.py(), keys).call_method0("copy")
 }
