@@ -3,6 +3,7 @@
 A sampled call is repeated on copies of some of its rows. Those repetitions have no effects.
 """
 
+import contextlib
 import copy
 import sys
 from typing import Any
@@ -17,6 +18,7 @@ from seqmail._stacks import StackDeclaration
 _RELATIVE_TOLERANCE = 1e-3
 # A nondeterministic output with few possible values can repeat itself by chance.
 _REPETITION_COUNT = 20
+_COMPARED_ROW_COUNT = 5
 
 # The state and the sent values of one call, by their descriptions
 Outputs = dict[str, NDArray[Any]]
@@ -27,17 +29,19 @@ def call_and_check_rows(
 ) -> tuple[object, str | None, bool]:
     """Returns the handler's result, an error if it mixes rows, and whether it needs single rows."""
     call = _CheckedCall(declaration, context, state, votes)
-    result, row = call.run(state, votes), len(context) - 1
-    name = call.compare_row(row, 1)
+    result, row_count = call.run(state, votes), len(context)
+    name = call.compare_row(row_count - 1, 1)
     if name is None:
         return result, None, False
-    # With as many rows, a library rounds in the same way.
-    is_mixed = call.compare_row(row, len(context)) == name
-    # Rounding can cross a threshold in one row, but hardly in two.
-    if not (is_mixed or call.compare_row(0, 1) == name) or not call.is_repeatable(name):
+    # Rounding can cross a threshold in one row, but hardly in several at once. A maximum over all
+    # rows, or the use of row 0, leaves one row as it would be alone.
+    min_count = 2 if row_count <= 3 else 3
+    rows = [row for row in range(row_count)[-_COMPARED_ROW_COUNT:] if call.compare_row(row, 1)]
+    if len(rows) < min_count or not call.is_repeatable(name):
         return result, None, False
     handler_name = getattr(declaration.handler, "__qualname__", "handle_steps")
-    if is_mixed:
+    # With as many rows, a library rounds in the same way.
+    if sum(call.compare_row(row, row_count) is not None for row in rows) >= min_count:
         error = (
             f"{name} of one actor depends on the other actors in its call of {handler_name}, which "
             "vary with timing. Look for a reduction or an index over axis 0. After the fix, "
@@ -138,12 +142,13 @@ class _ContextProxy:
         return getattr(self._context, name)
 
     def _record(self, method: str, values: Any, is_empty: Any) -> None:
-        if type(values) is np.ndarray and not values.dtype.hasobject:
+        name = f"the value for context.{method} (send {len(self.outputs) + 1})"
+        # Values of another format may not form an array.
+        with contextlib.suppress(Exception):
             # With a mask, the values of the empty rows are arbitrary.
-            recorded = np.array(values if is_empty is None else is_empty)
-            self.outputs[f"the value for context.{method} (send {len(self.outputs) + 1})"] = (
-                recorded
-            )
+            array = np.asarray(values if is_empty is None else is_empty)
+            if not array.dtype.hasobject:
+                self.outputs[name] = array.copy()
 
 
 class _RecordingContext(_ContextProxy):

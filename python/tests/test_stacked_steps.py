@@ -258,6 +258,17 @@ class Counting(Clocked):
         state.step_count += 1
 
 
+@app.actor(13, **CLOCKED)
+class Rounding(Clocked):
+    """Its rounding depends on the number of rows, and crosses a threshold for one actor."""
+
+    @staticmethod
+    def handle_steps(context: StackContext, state: Any, votes: StackedVotes) -> None:
+        state.value += votes.values[:, 0] * (1 + len(context) * 1e-6)
+        state.fault[context.keys == KEYS[-1]] = context.keys.sum()
+        state.step_count += 1
+
+
 @app.actor(10, **CLOCKED)
 class Noisy(Clocked):
     @classmethod
@@ -335,6 +346,14 @@ def test_a_result_that_depends_on_the_row_count_is_that_of_one_row(cluster: Loca
     actors = wait_for_actors(client, Counting, 1, KEYS)
     assert {tuple(actor.value) for actor in actors} == {(1, 2, 3)}
     assert "state.value depends on the number of actors" in cluster.format_logs(1000)
+
+
+def test_rounding_is_not_taken_for_a_dependence_on_other_rows(cluster: LocalCluster) -> None:
+    client = cluster.connect()
+    start_clocked(client, Rounding, {})
+    send_clock_vote(client, Rounding)
+    wait_for_actors(client, Rounding, 1, KEYS)
+    assert "Rounding" not in cluster.format_logs(1000)
 
 
 def test_each_actor_keeps_its_generator_and_may_read_a_clock() -> None:

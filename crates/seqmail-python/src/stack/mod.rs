@@ -30,8 +30,8 @@ use crate::streams::lend_streams;
 
 /// The most turns that the node passes together.
 pub const MAX_BATCH_TURNS: usize = 1024;
-/// The state and the votes of a stack. With the handler's temporary arrays, they fit a core's cache.
-const MAX_STACK_BYTES: usize = 768 << 10;
+/// The state and the votes of a stack. A larger one saves calls, and loses as much in cache misses.
+const MAX_STACK_BYTES: usize = 1 << 20;
 
 type StepTurn<'a> = DynamicTurn<'a, Votes<'a, [u8]>>;
 
