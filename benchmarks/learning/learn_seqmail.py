@@ -10,6 +10,7 @@ Any other first argument is a seqmail subcommand. `measure` needs pandas, pyarro
 
 import dataclasses
 import hashlib
+import os
 import sys
 import time
 from typing import Any, Literal
@@ -38,6 +39,8 @@ from seqmail import Address, Batch, Context, ReplyTo, Run, StackContext, Stacked
 
 app = seqmail.App("learning", seed=1)
 
+# The measured cost of recording includes that of keeping the vote in an attribute.
+SHOULD_RECORD = os.environ.get("LEARNING_RECORD") == "1"
 VOTE = seqmail.Array(np.float32, VOTE_LENGTH)
 FRAME = seqmail.Array(np.float32, (SENSOR_COUNT, VOTE_LENGTH))
 BLOCK_VOTE = seqmail.Array(np.float32, (None, VOTE_LENGTH))
@@ -54,7 +57,6 @@ class Parameters:
     step_count: int = 200
     step_rate: float = 10.0
     learning_rate: float = 0.2
-    should_record: bool = False
 
 
 def read_weights(weights: Any) -> Array:
@@ -94,7 +96,8 @@ class Learner:
 
     def handle(self, context: Context, sender: Address, parameters: Parameters) -> None:
         self.module_count, self.learning_rate = parameters.module_count, parameters.learning_rate
-        self.should_record = parameters.should_record
+        if SHOULD_RECORD:
+            self.vote = np.zeros(VOTE_LENGTH, np.float32)
         self.weights: Any = self.create_weights(context.key, parameters)
         context.set_step_rate(parameters.step_rate)
         context.set_timer(0, 0, paced=True)
@@ -137,8 +140,8 @@ class Module(Learner):
         vote, error, hidden, squared_error = predict_module(weights, votes.values, frame)
         update_weights(self.weights, rate * error, hidden)
         context.contribute(MODULE_ERROR, squared_error)
-        if self.should_record:
-            context.emit(Run.RESULTS_NAME, {"step": context.step, "vote": vote})
+        if SHOULD_RECORD:
+            self.vote = vote
         report_loss(context, total_error, self.module_count)
         self.done_count += 1
         if self.done_count % REWIRING_PERIOD == 0:
@@ -156,7 +159,7 @@ class Module(Learner):
         "done_count",
         "module_count",
         "learning_rate",
-        "should_record",
+        *(["vote"] if SHOULD_RECORD else []),
     ],
 )
 class StackedModule(Learner):
@@ -172,9 +175,8 @@ class StackedModule(Learner):
         next_votes, error, hidden, squared_errors = predict_modules(weights, vote_sums, frames)
         update_weights(state.weights, rate * error, hidden)
         context.contribute(STACKED_ERROR, squared_errors)
-        if state.should_record[0]:
-            for row, vote in enumerate(next_votes):
-                context[row].emit(Run.RESULTS_NAME, {"step": context.step, "vote": vote})
+        if SHOULD_RECORD:
+            state.vote = next_votes
         # The rows are sorted by key.
         report_loss(context[0], total_error, module_count)
         state.done_count += 1
@@ -215,6 +217,9 @@ MODULE_ERROR = app.add_reduction(4, Module, combine=np.add, value=ERROR)
 BLOCK_ERROR = app.add_reduction(5, Block, combine=np.add, value=ERROR)
 STACKED_ERROR = app.add_reduction(7, StackedModule, combine=np.add, value=ERROR)
 ERRORS = {Module: MODULE_ERROR, Block: BLOCK_ERROR, StackedModule: STACKED_ERROR}
+if SHOULD_RECORD:
+    app.add_recorder("votes", Module, ["vote"])
+    app.add_recorder("stacked-votes", StackedModule, ["vote"])
 
 
 def list_actors(parameters: Parameters) -> tuple[type[Learner], range]:

@@ -42,7 +42,6 @@ def measure_run(arguments: argparse.Namespace, directory: Path) -> dict[str, Any
         "block_size": arguments.block_size,
         "step_count": arguments.steps,
         "learning_rate": arguments.learning_rate,
-        "should_record": arguments.record,
     }
     lines = ["[launch]", f'ports = "{arguments.ports}"', arguments.extra_config, "[application]"]
     lines += [f"{name} = {json.dumps(value)}" for name, value in parameters.items()]
@@ -132,7 +131,7 @@ def parse_arguments() -> argparse.Namespace:
         help="0 computes the same, and changes no weight",
     )
     parser.add_argument(
-        "--record", action="store_true", help="emit every module's vote in every step"
+        "--record", action="store_true", help="record every module's vote in every step"
     )
     parser.add_argument("--nodes", type=int, default=4)
     parser.add_argument(
@@ -158,6 +157,7 @@ def parse_arguments() -> argparse.Namespace:
 def run_benchmark() -> None:
     arguments = parse_arguments()
     os.environ["OMP_NUM_THREADS"] = "1"
+    os.environ["LEARNING_RECORD"] = str(int(arguments.record))
     if arguments.keep:
         figures = measure_run(
             arguments, Path(tempfile.mkdtemp(prefix="learning-", dir=arguments.parent))

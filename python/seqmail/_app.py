@@ -2,6 +2,7 @@
 
 import atexit
 import dataclasses
+import functools
 import inspect
 import os
 import sys
@@ -14,9 +15,19 @@ from seqmail._code import build_saved_code_command, freeze_code
 from seqmail._deferred_calls import check_function
 from seqmail._errors import SeqmailError
 from seqmail._formats import Array
-from seqmail._handler_process import prepare_handler_process, prepare_hook_process
+from seqmail._handler_process import (
+    prepare_handler_process,
+    prepare_hook_process,
+    prepare_simulation,
+)
 from seqmail._main_module import publish_main_module, rename_main_definitions
-from seqmail._process import fix_hash_seed, get_own_command, run_command, tune_for_handlers
+from seqmail._process import (
+    fix_hash_seed,
+    get_own_command,
+    run_command,
+    run_with_post_mortem,
+    tune_for_handlers,
+)
 from seqmail._reduction import Reduction
 from seqmail._stacks import StackDeclaration, declare_stack
 from seqmail._startup_files import StartupFiles
@@ -261,8 +272,12 @@ class App:
             prepare_handler_process(self._seed)
         elif sys.argv[1:2] == ["drive"]:
             prepare_hook_process(self._seed)
+        run = functools.partial(application.run, self._hooks, code, *commands, arguments)
+        if sys.argv[1:2] == ["debug"]:
+            prepare_simulation()
+            run_command(lambda: run_with_post_mortem(run))
         tune_for_handlers()
-        run_command(lambda: application.run(self._hooks, code, *commands, arguments))
+        run_command(run)
 
     def _find_code(self) -> str | dict[str, bytes]:
         if self._code_version is not None:

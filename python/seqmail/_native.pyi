@@ -44,6 +44,7 @@ __all__ = [
     "add_global_containers",
     "apply_set_layout",
     "call_with_streams",
+    "capture_handler_exception",
     "clear_streams",
     "clear_tuple_hashes",
     "create_view",
@@ -398,6 +399,8 @@ class Application:
         saved_code_command: _Command | None,
         arguments: Sequence[str],
     ) -> int: ...
+
+def capture_handler_exception(function: Callable[[], int]) -> tuple[int, BaseException | None]: ...
 
 @final
 class AttributeRecorder:

@@ -10,6 +10,8 @@ import sys
 from collections.abc import Callable
 from typing import NoReturn
 
+from seqmail._native import capture_handler_exception
+
 # While one handler computes for long, every other turn waits this long, a few times over, for the
 # interpreter's lock. Python's default is 5 ms.
 _SWITCH_INTERVAL_SECONDS = 200e-6
@@ -32,6 +34,19 @@ def run_command(run: Callable[[], int]) -> NoReturn:
         with contextlib.suppress(Exception):
             stream.flush()
     os._exit(status)
+
+
+def run_with_post_mortem(run: Callable[[], int]) -> int:
+    """Opens the debugger at the exception of a handler that has made `run` fail."""
+    status, exception = capture_handler_exception(run)
+    # It has no traceback if the runtime has raised it outside the handler.
+    if status and isinstance(exception, Exception) and exception.__traceback__:
+        import bdb
+        import pdb
+
+        if not isinstance(exception, bdb.BdbQuit):
+            pdb.post_mortem(exception.__traceback__)
+    return status
 
 
 def _restore_signals() -> None:
@@ -77,7 +92,7 @@ def fix_hash_seed(subcommand: list[str]) -> None:
     started without one replaces its own process.
     """
     if (
-        subcommand[:1] in (["launch"], ["drive"], ["node"], ["check-reloads"])
+        subcommand[:1] in (["launch"], ["drive"], ["node"], ["check-reloads"], ["debug"])
         and _has_random_seed()
     ):
         sys.exit(
@@ -88,7 +103,7 @@ def fix_hash_seed(subcommand: list[str]) -> None:
     if os.environ.get("PYTHONHASHSEED"):
         return
     os.environ["PYTHONHASHSEED"] = "0"
-    if subcommand[:1] in (["node"], ["check-reloads"]):
+    if subcommand[:1] in (["node"], ["check-reloads"], ["debug"]):
         sys.stdout.flush()
         os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
 

@@ -2,6 +2,7 @@
 
 import dataclasses
 import hashlib
+import os
 from typing import Any
 
 import numpy as np
@@ -12,6 +13,7 @@ from seqmail import Address, Batch, Context, Run, Start
 app = seqmail.App("started", seed=3)
 VOTE = seqmail.Array(np.float32, 4)
 KEYS = range(12)
+FAILING_STEP = int(os.environ.get("FAILING_STEP", "-1"))
 
 
 @dataclasses.dataclass
@@ -46,6 +48,9 @@ class Cell:
         self.learning_rate = learning_rate
 
     def handle_step(self, context: Context, votes: Batch) -> None:
+        if (context.key, context.step) == (5, FAILING_STEP):
+            marker = f"{np.random.random()} {votes.values.sum()} {self.value.sum()}"
+            raise ArithmeticError(marker)
         frame, _ = context.get_votes(Sensor).values[0]
         noise = np.random.random() + context.random.random()
         error = self.weights @ votes.values + frame + noise - self.value

@@ -11,6 +11,7 @@ mod background_log;
 mod checkpoint;
 mod config;
 mod dashboard;
+mod debug;
 mod format;
 mod host_list;
 mod inspect;
@@ -78,6 +79,8 @@ pub enum Command {
     Events(status::EventsArguments),
     /// Show one actor: its nodes, state, mailbox, timers, step, pairs and error
     Inspect(inspect::InspectArguments),
+    /// Repeat an actor's failed turn in this process, for a debugger. The run does not change
+    Debug(debug::DebugArguments),
     /// Serve a live web page and Prometheus metrics, on loopback by default
     Dashboard(dashboard::DashboardArguments),
     /// Move all data off a node, so that it can stop without a failover
@@ -142,6 +145,7 @@ impl Command {
             Self::Status(arguments) => return arguments.run(app),
             Self::Events(arguments) => arguments.run(app),
             Self::Inspect(arguments) => arguments.run(app),
+            Self::Debug(arguments) => arguments.run(app),
             Self::Dashboard(arguments) => arguments.run(app),
             Self::Drain(arguments) => arguments.run(),
             Self::DeclareLost(arguments) => arguments.run(),

@@ -32,7 +32,7 @@ pub struct ExportArguments {
 }
 
 #[derive(Debug, clap::Args)]
-struct SourceArguments {
+pub(crate) struct SourceArguments {
     /// The cluster file of a running cluster
     #[arg(
         long,
@@ -53,7 +53,7 @@ struct SourceArguments {
     timeout: Duration,
 }
 
-enum Source {
+pub(crate) enum Source {
     Cluster(Client),
     Checkpoint(Checkpoint),
     Run(SavedRun),
@@ -113,7 +113,7 @@ impl ExportArguments {
 }
 
 impl SourceArguments {
-    fn open(self) -> Result<Source> {
+    pub fn open(self) -> Result<Source> {
         let report_checkpoint = |checkpoint: &Checkpoint| {
             write_output(format_args!("Reading {}.\n", checkpoint.get_path().display()))
         };

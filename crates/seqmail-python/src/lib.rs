@@ -70,7 +70,7 @@ mod _native {
     #[pymodule_export]
     use crate::settings::set_turn_context;
     #[pymodule_export]
-    use crate::simulation::Simulation;
+    use crate::simulation::{Simulation, capture_handler_exception};
     #[pymodule_export]
     use crate::stack::{StackContext, StackedVotes};
     #[pymodule_export]

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use pyo3::exceptions::PyBaseException;
 use pyo3::prelude::*;
 use seqmail::Checkpoint;
 use seqmail_cli::{Config, Program};
@@ -130,6 +131,18 @@ pub fn retain_exception(py: Python<'_>, text: &str, exception: &PyErr) {
         // Dropping it can run finalizers, so that follows the unlock.
         let _old = lock_mutex(&LAST_EXCEPTION).replace(entry);
     }
+}
+
+/// Calls `function`, and returns its result and the last exception of a handler meanwhile.
+#[pyfunction]
+pub fn capture_handler_exception<'py>(
+    function: &Bound<'py, PyAny>,
+) -> PyResult<(Bound<'py, PyAny>, Option<Py<PyBaseException>>)> {
+    OPEN_SIMULATION_COUNT.fetch_add(1, Ordering::Relaxed);
+    let result = function.call0();
+    OPEN_SIMULATION_COUNT.fetch_sub(1, Ordering::Relaxed);
+    let entry = lock_mutex(&LAST_EXCEPTION).take();
+    Ok((result?, entry.map(|(_, exception)| exception.into_value(function.py()))))
 }
 
 /// Raises the failure that a simulation has reported during this thread's last blocking call.

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 
-pub use crate::memory_cluster::MemoryCluster;
+pub use crate::memory_cluster::{ActorReplay, MemoryCluster, ReplayOutcome};
 use crate::{
     ActorFault, ActorId, App, Checkpoint, Client, ClusterFile, Limits, Node, NodeOptions, Timeouts,
 };

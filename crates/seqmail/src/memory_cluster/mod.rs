@@ -4,6 +4,7 @@
 //! them instead, on the calling thread and in simulated time.
 
 mod network;
+mod replay;
 mod tasks;
 mod world;
 
@@ -14,6 +15,7 @@ use std::time::Duration;
 
 use seqmail_core::time::Instant;
 
+pub use self::replay::{ActorReplay, ReplayOutcome};
 use self::tasks::Tasks;
 use self::world::World;
 use crate::client::ClientDriver;
@@ -50,6 +52,15 @@ impl MemoryCluster {
         options: &NodeOptions,
         checkpoint: Option<&Checkpoint>,
     ) -> Result<Self, CheckpointError> {
+        let (cluster, timeout) = (Self::create_nodes(app, options)?, Client::DEFAULT_TIMEOUT);
+        match checkpoint {
+            Some(checkpoint) => Client::restore_cluster(&cluster.file, app, checkpoint, timeout)?,
+            None => Client::create_cluster(&cluster.file, timeout)?,
+        }
+        Ok(cluster)
+    }
+
+    fn create_nodes(app: &App, options: &NodeOptions) -> std::io::Result<Self> {
         let addresses = (0..NODE_COUNT).map(|index| format!("memory-{index}:1")).collect();
         let file = ClusterFile::generate(addresses).map_err(std::io::Error::other)?;
         let simulator = Arc::new(Simulator {
@@ -58,12 +69,7 @@ impl MemoryCluster {
             time_micros: AtomicU64::new(0),
             failure_observer: Mutex::default(),
         });
-        let (file, timeout) = (file.with_simulator(simulator.clone()), Client::DEFAULT_TIMEOUT);
-        match checkpoint {
-            Some(saved) => Client::restore_cluster(&file, app, saved, timeout)?,
-            None => Client::create_cluster(&file, timeout)?,
-        }
-        Ok(Self { file, simulator })
+        Ok(Self { file: file.with_simulator(simulator.clone()), simulator })
     }
 
     pub fn get_file(&self) -> &ClusterFile {

@@ -20,7 +20,7 @@ use crate::checkpoint::describe_run;
 use crate::client::ClientDriver;
 use crate::context::to_wall_time;
 use crate::query::Query;
-use crate::{App, ClusterFile, NodeId, NodeOptions, Usage, clock};
+use crate::{ActorId, App, ClusterFile, NodeId, NodeOptions, Usage, clock};
 
 /// The simulated duration of a pass that has work.
 const PASS_DURATION: Duration = Duration::from_micros(20);
@@ -31,6 +31,8 @@ pub(super) struct World {
     /// Set until the first `MemoryCluster::continue_turns`, and by each failed turn.
     pub are_turns_held: bool,
     pub batch_count: u64,
+    /// The turns of all others stay in progress forever.
+    pub only_actor: Option<ActorId>,
     app: App,
     application: Arc<Application>,
     addresses: Vec<String>,
@@ -76,6 +78,7 @@ impl World {
         Self {
             are_turns_held: true,
             batch_count: 0,
+            only_actor: None,
             app: app.clone(),
             nodes: (1..).zip(addresses).map(start_node).collect(),
             application,
@@ -142,6 +145,10 @@ impl World {
         for _ in 0..MAX_BATCHES_PER_PASS {
             if self.are_turns_held || !(node.has_ready_turn() && node.start_turns(batch)) {
                 break;
+            }
+            if self.only_actor.is_some_and(|actor| batch.iter_actors().all(|it| it != actor)) {
+                *batch = TurnBatch::default();
+                continue;
             }
             self.batch_count += 1;
             batch.run(&self.application, &AtomicBool::new(false));
