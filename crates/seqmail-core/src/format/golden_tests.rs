@@ -200,6 +200,10 @@ impl Listing {
             SpeedMessage::Probe { id: 1, speed },
             SpeedMessage::Reply { id: 1, speed, active_millis: 6 },
             SpeedMessage::Report(Some(SpeedReport { speed, baseline: speed })),
+            SpeedMessage::PartnerReport {
+                node_id: NodeId(8),
+                report: SpeedReport { speed, baseline: speed },
+            },
         ]);
         self.add_enum(&SlowResource::ALL);
         self.add_enum(&[

@@ -86,7 +86,7 @@ impl PeerMessage {
                 | Self::Consensus { .. }
                 | Self::Report { .. }
                 | Self::Administer(_)
-                | Self::Speed(SpeedMessage::Report(_))
+                | Self::Speed(SpeedMessage::Report(_) | SpeedMessage::PartnerReport { .. })
         )
     }
 }

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::id::NodeId;
 use crate::metrics::NodeSpeed;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -12,6 +13,8 @@ pub enum SpeedMessage {
     Reply { id: u8, speed: NodeSpeed, active_millis: u16 },
     /// For each member of the controller. `None` withdraws the sender's last report.
     Report(Option<SpeedReport>),
+    /// From a partner of a node with a slow network, whose own report may be delayed.
+    PartnerReport { node_id: NodeId, report: SpeedReport },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

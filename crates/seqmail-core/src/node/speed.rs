@@ -50,6 +50,7 @@ impl Node {
         let is_connected = |peer| links.get_link(peer).is_some_and(|it| it.get_hello().is_some());
         let is_partner = |peer| links.sender.is_partner(peer);
         self.speed.send_probe(*now, self.config.node_id, table, is_partner, is_connected);
+        self.speed.report_slow_partner(*now, table);
         self.send_speed_messages();
     }
 

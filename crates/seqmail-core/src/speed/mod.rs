@@ -69,6 +69,11 @@ pub(crate) struct SpeedMonitor {
     is_network_suspect: bool,
     /// `None` while the controller has no report of this node.
     next_report_at: Option<Instant>,
+    /// The lower quartile of this node and its partners.
+    baseline: NodeSpeed,
+    /// The last partner that has shown a slow network since the last tick.
+    slow_partner: Option<NodeId>,
+    next_partner_report_at: Instant,
     /// The node's totals at the end of each recent period, oldest first.
     round_totals: VecDeque<RoundTotals>,
     slow_nodes: SlowNodes,
@@ -133,13 +138,13 @@ impl SpeedMonitor {
     pub fn handle_message(&mut self, now: Instant, peer: NodeId, message: SpeedMessage) {
         match message {
             SpeedMessage::Probe { id, speed } => {
-                self.peer_speeds.insert(peer, (speed, now));
+                self.record_peer_speed(now, peer, speed);
                 let active_millis = (self.active_until - now).as_millis() as u16;
                 let reply = SpeedMessage::Reply { id, speed: self.own_speed, active_millis };
                 self.messages.push_back((peer, reply));
             }
             SpeedMessage::Reply { id, speed, active_millis } => {
-                self.peer_speeds.insert(peer, (speed, now));
+                self.record_peer_speed(now, peer, speed);
                 // Counted from the probe, so that replies cannot extend each other's activity.
                 if let Some(sent_at) = self.round_trips.finish_probe(now, peer, id) {
                     let active_time = Duration::from_millis(active_millis.into());
@@ -147,7 +152,10 @@ impl SpeedMonitor {
                         self.active_until.max(sent_at + active_time.min(ACTIVE_DURATION));
                 }
             }
-            SpeedMessage::Report(slowness) => self.slow_nodes.record_report(now, peer, slowness),
+            SpeedMessage::Report(report) => self.slow_nodes.record_report(now, peer, report),
+            SpeedMessage::PartnerReport { node_id, report } => {
+                self.slow_nodes.record_partner_report(now, node_id, report)
+            }
         }
     }
 
@@ -171,6 +179,20 @@ impl SpeedMonitor {
                 self.last_probe_at = now;
                 self.messages.push_back((peer, SpeedMessage::Probe { id, speed: self.own_speed }));
             }
+        }
+    }
+
+    /// Call once for each tick. One retransmission delays all that a connection carries, so the first of a
+    /// lossy node's partners to hear of its verdict tells the controller. A node reports one at a time.
+    pub fn report_slow_partner(&mut self, now: Instant, table: &Table) {
+        if let Some(node_id) = self.slow_partner.take()
+            && let Some(&(speed, _)) = self.peer_speeds.get(&node_id)
+            && has_slow_network(speed)
+            && now >= self.next_partner_report_at
+        {
+            self.next_partner_report_at = now + 2 * get_report_interval(table.members.len());
+            let report = SpeedReport { speed, baseline: self.baseline };
+            self.send_to_controller(table, SpeedMessage::PartnerReport { node_id, report });
         }
     }
 
@@ -208,7 +230,8 @@ impl SpeedMonitor {
         let peers = self.peer_speeds.values().map(|(speed, _)| *speed);
         let speeds: Vec<_> = peers.chain([self.own_speed]).collect();
         self.update_verdict(now, compute_quantile_speed(&speeds, 2));
-        self.send_report(now, table, compute_quantile_speed(&speeds, 4), previous);
+        self.baseline = compute_quantile_speed(&speeds, 4);
+        self.send_report(now, table, previous);
         let is_suspect = self.writes.get_latest() >= MIN_ADDED_DELAY / 2 || !input.has_replica;
         !has_written && is_suspect && self.is_cluster_active(now)
     }
@@ -233,25 +256,33 @@ impl SpeedMonitor {
         self.own_speed.slowness = slowness.filter(|it| it.duration >= CONFIRMATION_TIME);
     }
 
-    fn send_report(
-        &mut self,
-        now: Instant,
-        table: &Table,
-        baseline: NodeSpeed,
-        previous: Option<Slowness>,
-    ) {
+    fn send_report(&mut self, now: Instant, table: &Table, previous: Option<Slowness>) {
         let slowness = self.own_speed.slowness;
-        let report = Some(SpeedReport { speed: self.own_speed, baseline }).filter(|report| {
-            let is_slower = PathCost::from_report(report, MIN_ROUND_TIME) != PathCost::FAST;
-            slowness.is_some() || (is_slower && self.is_cluster_active(now))
-        });
+        let report =
+            Some(SpeedReport { speed: self.own_speed, baseline: self.baseline }).filter(|report| {
+                let is_slower = PathCost::from_report(report, MIN_ROUND_TIME) != PathCost::FAST;
+                slowness.is_some() || (is_slower && self.is_cluster_active(now))
+            });
         let is_changed = slowness.map(|it| it.resource) != previous.map(|it| it.resource);
         if is_changed || self.next_report_at.map_or(report.is_some(), |time| now >= time) {
             self.next_report_at = report.map(|_| now + get_report_interval(table.members.len()));
-            let members = table.controllers.iter().filter(|member| table.is_up(**member));
-            self.messages.extend(members.map(|member| (*member, SpeedMessage::Report(report))));
+            self.send_to_controller(table, SpeedMessage::Report(report));
         }
     }
+
+    fn record_peer_speed(&mut self, now: Instant, peer: NodeId, speed: NodeSpeed) {
+        self.peer_speeds.insert(peer, (speed, now));
+        self.slow_partner = Some(peer).filter(|_| has_slow_network(speed)).or(self.slow_partner);
+    }
+
+    fn send_to_controller(&mut self, table: &Table, message: SpeedMessage) {
+        let members = table.controllers.iter().filter(|member| table.is_up(**member));
+        self.messages.extend(members.map(|member| (*member, message)));
+    }
+}
+
+fn has_slow_network(speed: NodeSpeed) -> bool {
+    speed.slowness.is_some_and(|slowness| slowness.resource == SlowResource::Network)
 }
 
 fn compute_write_latency(now: Instant, (started_at, byte_count): (Instant, usize)) -> Duration {

@@ -12,11 +12,15 @@ const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(500);
 /// At most three quarters of the nodes report, so a member gets at most 1,500 reports a second.
 const REPORT_INTERVAL_PER_NODE: Duration = Duration::from_micros(500);
 const REPORT_LIFETIME_INTERVALS: u32 = 4;
+/// A probe can carry an old verdict for as long as TCP backs off.
+const WITHDRAWAL_LIFETIME: Duration = Duration::from_secs(10);
 
 /// The nodes that have recently reported. They may have been evicted since.
 #[derive(Debug, Default)]
 pub struct SlowNodes {
     reports: BTreeMap<NodeId, (SpeedReport, Instant)>,
+    /// When each node last withdrew its verdict.
+    withdrawals: BTreeMap<NodeId, Instant>,
 }
 
 impl SlowNodes {
@@ -40,15 +44,32 @@ impl SlowNodes {
         node_id: NodeId,
         report: Option<SpeedReport>,
     ) {
-        match report {
+        let previous = match report {
             Some(report) => self.reports.insert(node_id, (report, now)),
             None => self.reports.remove(&node_id),
         };
+        // The verdict's report may have expired.
+        let was_slow = previous.map_or(report.is_none(), |(it, _)| it.speed.slowness.is_some());
+        if was_slow && report.is_none_or(|report| report.speed.slowness.is_none()) {
+            self.withdrawals.insert(node_id, now);
+        }
+    }
+
+    pub(super) fn record_partner_report(
+        &mut self,
+        now: Instant,
+        node_id: NodeId,
+        report: SpeedReport,
+    ) {
+        if !self.withdrawals.contains_key(&node_id) {
+            self.reports.insert(node_id, (report, now));
+        }
     }
 
     pub(super) fn remove_expired_reports(&mut self, now: Instant, node_count: usize) {
         let lifetime = get_report_interval(node_count) * REPORT_LIFETIME_INTERVALS;
         self.reports.retain(|_, (_, received_at)| now - *received_at < lifetime);
+        self.withdrawals.retain(|_, received_at| now - *received_at < WITHDRAWAL_LIFETIME);
     }
 }
 

@@ -56,20 +56,17 @@ fn is_redundant(world: &World) -> bool {
     world.get_table().assignments.iter().all(|it| it.get_health() == ShardHealth::Redundant)
 }
 
-/// Runs until `condition`. Returns the longest time for which some shard could not commit.
-fn measure_longest_pause(
-    world: &mut World,
-    condition: impl Fn(&World) -> bool,
-) -> Outcome<Duration> {
+/// Runs until `condition`. Returns the length of each interval in which some shard could not commit.
+fn measure_pauses(world: &mut World, condition: impl Fn(&World) -> bool) -> Outcome<Vec<Duration>> {
     let is_active = |world: &World| world.get_table().assignments.iter().all(|it| it.is_active());
-    let mut longest_pause = Duration::ZERO;
+    let mut pauses = Vec::new();
     while !condition(world) {
         world.run_until("a shard moves", |world| condition(world) || !is_active(world))?;
         let start = world.get_time();
         world.run_until("all shards commit", is_active)?;
-        longest_pause = longest_pause.max(world.get_time() - start);
+        pauses.extend(Some(world.get_time() - start).filter(|pause| !pause.is_zero()));
     }
-    Ok(longest_pause)
+    Ok(pauses)
 }
 
 #[test]
@@ -117,19 +114,19 @@ fn drain_and_return_take_few_table_changes_and_short_pauses() {
         let is_controller = |node| world.get_table().controllers.contains(&world.get_node_id(node));
         let node = (0..MACHINE_COUNT).find(|node| !is_controller(*node)).unwrap();
         world.inject(Fault::Drain(node))?;
-        let pause = measure_longest_pause(world, |it| !has_role(it, node) && is_redundant(it))?;
-        assert!(pause <= millis(25), "{pause:?}");
+        let pauses = measure_pauses(world, |it| !has_role(it, node) && is_redundant(it))?;
+        assert!(matches!(pauses[..], [pause] if pause <= millis(25)), "{pauses:?}");
         // The request with the move, the new pairs, and the filled standbys, with the witnesses' floors.
         let change_count = world.get_table().version - version;
         assert!(change_count <= 5, "{change_count}");
         let version = world.get_table().version;
         world.lift(&Fault::Drain(node))?;
         let is_back = |world: &World| list_roles(world) == initial_roles && is_redundant(world);
-        let pause = measure_longest_pause(world, is_back)?;
-        assert!(pause <= millis(25), "{pause:?}");
-        // The node becomes the standby, the backup and the primary.
+        let pauses = measure_pauses(world, is_back)?;
+        assert!(matches!(pauses[..], [pause] if pause <= millis(25)), "{pauses:?}");
+        // The node becomes the standby, and then the backup and the primary in one pause.
         let change_count = world.get_table().version - version;
-        assert!(change_count <= 12, "{change_count}");
+        assert!(change_count <= 8, "{change_count}");
         Ok(())
     });
 }
@@ -169,8 +166,8 @@ fn many_machines_of_a_large_cluster_move_with_a_short_pause() {
             let mut pairs = world.get_table().assignments.iter().flat_map(|entry| entry.complete);
             pairs.all(|node_id| nodes.iter().all(|node| world.get_node_id(*node) != node_id))
         };
-        let pause = measure_longest_pause(world, is_drained)?;
-        assert!(pause <= millis(50), "{pause:?}");
+        let pauses = measure_pauses(world, is_drained)?;
+        assert!(pauses.iter().all(|pause| *pause <= millis(50)), "{pauses:?}");
         Ok(())
     });
     assert!(report.result.is_ok(), "{report}");

@@ -72,9 +72,7 @@ fn the_controller_learns_of_a_slow_machine_and_of_its_recovery() {
     assert_controller_learns(&SLOWDOWNS[..4]);
 }
 
-/// The report crosses the lossy link too: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "Loss(20): NodeSpeed")]
 fn the_controller_learns_of_packet_loss_and_of_its_end() {
     assert_controller_learns(&SLOWDOWNS[4..]);
 }
@@ -190,7 +188,9 @@ fn the_messages_of_a_node_do_not_grow_with_the_cluster() {
             for message in captured.map(|captured| &captured.message) {
                 match message {
                     PeerMessage::Speed(SpeedMessage::Probe { .. }) => probe_count += 1,
-                    PeerMessage::Speed(SpeedMessage::Report(_)) => report_count += 1,
+                    PeerMessage::Speed(
+                        SpeedMessage::Report(_) | SpeedMessage::PartnerReport { .. },
+                    ) => report_count += 1,
                     _ => {}
                 }
             }

@@ -246,7 +246,8 @@ impl NodeHistory {
     fn get_held_cost(&self, now: Instant, period: Duration, return_interval: Duration) -> PathCost {
         let period_count =
             MIN_HOLD_PERIOD_COUNT << self.relapse_count.min(MAX_ABSENCE_PERIOD_COUNT);
-        let max_time = period.saturating_mul(MAX_ABSENCE_PERIOD_COUNT) - return_interval * 2;
+        let max_time =
+            period.saturating_mul(MAX_ABSENCE_PERIOD_COUNT) - return_interval.saturating_mul(2);
         let hold_time = period.saturating_mul(period_count).min(max_time);
         let is_held = self.changed_at.is_some_and(|time| now - time < hold_time);
         self.held_cost.filter(|_| is_held).unwrap_or(PathCost::FAST)
