@@ -189,53 +189,44 @@ impl ShardLog {
         }
     }
 
-    /// Counts one handled message for each item of `pair_indexes`.
+    /// Counts one handled message for each item of `pair_indexes`, and one that was never counted as
+    /// pending for each pair of `unqueued_ranges`. No pair is in both.
     #[inline]
-    pub fn record_receipts(&mut self, slot: Slot, pair_indexes: impl Iterator<Item = u32>) {
+    pub fn record_receipts(
+        &mut self,
+        slot: Slot,
+        pair_indexes: impl Iterator<Item = u32>,
+        unqueued_ranges: impl IntoIterator<Item = Range<u32>>,
+    ) {
         self.request_commit();
         let ActorImage { inbound, handled_total, .. } = self.image.modify_actor(slot);
         // The order of receipts is not recorded. As a set, those of a round of votes are one run.
         self.pair_indexes.clear();
-        let mut first_pairs = pair_indexes.fold(0, |first_pairs, index| {
+        let queued_pairs = pair_indexes.fold(0, |first_pairs, index| {
             let bit = 1_u64.unbounded_shl(index);
             if bit & !first_pairs == 0 {
                 self.pair_indexes.push(index);
             }
             first_pairs | bit
         });
-        let mut increments = IncrementWriter::new(&mut self.operations, RECEIPTS, slot);
-        while first_pairs != 0 {
-            let start = first_pairs.trailing_zeros();
-            let end = start + (first_pairs >> start).trailing_ones();
-            first_pairs &= u64::MAX.unbounded_shl(end);
-            inbound.increment_range(start as usize..end as usize);
-            increments.add_range(start..end);
+        let mut first_pairs = queued_pairs;
+        for Range { start, end } in unqueued_ranges {
+            inbound.increment_unqueued(start as usize..end as usize);
             *handled_total += u64::from(end - start);
+            first_pairs |= u64::MAX.unbounded_shl(start) ^ u64::MAX.unbounded_shl(end);
+            self.pair_runs.extend((end > u64::BITS).then_some(start.max(u64::BITS)..end));
         }
+        iter_runs(queued_pairs)
+            .for_each(|run| inbound.increment_range(run.start as usize..run.end as usize));
+        let mut increments = IncrementWriter::new(&mut self.operations, RECEIPTS, slot);
+        iter_runs(first_pairs).for_each(|run| increments.add_range(run));
+        self.pair_runs.iter().for_each(|run| increments.add_range(run.clone()));
+        self.pair_runs.clear();
         for &index in &self.pair_indexes {
             inbound.increment(index as usize);
             increments.add_range(index..index + 1);
         }
-        *handled_total += self.pair_indexes.len() as u64;
-        increments.finish();
-    }
-
-    /// Like `record_receipts`, for one message of each pair in `ranges`, which ascend. None of them has
-    /// been counted as pending.
-    #[inline]
-    pub fn record_unqueued_receipts(
-        &mut self,
-        slot: Slot,
-        ranges: impl IntoIterator<Item = Range<u32>>,
-    ) {
-        self.request_commit();
-        let ActorImage { inbound, handled_total, .. } = self.image.modify_actor(slot);
-        let mut increments = IncrementWriter::new(&mut self.operations, RECEIPTS, slot);
-        for range in ranges {
-            inbound.increment_unqueued(range.start as usize..range.end as usize);
-            *handled_total += range.len() as u64;
-            increments.add_range(range);
-        }
+        *handled_total += u64::from(queued_pairs.count_ones()) + self.pair_indexes.len() as u64;
         increments.finish();
     }
 
@@ -509,6 +500,17 @@ impl ShardImage {
         actor.modified_index = modified_index;
         actor
     }
+}
+
+/// Iterates over the runs of set bits.
+#[inline(always)]
+fn iter_runs(mut bits: u64) -> impl Iterator<Item = Range<u32>> {
+    std::iter::from_fn(move || {
+        let start = (bits != 0).then(|| bits.trailing_zeros())?;
+        let end = start + (bits >> start).trailing_ones();
+        bits &= u64::MAX.unbounded_shl(end);
+        Some(start..end)
+    })
 }
 
 /// Freezes `buffer` without much unused capacity, and updates the estimate for its successor.

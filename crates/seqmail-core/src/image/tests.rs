@@ -141,7 +141,7 @@ fn record_step(log: &mut ShardLog, states: &mut [Vec<u8>], step: Step) {
                 index.unwrap_or_else(|| log.add_sender(slot, sender, SequenceNumber(0))) as u32
             });
             let indexes: Vec<_> = indexes.collect();
-            log.record_receipts(slot, indexes.into_iter());
+            log.record_receipts(slot, indexes.into_iter(), []);
         }
         Step::Send { slot, recipients } => {
             let mut context = TurnContext::default();

@@ -175,13 +175,16 @@ impl ShardHost {
             return Outcome::Dropped;
         }
         let known_index = log.image.get_actor(slot).inbound.find_index(sender);
-        let runtime = &self.runtimes[slot];
-        if runtime.inputs.get_planes().is_open()
-            && runtime.step.as_ref().is_some_and(|step| step.is_voter_group(sender.group))
+        if let Some(pair_index) = known_index.map(|index| index as u32)
+            && self.runtimes[slot].inputs.get_planes().has_position(pair_index)
         {
-            let vote =
-                known_index.map(|index| Envelope { section, offset, pair_index: index as u32 });
-            if vote.is_some_and(|vote| self.try_push_vote(lane, delivery, vote, message, log)) {
+            if self.try_push_vote(
+                lane,
+                delivery,
+                Envelope { section, offset, pair_index },
+                message,
+                log,
+            ) {
                 return Outcome::Accepted;
             } else if !planted_bug!(VoteOvertakesPlanes) {
                 self.spill_planes(slot, log);
@@ -201,14 +204,12 @@ impl ShardHost {
                 self.push_envelope(slot, envelope, message, log);
                 Outcome::Accepted
             }
-            Arrival::InMailbox => {
-                self.spill_planes(slot, log);
-                match self.runtimes[slot].inputs.open_mailbox().hold_duplicate(section) {
-                    true => Outcome::Held,
-                    false => Outcome::Dropped,
-                }
+            Arrival::InMailbox
+                if self.runtimes[slot].inputs.open_mailbox().hold_duplicate(section) =>
+            {
+                Outcome::Held
             }
-            Arrival::Recorded => Outcome::Dropped,
+            Arrival::InMailbox | Arrival::Recorded => Outcome::Dropped,
             Arrival::Ahead { expected } => self.report_gap(delivery, sender, expected),
         }
     }

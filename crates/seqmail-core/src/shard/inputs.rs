@@ -8,7 +8,7 @@ use super::inbox::Inbox;
 use super::mailbox::{Envelope, Mailbox};
 use super::steps::VotePlanes;
 use super::vote_link::PlaneGeneration;
-use crate::id::{GroupId, StepNumber};
+use crate::id::{ActorId, StepNumber};
 use crate::image::{ActorImage, ActorMut};
 use crate::prefetch::prefetch_line;
 use crate::time::Instant;
@@ -19,13 +19,15 @@ use crate::time::Instant;
 pub(super) struct ActorInputs {
     planes: VotePlanes,
     mailbox: Mailbox,
-    /// The mailbox indexes of a step actor's running turn, unless that is a step in the planes.
+    /// The mailbox indexes of the input of a step actor's running turn, apart from that in the planes.
     pub selection: Vec<u32>,
 }
 
 #[derive(Clone, Copy)]
 pub(super) struct InputCounts {
     pub message_count: usize,
+    /// Those that are not in the planes.
+    pub mailbox_count: usize,
     /// Like the fields of `Mailbox`.
     pub handled_count: usize,
     pub parked_count: usize,
@@ -47,18 +49,28 @@ impl InputCounts {
 }
 
 impl ActorInputs {
-    /// Returns the mailbox, which has every message of the actor, each pair's in order.
+    /// Returns the mailbox, which has each message that a pair counts as pending, each pair's in order.
     #[inline(always)]
     pub fn open_mailbox(&mut self) -> &mut Mailbox {
-        assert!(!self.planes.is_open(), "the planes must be spilled first");
         &mut self.mailbox
     }
 
-    /// Returns the mailbox without a spill, and the selection. The input of a running turn is there,
-    /// unless it is a step in the planes.
+    /// Returns the mailbox and the selection.
     #[inline(always)]
     pub fn get_turn_mailbox(&mut self) -> (&mut Mailbox, &mut Vec<u32>) {
         (&mut self.mailbox, &mut self.selection)
+    }
+
+    #[inline(always)]
+    pub fn split_for_receipts(&mut self) -> (&mut Mailbox, &VotePlanes) {
+        (&mut self.mailbox, &self.planes)
+    }
+
+    /// Returns a voter's vote in the front plane, or else that at its entry of `first_indexes`.
+    #[inline(always)]
+    pub fn get_selected_vote(&self, pair_index: u32, first_indexes: &[u32]) -> Envelope {
+        let get_queued = || self.mailbox[first_indexes[pair_index as usize] as usize];
+        self.planes.find_front_vote(pair_index).unwrap_or_else(get_queued)
     }
 
     #[inline(always)]
@@ -91,7 +103,7 @@ impl ActorInputs {
         indexes.filter(|index| self.count_pending(actor, *index) == 0)
     }
 
-    /// Adds a message that its pair counts as pending. While the planes are open, it is not a vote.
+    /// Adds a message that its pair counts as pending. That pair has no position.
     #[inline(always)]
     pub fn push_message(&mut self, envelope: Envelope) {
         self.mailbox.push_envelope(envelope);
@@ -119,17 +131,20 @@ impl ActorInputs {
         self.planes.set_expected_votes(next_step, max_delay);
     }
 
-    /// Moves the mailbox's votes to the closed planes, if they all fit and nothing depends on the
-    /// mailbox's order. No turn may be running.
+    /// Moves the mailbox's votes to the closed planes, unless something depends on the mailbox's order.
+    /// A voter that `is_restricted` stays queued. No turn may be running.
     pub fn open_planes(
         &mut self,
         actor: &mut ActorMut<'_>,
         max_plane_count: usize,
-        is_voter_group: impl Fn(GroupId) -> bool,
+        is_restricted: impl Fn(ActorId) -> bool,
     ) {
         if !self.mailbox.has_marked_prefix() {
-            let is_vote = |index| is_voter_group(actor.inbound.get_peer(index as usize).group);
-            self.planes.open(&mut self.mailbox, &actor.voters, max_plane_count, is_vote);
+            let count_pending = |index: u32| {
+                let (inbound, index) = (&actor.inbound, index as usize);
+                (!is_restricted(inbound.get_peer(index))).then(|| inbound.get_pending_count(index))
+            };
+            self.planes.open(&mut self.mailbox, &actor.voters, max_plane_count, count_pending);
             for vote in self.planes.iter_votes() {
                 actor.get_inbound_mut().remove_last_pending(vote.pair_index as usize);
             }
@@ -142,17 +157,19 @@ impl ActorInputs {
         self.planes.start_step();
     }
 
-    /// Removes the votes of the running step, whose receipts the caller records.
+    /// Removes the votes of a running step from the planes, once their receipts are recorded.
     #[inline(always)]
     pub fn finish_plane_step(&mut self, inbox: &mut Inbox) {
-        self.planes.finish_step(|section| inbox.release_section(section));
+        if self.planes.is_step_running() {
+            self.planes.finish_step(|section| inbox.release_section(section));
+        }
     }
 
     /// Returns the pending votes of the voter whose vote is the oldest or, in the planes, their mean.
     #[inline]
     pub fn estimate_backlog_steps(&self, actor: &ActorImage) -> u32 {
-        match self.planes.is_open() {
-            true => (self.planes.get_vote_count() as u32).div_ceil(actor.voters.len() as u32),
+        match self.planes.is_open() && !self.planes.has_queued_voters() {
+            true => self.planes.estimate_depth(),
             false => actor.inbound.get_pending_count(self.mailbox[0].pair_index as usize),
         }
     }
@@ -161,6 +178,7 @@ impl ActorInputs {
     pub fn get_counts(&self) -> InputCounts {
         InputCounts {
             message_count: self.mailbox.get_length() + self.planes.get_vote_count(),
+            mailbox_count: self.mailbox.get_length(),
             handled_count: self.mailbox.get_handled_count(),
             parked_count: self.mailbox.get_parked_count(),
             parked_bytes: self.mailbox.get_parked_bytes(),
@@ -173,15 +191,18 @@ impl ActorInputs {
         (index < self.mailbox.get_length()).then(|| get_arrival(self.mailbox[index], inbox))
     }
 
+    /// Returns when the oldest vote in the planes arrived. Every other follows one in the front plane.
+    pub fn find_oldest_plane_arrival(&self, inbox: &Inbox) -> Option<InputArrival> {
+        let arrivals = self.planes.iter_front_votes().map(|vote| get_arrival(vote, inbox));
+        arrivals.min_by_key(|arrival| arrival.received_at)
+    }
+
     /// Returns the first arrival of `iter_arrivals`.
     #[inline]
     pub fn find_oldest_arrival(&self, first_index: usize, inbox: &Inbox) -> Option<InputArrival> {
-        // Every other vote follows one in the front plane.
-        let votes = self.planes.iter_front_votes().map(|vote| get_arrival(vote, inbox));
-        self.find_arrival(first_index, inbox)
-            .into_iter()
-            .chain(votes)
-            .min_by_key(|it| it.received_at)
+        let arrivals =
+            [self.find_arrival(first_index, inbox), self.find_oldest_plane_arrival(inbox)];
+        arrivals.into_iter().flatten().min_by_key(|arrival| arrival.received_at)
     }
 
     /// Iterates over the arrivals of the messages from `first_index` of the mailbox onward, and of
@@ -228,10 +249,10 @@ impl ActorInputs {
     /// Loads the references to the messages of the next turn.
     #[inline(always)]
     pub fn prefetch_front(&self) {
-        match self.planes.is_open() {
-            true => self.planes.prefetch_front(),
-            false => self.mailbox.prefetch_front(),
+        if self.planes.is_open() {
+            self.planes.prefetch_front();
         }
+        self.mailbox.prefetch_front();
     }
 
     /// Appends the addresses of up to `max_count` messages that the next turn probably takes.

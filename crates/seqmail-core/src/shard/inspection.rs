@@ -76,10 +76,10 @@ impl ShardHost {
         let runtime = &self.runtimes[slot];
         let index = match &runtime.step {
             Some(step) if runtime.inputs.get_planes().is_step_running() => {
-                let mut votes =
-                    runtime.inputs.get_planes().select_front_votes(&step.vote_order[input_index..]);
-                let vote = votes.next().expect("a step has one input for each voter");
-                return self.inbox.sections[vote.section as usize].received_at;
+                match runtime.inputs.get_planes().find_front_vote(step.vote_order[input_index]) {
+                    Some(vote) => return self.inbox.sections[vote.section as usize].received_at,
+                    None => runtime.inputs.selection[0] as usize,
+                }
             }
             Some(_) => runtime.inputs.selection[input_index] as usize,
             None => runtime.inputs.get_counts().handled_count + input_index,

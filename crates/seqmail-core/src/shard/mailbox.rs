@@ -5,7 +5,7 @@ use std::ops::{Index, RangeBounds};
 
 use super::inbox::Inbox;
 use crate::format::message::Message;
-use crate::prefetch::{prefetch, prefetch_line};
+use crate::prefetch::{prefetch, prefetch_range};
 
 /// The index of a section in the shard's inbox.
 pub(super) type SectionKey = u32;
@@ -174,7 +174,8 @@ impl Mailbox {
     /// Loads the memory that the next envelope probably goes to.
     #[inline(always)]
     pub fn prefetch_tail(&self) {
-        prefetch_line(self.envelopes.as_slices().0.as_ptr_range().end.cast());
+        let tail = self.envelopes.as_slices().0.as_ptr_range().end;
+        prefetch_range(tail.cast(), size_of::<Envelope>());
     }
 
     /// Returns true if `section` gained a hold, which `release_duplicates` returns later.
@@ -189,9 +190,9 @@ impl Mailbox {
         is_new
     }
 
-    /// Whether any envelope is taken, parked or held by a duplicate.
+    /// Whether any envelope is taken, or held by a duplicate.
     pub fn has_marked_prefix(&self) -> bool {
-        self.get_taken_count() > 0 || self.parked_count > 0 || self.duplicates.is_some()
+        self.get_taken_count() > 0 || self.duplicates.is_some()
     }
 
     /// Removes every hold. The caller releases the sections.

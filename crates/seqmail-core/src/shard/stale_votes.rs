@@ -180,24 +180,14 @@ impl ShardHost {
         if is_rewired {
             runtime.inputs.spill_planes(&mut actor);
         }
-        let has_other_votes = || {
-            // Another sender's vote would have caused a spill.
-            if runtime.inputs.get_planes().is_open() {
-                return false;
-            }
-            let counts = actor
-                .voters
-                .iter()
-                .map(|index| actor.inbound.get_pending_count(*index as usize) as usize);
-            counts.sum::<usize>() + state.get_ordinary_count()
-                < runtime.inputs.get_counts().message_count
-        };
+        let has_other_votes = || state.has_other_votes(&runtime.inputs, &actor);
         let is_due =
             is_rewired || (is_step && (state.scan.has_irregular_vote || has_other_votes()));
         state.scan.is_due |= is_due;
-        let is_restricting = self.flow.is_restricting() && self.flow.is_restricting_actor(slot);
+        let is_restricted =
+            |sender| self.flow.is_restricting() && self.flow.is_restricted(slot, sender);
         let new_period = actor.get_step_period();
-        state.update_planes(is_step && !is_restricting, &mut runtime.inputs, actor);
+        state.update_planes(is_step, &mut runtime.inputs, actor, is_restricted);
         match new_period {
             period @ 1.. if is_step => self.defer_next_step(slot, period),
             period if period != old_period => state.deferred_until = None,

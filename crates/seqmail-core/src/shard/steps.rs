@@ -58,6 +58,8 @@ pub(super) struct StepState {
     /// They are current during a step, and while the planes are open.
     pub vote_order: SmallVec<[u32; 28]>,
     pub typed_count: usize,
+    /// While the planes are open, the voters that have no position.
+    queued_voters: SmallVec<[u32; 4]>,
 }
 
 impl StepState {
@@ -79,6 +81,7 @@ impl StepState {
             backlog_trend: BacklogTrend::default(),
             vote_order: SmallVec::new(),
             typed_count: 0,
+            queued_voters: SmallVec::new(),
         }
     }
 
@@ -101,19 +104,23 @@ impl StepState {
         self.max_vote_delay = self.max_vote_delay.max(vote.get_delay());
     }
 
-    /// Call after each recorded turn. `may_open` is set after a step of an actor that restricts no sender.
+    /// Call after each recorded turn. `is_restricted` tells whether the actor pauses or holds a sender.
     #[inline]
     pub fn update_planes(
         &mut self,
-        may_open: bool,
+        is_step: bool,
         inputs: &mut ActorInputs,
         mut actor: ActorMut<'_>,
+        is_restricted: impl Fn(ActorId) -> bool,
     ) {
-        if may_open && !self.scan.is_due && !inputs.get_planes().is_open() {
-            self.update_vote_order(&actor);
-            inputs.open_planes(&mut actor, self.get_max_plane_count(), |group| {
-                self.is_voter_group(group)
-            });
+        if is_step && !self.scan.is_due && !inputs.get_planes().is_open() {
+            inputs.open_planes(&mut actor, self.get_max_plane_count(), is_restricted);
+            let planes = inputs.get_planes();
+            if planes.is_open() {
+                self.update_vote_order(&actor);
+                let queued = actor.voters.iter().filter(|index| !planes.has_position(**index));
+                self.queued_voters = queued.copied().collect();
+            }
         }
         if let Some(next_step) = actor.get_next_step() {
             inputs.set_expected_votes(next_step, self.max_vote_delay);
@@ -177,8 +184,12 @@ impl StepState {
     #[inline(always)]
     pub fn has_all_votes(&mut self, inputs: &ActorInputs, actor: &ActorImage) -> bool {
         let planes = inputs.get_planes();
+        let has_vote = |index: &u32| actor.inbound.get_pending_count(*index as usize) > 0;
         let has_votes = match planes.is_open() {
-            true => planes.is_front_complete(),
+            true => {
+                planes.is_front_complete()
+                    && (!planes.has_queued_voters() || self.queued_voters.iter().all(has_vote))
+            }
             false => self.has_votes_in_mailbox(actor),
         };
         has_votes && self.deferred_until.is_none()
@@ -208,17 +219,35 @@ impl StepState {
         selection.extend(ordinary.map(|(index, _)| index).take(max_count.min(self.ordinary_count)));
     }
 
-    /// Selects each voter's oldest vote in the mailbox. `has_all_votes` must hold.
-    pub fn select_votes(
+    /// Selects the oldest vote of each voter that has no position, and sets its entry in `first_indexes`.
+    /// `has_all_votes` must hold.
+    pub fn select_queued_votes(
         &mut self,
         inputs: &mut ActorInputs,
         actor: &ActorImage,
         first_indexes: &mut Vec<u32>,
     ) {
-        self.update_vote_order(actor);
-        self.search.find_oldest_votes(inputs.open_mailbox(), actor, first_indexes);
-        let indexes = self.vote_order.iter().map(|pair_index| first_indexes[*pair_index as usize]);
-        inputs.selection.extend(indexes);
+        let voters = if inputs.get_planes().is_open() {
+            &self.queued_voters[..]
+        } else {
+            self.update_vote_order(actor);
+            &self.vote_order[..]
+        };
+        self.search.find_oldest_votes(inputs.open_mailbox(), (actor, voters), first_indexes);
+        inputs
+            .selection
+            .extend(voters.iter().map(|pair_index| first_indexes[*pair_index as usize]));
+    }
+
+    /// Whether the mailbox has a vote of an actor that is not a voter.
+    #[inline]
+    pub fn has_other_votes(&self, inputs: &ActorInputs, actor: &ActorImage) -> bool {
+        let vote_count = inputs.get_counts().mailbox_count - self.ordinary_count;
+        let voters =
+            if inputs.get_planes().is_open() { &self.queued_voters } else { &actor.voters[..] };
+        let counts =
+            voters.iter().map(|index| actor.inbound.get_pending_count(*index as usize) as usize);
+        vote_count > 0 && counts.sum::<usize>() < vote_count
     }
 
     /// Whether `vote_order` is what a step without planes would use.
@@ -264,11 +293,9 @@ impl StepState {
         }
         // The turn may also have changed the voters.
         self.forget_present_votes();
-        if inputs.get_planes().is_step_running() {
-            return;
-        }
         let (mailbox, selection) = inputs.get_turn_mailbox();
         selection.truncate(handled_count);
+        let handled_count = selection.len();
         // Usually the turn has taken the front of the mailbox, in another order.
         if selection.iter().fold(0, |end, index| end.max(index + 1)) == handled_count as u32 {
             return mailbox.mark_front_handled(handled_count as u32);

@@ -53,21 +53,25 @@ impl ShardHost {
         let (runtime, actor) =
             (&mut self.runtimes[turn.owner.slot], log.image.get_actor(turn.owner.slot));
         let step = runtime.step.as_deref_mut().expect("only a step actor has votes");
-        if runtime.inputs.get_planes().is_open() {
+        let inputs = &mut runtime.inputs;
+        let has_planes = inputs.get_planes().is_open();
+        if has_planes {
             debug_assert!(
                 step.has_current_vote_order(actor),
                 "actor {} has stale planes",
                 actor.id
             );
             self.work_counts[Work::PlaneStep] += 1;
-            runtime.inputs.start_plane_step();
-            let votes = runtime.inputs.get_planes().select_front_votes(&step.vote_order);
+            inputs.start_plane_step();
+        }
+        if has_planes && !inputs.get_planes().has_queued_voters() {
+            let votes = inputs.get_planes().select_front_votes(&step.vote_order);
             add_inputs(votes, &self.inbox, turn, buffers);
         } else {
-            step.select_votes(&mut runtime.inputs, actor, &mut self.scratch_indexes);
-            let (mailbox, selection) = runtime.inputs.get_turn_mailbox();
-            let votes = selection.iter().map(|index| mailbox[*index as usize]);
-            add_inputs(votes, &self.inbox, turn, buffers);
+            step.select_queued_votes(inputs, actor, &mut self.scratch_indexes);
+            let get_vote =
+                |pair_index: &u32| inputs.get_selected_vote(*pair_index, &self.scratch_indexes);
+            add_inputs(step.vote_order.iter().map(get_vote), &self.inbox, turn, buffers);
         }
         for input in &turn.inputs[turn.inputs.len() - step.typed_count..] {
             turn.context.typed_votes.push(buffers.read_message(*input));
@@ -98,25 +102,30 @@ impl ShardHost {
     #[inline]
     pub(super) fn record_receipts(&mut self, slot: Slot, limits: &Limits, log: &mut ShardLog) {
         let inputs = &mut self.runtimes[slot].inputs;
-        if inputs.get_planes().is_step_running() {
-            log.record_unqueued_receipts(slot, inputs.get_planes().iter_pair_ranges());
-            inputs.finish_plane_step(&mut self.inbox);
-        } else if inputs.get_counts().handled_count > 0 {
+        if inputs.get_counts().handled_count > 0 {
             self.record_mailbox_receipts(slot, log);
+        } else if inputs.get_planes().is_step_running() {
+            log.record_receipts(
+                slot,
+                std::iter::empty(),
+                inputs.get_planes().iter_running_ranges(),
+            );
         } else {
             return;
         }
+        self.runtimes[slot].inputs.finish_plane_step(&mut self.inbox);
         self.retire_sections(log);
         if self.flow.is_restricting() {
             self.resume_senders(slot, limits, log);
         }
     }
 
+    /// Also records those of a step's votes in the planes.
     #[inline]
     fn record_mailbox_receipts(&mut self, slot: Slot, log: &mut ShardLog) {
         let inputs = &mut self.runtimes[slot].inputs;
         let InputCounts { message_count, handled_count, .. } = inputs.get_counts();
-        let (mailbox, _) = inputs.get_turn_mailbox();
+        let (mailbox, planes) = inputs.split_for_receipts();
         let parked = mailbox.iter_envelopes(..handled_count.min(mailbox.get_parked_count()));
         let parked_costs =
             parked.map(|envelope| match self.inbox.sections[envelope.section as usize].origin {
@@ -131,6 +140,7 @@ impl ShardHost {
         log.record_receipts(
             slot,
             pair_indexes.inspect(|index| lowest_index = lowest_index.min(*index)),
+            planes.iter_running_ranges(),
         );
         // A receipt too many wraps the pending count. The idle pairs' sweep checks all pairs.
         let actor = log.image.get_actor(slot);

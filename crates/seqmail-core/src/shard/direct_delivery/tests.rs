@@ -53,9 +53,10 @@ struct Source {
     byte_count: u64,
 }
 
-/// Each cell lacks one voter, and another after every 20 steps.
+/// Each cell lacks one voter, and another after every 20 steps. All have voter 0.
 fn iter_voters(cell: u64, step: u64) -> impl Iterator<Item = ActorId> {
-    let keys = (0..VOTER_COUNT).filter(move |key| *key != (cell + step / 20) % VOTER_COUNT);
+    let keys =
+        (0..VOTER_COUNT).filter(move |key| *key != 1 + (cell + step / 20) % (VOTER_COUNT - 1));
     keys.map(|key| ActorId { group: VOTER_GROUP, key })
 }
 
@@ -103,8 +104,8 @@ impl Behavior for Cell {
 }
 
 /// Returns a chunk that starts the cells, and one for each step. That of `close_step` also closes the
-/// starter's pairs, whose index a voter's pair then takes.
-fn build_chunks(close_step: u64) -> Vec<Bytes> {
+/// starter's pairs, whose index a voter's pair then takes. Voter 0 sends `burst_length` votes at once.
+fn build_chunks(close_step: u64, burst_length: u64) -> Vec<Bytes> {
     let mut counts = FxHashMap::<_, u64>::default();
     let mut write_message = |chunk: &mut ChunkWriter, message: Message<'_>, cells: Vec<u64>| {
         let tags = cells.into_iter().map(|key| {
@@ -123,13 +124,19 @@ fn build_chunks(close_step: u64) -> Vec<Bytes> {
         let mut chunk = ChunkWriter::default();
         for actor in (0..VOTER_COUNT).map(|key| ActorId { group: VOTER_GROUP, key }) {
             let Some(step) = step else { break };
-            let cells =
-                (0..CELL_COUNT).filter(|cell| iter_voters(*cell, step).any(|it| it == actor));
-            write_message(
-                &mut chunk,
-                Message { actor, payload: &encode_vote(actor, step) },
-                cells.collect(),
-            );
+            let count = match actor.key {
+                0 => burst_length * u64::from(step % burst_length == 0),
+                _ => 1,
+            };
+            for step in step..step + count {
+                let cells =
+                    (0..CELL_COUNT).filter(|cell| iter_voters(*cell, step).any(|it| it == actor));
+                write_message(
+                    &mut chunk,
+                    Message { actor, payload: &encode_vote(actor, step) },
+                    cells.collect(),
+                );
+            }
         }
         if step.is_none_or(|step| step == close_step) {
             let message = Message { actor: STARTER, payload: &encode_value(&0_u64) };
@@ -251,7 +258,7 @@ impl Source {
 /// Returns the number of votes that the dense shard has taken through links.
 fn run_random_history(seed: u64) -> u64 {
     let rng = &mut Rng::with_seed(seed);
-    let chunks = build_chunks(rng.u64(8..STEP_COUNT));
+    let chunks = build_chunks(rng.u64(8..STEP_COUNT), [1, 1, 16][rng.usize(..3)]);
     let shard_map = ShardMap { shard_count: 1, graphs: Default::default() };
     let (groups, run_limits) = Default::default();
     let admission =

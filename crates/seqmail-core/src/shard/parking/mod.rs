@@ -147,24 +147,27 @@ impl ShardHost {
     ) {
         let mut plan = ParkingPlan::default();
         for (slot, min_age) in slots {
-            self.spill_planes(slot, log);
+            let oldest = self.runtimes[slot].inputs.find_oldest_plane_arrival(&self.inbox);
+            if oldest.is_some_and(|arrival| now - arrival.received_at >= min_age) {
+                self.spill_planes(slot, log);
+            }
             let runtime = &self.runtimes[slot];
             // A client drains only what is parked.
             let is_exempt = runtime.schedule.id.group == CLIENT_GROUP
                 && runtime.inputs.get_counts().parked_bytes
                     < self.get_client_allowance(slot, &config.limits);
-            let message_count = runtime.inputs.get_counts().message_count;
+            let message_count = runtime.inputs.get_counts().mailbox_count;
             let parkable_count = self.count_parkable(now, slot, &plan, config, log);
             let end = if is_exempt || parkable_count == message_count {
                 self.gather_overdue_pairs(now, slot, min_age)
             } else if self.holds_pairs(slot) {
                 self.return_excess(slot, parkable_count, log);
-                self.runtimes[slot].inputs.get_counts().message_count
+                self.runtimes[slot].inputs.get_counts().mailbox_count
             } else {
                 if !planted_bug!(FullInboxBlocksLane) {
                     self.return_messages(slot, parkable_count, log);
                 }
-                if self.runtimes[slot].inputs.get_counts().message_count != parkable_count {
+                if self.runtimes[slot].inputs.get_counts().mailbox_count != parkable_count {
                     continue;
                 }
                 parkable_count

@@ -3,7 +3,8 @@
 //! Plane `d` has vote `d` of each voter's pending ones, at its pair's index. The front plane is thus the
 //! next step's input, and early votes are already in their own steps' planes. A step reads its votes
 //! where they are, and they stay there until its record. They are not counted as pending in their pairs,
-//! which a regular step never touches.
+//! which a regular step never touches. A *queued* voter has no position: its votes are in the mailbox,
+//! because it is far ahead or has parked ones.
 
 use std::ops::Range;
 
@@ -14,12 +15,14 @@ use crate::shard::vote_link::PlaneGeneration;
 
 /// Bounds the planes after the first two, of which a voter that is far ahead fills only one position.
 const MAX_POSITION_COUNT: usize = 4096;
+/// Each attempt to open the planes reads the unparked messages, so it allows this many beyond theirs.
+const MAX_QUEUED_COUNT: usize = 256;
 const MIN_PLANE_COUNT: usize = 2;
 const VACANT: Position = Position { section: SectionKey::MAX - 1, offset: 0 };
-/// The pair is not a voter's.
+/// The pair's messages go to the mailbox.
 const UNUSED: Position = Position { section: SectionKey::MAX, offset: 0 };
 
-/// While it is open, it has all of its actor's votes, and those are all from voters. Otherwise it is empty.
+/// While it is open, it has all pending votes of the pairs that have positions. Otherwise it is empty.
 #[derive(Default)]
 pub(in crate::shard) struct VotePlanes {
     /// A ring of planes, whose number is a power of two.
@@ -30,7 +33,7 @@ pub(in crate::shard) struct VotePlanes {
     generation: PlaneGeneration,
     /// The positions of one plane.
     width: u32,
-    /// 0 unless it is open.
+    /// Those that have positions. 0 unless it is open.
     voter_count: u32,
     front_vote_count: u32,
     vote_count: u32,
@@ -38,6 +41,7 @@ pub(in crate::shard) struct VotePlanes {
     plane_count: u16,
     max_plane_count: u16,
     is_step_running: bool,
+    has_queued_voters: bool,
 }
 
 /// Like an envelope, it keeps its section from being acknowledged.
@@ -71,6 +75,26 @@ impl VotePlanes {
         self.front_vote_count == self.voter_count
     }
 
+    #[inline(always)]
+    pub fn has_queued_voters(&self) -> bool {
+        self.has_queued_voters
+    }
+
+    /// Returns the mean number of a voter's votes, rounded up. It must be open.
+    #[inline(always)]
+    pub fn estimate_depth(&self) -> u32 {
+        self.vote_count.div_ceil(self.voter_count)
+    }
+
+    pub fn has_position(&self, pair_index: u32) -> bool {
+        self.get_plane(0).get(pair_index as usize).is_some_and(|it| it.section != UNUSED.section)
+    }
+
+    #[inline(always)]
+    pub fn find_front_vote(&self, pair_index: u32) -> Option<Envelope> {
+        self.get_plane(0).get(pair_index as usize)?.to_envelope(pair_index as usize)
+    }
+
     /// Whether the front plane is the input of a running turn.
     #[inline(always)]
     pub fn is_step_running(&self) -> bool {
@@ -87,10 +111,10 @@ impl VotePlanes {
         (0..self.plane_count.into()).map_while(get_vote).count() as u32
     }
 
-    /// Iterates over the runs of the voters' pair indexes, which ascend.
+    /// Iterates over the runs of the pairs whose votes here a running step has, in ascending order.
     #[inline(always)]
-    pub fn iter_pair_ranges(&self) -> impl Iterator<Item = Range<u32>> {
-        let (plane, mut end) = (self.get_plane(0), 0);
+    pub fn iter_running_ranges(&self) -> impl Iterator<Item = Range<u32>> {
+        let (plane, mut end) = (if self.is_step_running { self.get_plane(0) } else { &[] }, 0);
         let is_unused = |position: &Position| position.section == UNUSED.section;
         let mut voter_count = self.voter_count as usize;
         std::iter::from_fn(move || {
@@ -104,7 +128,7 @@ impl VotePlanes {
         })
     }
 
-    /// Iterates over the front plane's votes of `pair_indexes`, which are voters. It must be complete.
+    /// Iterates over the front plane's votes of `pair_indexes`, which have positions. It must be complete.
     #[inline(always)]
     pub fn select_front_votes(
         &self,
@@ -140,42 +164,56 @@ impl VotePlanes {
         (0..plane_count.into()).flat_map(|depth| self.iter_plane(depth))
     }
 
-    /// Moves the votes of `mailbox` here, unless one is of a pair that is not in `voters`, or that has
-    /// more than `max_plane_count`. None may be taken, parked or held by a duplicate.
+    /// Gives each of `voters` a position and moves its votes from `mailbox` here, unless it has a parked
+    /// one or more than `max_plane_count`. `count_pending` returns `None` for another that must stay
+    /// queued. No envelope may be taken, or held by a duplicate.
     pub fn open(
         &mut self,
         mailbox: &mut Mailbox,
         voters: &[u32],
         max_plane_count: usize,
-        is_vote: impl Fn(u32) -> bool,
+        count_pending: impl Fn(u32) -> Option<u32>,
     ) {
         let Some(width) = voters.iter().max().map(|index| *index as usize + 1) else { return };
         let max_plane_count = max_plane_count.min(MAX_POSITION_COUNT / width).max(MIN_PLANE_COUNT);
-        if mailbox.get_length() > max_plane_count * width {
+        let parked_count = mailbox.get_parked_count();
+        if mailbox.get_length() - parked_count > max_plane_count * width + MAX_QUEUED_COUNT {
             return;
         }
-        let mut positions = vec![UNUSED; MIN_PLANE_COUNT * width];
-        for plane in positions.chunks_mut(width) {
-            voters.iter().for_each(|index| plane[*index as usize] = VACANT);
+        let mut counts = vec![0; width];
+        for envelope in mailbox.iter_envelopes(parked_count..) {
+            counts.get_mut(envelope.pair_index as usize).into_iter().for_each(|count| *count += 1);
         }
-        let mut planes = Self {
-            positions: positions.into(),
-            generation: self.generation.wrapping_add(1).max(1),
-            width: width as u32,
-            voter_count: voters.len() as u32,
-            plane_count: MIN_PLANE_COUNT as u16,
-            max_plane_count: max_plane_count as u16,
-            ..Self::default()
-        };
-        let mut depths = vec![0; if mailbox.get_length() == 0 { 0 } else { width }];
-        for vote in mailbox.iter_envelopes(..).filter(|envelope| is_vote(envelope.pair_index)) {
-            match depths.get_mut(vote.pair_index as usize) {
-                Some(depth) if planes.try_insert(*vote, *depth) => *depth += 1,
-                _ => return,
+        let (mut plane, mut voter_count) = (vec![UNUSED; width], 0);
+        for &index in voters {
+            let count = std::mem::take(&mut counts[index as usize]);
+            if count as usize <= max_plane_count && count_pending(index) == Some(count) {
+                plane[index as usize] = VACANT;
+                voter_count += 1;
             }
         }
-        mailbox.retain_envelopes(|envelope| !is_vote(envelope.pair_index));
-        *self = planes;
+        if voter_count == 0 {
+            return;
+        }
+        *self = Self {
+            positions: plane.repeat(MIN_PLANE_COUNT).into(),
+            generation: self.generation.wrapping_add(1).max(1),
+            width: width as u32,
+            voter_count,
+            plane_count: MIN_PLANE_COUNT as u16,
+            max_plane_count: max_plane_count as u16,
+            has_queued_voters: (voter_count as usize) < voters.len(),
+            ..Self::default()
+        };
+        for envelope in mailbox.remove_after(parked_count).collect::<Vec<_>>() {
+            if self.has_position(envelope.pair_index) {
+                let depth = &mut counts[envelope.pair_index as usize];
+                assert!(self.try_insert(envelope, *depth), "a counted vote has a position");
+                *depth += 1;
+            } else {
+                mailbox.push_envelope(envelope);
+            }
+        }
     }
 
     /// Call whenever either has changed.
@@ -339,7 +377,7 @@ mod tests {
 
     fn open_planes(voters: &[u32], max_plane_count: usize) -> VotePlanes {
         let mut planes = VotePlanes::default();
-        planes.open(&mut Mailbox::default(), voters, max_plane_count, |_| true);
+        planes.open(&mut Mailbox::default(), voters, max_plane_count, |_| Some(0));
         planes
     }
 
@@ -387,21 +425,31 @@ mod tests {
 
     #[test]
     fn pair_ranges_have_just_the_voters() {
-        let list_ranges = |voters| Vec::from_iter(open_planes(voters, 2).iter_pair_ranges());
+        let list_ranges = |voters| {
+            let mut planes = open_planes(voters, 2);
+            assert_eq!(planes.iter_running_ranges().count(), 0);
+            planes.start_step();
+            Vec::from_iter(planes.iter_running_ranges())
+        };
         assert_eq!(list_ranges(&[7, 1, 2, 4, 6]), [1..3, 4..5, 6..8]);
         assert_eq!(list_ranges(&[3, 0]), [0..1, 3..4]);
     }
 
     #[test]
-    fn opening_takes_all_votes_or_none_and_leaves_ordinary_messages() {
+    fn opening_leaves_other_messages_and_the_voters_that_are_parked_far_ahead_or_excluded() {
         let (mut planes, mut mailbox) = (VotePlanes::default(), Mailbox::default());
-        mailbox.extend([(0, 0), (1, 7), (0, 1), (0, 2), (1, 8)].map(|it| build_vote(it.0, it.1)));
-        for (voters, max_plane_count) in [(&[0, 2][..], 2), (&[2], 3)] {
-            planes.open(&mut mailbox, voters, max_plane_count, |pair_index| pair_index != 1);
-            assert!(!planes.is_open() && mailbox.get_length() == 5);
-        }
-        planes.open(&mut mailbox, &[0, 2], 3, |pair_index| pair_index != 1);
-        assert_eq!(list_votes(mailbox.remove_after(0)), [(1, 7), (1, 8)]);
-        assert_eq!(list_votes(planes.iter_votes()), [(0, 0), (0, 1), (0, 2)]);
+        mailbox.push_parked(build_vote(4, 0), 0);
+        let votes = [(0, 0), (1, 7), (0, 1), (2, 0), (2, 1), (0, 2), (3, 0), (4, 1)];
+        mailbox.extend(votes.map(|it| build_vote(it.0, it.1)));
+        let pending_counts = [Some(3), Some(1), Some(2), None, Some(2)];
+        planes.open(&mut mailbox, &[0, 3, 4], 2, |index| pending_counts[index as usize]);
+        assert!(!planes.is_open() && mailbox.get_length() == 9);
+        planes.open(&mut mailbox, &[0, 2, 3, 4], 2, |index| pending_counts[index as usize]);
+        let expected = [(4, 0), (0, 0), (1, 7), (0, 1), (0, 2), (3, 0), (4, 1)];
+        assert_eq!(list_votes(mailbox.iter_envelopes(..).copied()), expected);
+        assert_eq!(list_votes(planes.iter_votes()), [(2, 0), (2, 1)]);
+        assert!(planes.has_queued_voters());
+        planes.start_step();
+        assert_eq!(Vec::from_iter(planes.iter_running_ranges().flatten()), [2]);
     }
 }

@@ -23,11 +23,11 @@ pub(super) struct VoteSearch {
 }
 
 impl VoteSearch {
-    /// Sets the entry of each voter's pair in `first_indexes`. Every voter must have a vote.
+    /// Sets the entry of each of `voters` in `first_indexes`. Each must have a vote.
     pub fn find_oldest_votes(
         &mut self,
         mailbox: &mut Mailbox,
-        actor: &ActorImage,
+        (actor, voters): (&ActorImage, &[u32]),
         first_indexes: &mut Vec<u32>,
     ) {
         let length = mailbox.get_length();
@@ -39,13 +39,14 @@ impl VoteSearch {
         }
         first_indexes.clear();
         first_indexes.resize(actor.inbound.get_length(), NOT_FOUND);
-        let mut window_length = MIN_WINDOW_LENGTH + WINDOW_STEP_COUNT * actor.voters.len();
+        let mut window_length = MIN_WINDOW_LENGTH + WINDOW_STEP_COUNT * voters.len();
         loop {
             let front = mailbox.iter_envelopes(..window_length.min(length));
             for (index, envelope) in front.enumerate().rev() {
                 first_indexes[envelope.pair_index as usize] = index as u32;
             }
-            if window_length >= length || search_back(window_length, mailbox, actor, first_indexes)
+            if window_length >= length
+                || search_back(window_length, mailbox, (actor, voters), first_indexes)
             {
                 return;
             }
@@ -60,10 +61,10 @@ impl VoteSearch {
 fn search_back(
     window_length: usize,
     mailbox: &Mailbox,
-    actor: &ActorImage,
+    (actor, voters): (&ActorImage, &[u32]),
     first_indexes: &mut [u32],
 ) -> bool {
-    let missing = actor.voters.iter().filter(|index| first_indexes[**index as usize] == NOT_FOUND);
+    let missing = voters.iter().filter(|index| first_indexes[**index as usize] == NOT_FOUND);
     let mut pending_counts: FxHashMap<_, _> =
         missing.map(|index| (*index, actor.inbound.get_pending_count(*index as usize))).collect();
     for (index, envelope) in mailbox.iter_envelopes(..).enumerate().rev().take(window_length) {
@@ -123,7 +124,11 @@ mod tests {
         let (mut search, mut indexes, mut total_depth) = (VoteSearch::default(), Vec::new(), 0);
         for step in 0..STEP_COUNT {
             receive_vote(&mut log, &mut mailbox, 2, step);
-            search.find_oldest_votes(&mut mailbox, log.image.get_actor(slot), &mut indexes);
+            search.find_oldest_votes(
+                &mut mailbox,
+                (log.image.get_actor(slot), &[0, 1, 2]),
+                &mut indexes,
+            );
             let length = mailbox.get_length() as u32;
             total_depth += indexes.iter().map(|index| (length - index).min(*index)).sum::<u32>();
             indexes.sort_unstable();
@@ -132,7 +137,7 @@ mod tests {
             let mut handled: Vec<_> = handled.collect();
             handled.sort_unstable();
             assert_eq!(handled, [(0, step), (1, step), (2, step)]);
-            log.record_receipts(slot, 0..3);
+            log.record_receipts(slot, 0..3, []);
             mailbox.remove_handled();
             assert_eq!(mailbox.get_parked_count() as u32, 2 * (STEP_COUNT - step - 1));
         }
