@@ -100,7 +100,10 @@ impl ActorInputs {
     /// Iterates over the pairs of the voters that have no pending vote.
     pub fn iter_missing_pairs(&self, actor: &ActorImage) -> impl Iterator<Item = usize> {
         let indexes = actor.voters.iter().map(|index| *index as usize);
-        indexes.filter(|index| self.count_pending(actor, *index) == 0)
+        indexes.filter(|index| {
+            self.planes.find_front_vote(*index as u32).is_none()
+                && actor.inbound.get_pending_count(*index) == 0
+        })
     }
 
     /// Adds a message that its pair counts as pending. That pair has no position.
@@ -131,7 +134,7 @@ impl ActorInputs {
         self.planes.set_expected_votes(next_step, max_delay);
     }
 
-    /// Moves the mailbox's votes to the closed planes, unless something depends on the mailbox's order.
+    /// Moves the mailbox's votes to the planes, unless something depends on the mailbox's order.
     /// A voter that `is_restricted` stays queued. No turn may be running.
     pub fn open_planes(
         &mut self,
@@ -144,10 +147,15 @@ impl ActorInputs {
                 let (inbound, index) = (&actor.inbound, index as usize);
                 (!is_restricted(inbound.get_peer(index))).then(|| inbound.get_pending_count(index))
             };
-            self.planes.open(&mut self.mailbox, &actor.voters, max_plane_count, count_pending);
-            for vote in self.planes.iter_votes() {
-                actor.get_inbound_mut().remove_last_pending(vote.pair_index as usize);
-            }
+            let moved_pairs = self.planes.add_voters(
+                &mut self.mailbox,
+                &actor.voters,
+                max_plane_count,
+                count_pending,
+            );
+            moved_pairs
+                .iter()
+                .for_each(|index| actor.get_inbound_mut().remove_last_pending(*index as usize));
         }
     }
 

@@ -24,6 +24,8 @@ use crate::turn::{Group, Vote, VoteStep};
 
 /// A voter is ahead by up to the vote delay for each edge of the shortest path back to it.
 const PLANES_PER_DELAY: usize = 4;
+/// A queued voter that has caught up gets a position within this many steps.
+const QUEUED_VOTER_RETRY_STEPS: u64 = 8;
 /// The share of `StepState::interval` that is forgotten in each step.
 const INTERVAL_DECAY_DIVISOR: u32 = 32;
 /// One step raises it to at most this or twice its value, so that a stall does not hide the next.
@@ -113,7 +115,13 @@ impl StepState {
         mut actor: ActorMut<'_>,
         is_restricted: impl Fn(ActorId) -> bool,
     ) {
-        if is_step && !self.scan.is_due && !inputs.get_planes().is_open() {
+        let (planes, next_step) = (inputs.get_planes(), actor.get_next_step());
+        let is_retry_due =
+            || next_step.is_some_and(|step| step.0.is_multiple_of(QUEUED_VOTER_RETRY_STEPS));
+        if is_step
+            && !self.scan.is_due
+            && (!planes.is_open() || (planes.has_queued_voters() && is_retry_due()))
+        {
             inputs.open_planes(&mut actor, self.get_max_plane_count(), is_restricted);
             let planes = inputs.get_planes();
             if planes.is_open() {
@@ -122,7 +130,7 @@ impl StepState {
                 self.queued_voters = queued.copied().collect();
             }
         }
-        if let Some(next_step) = actor.get_next_step() {
+        if let Some(next_step) = next_step {
             inputs.set_expected_votes(next_step, self.max_vote_delay);
         }
     }
@@ -147,10 +155,6 @@ impl StepState {
     #[inline(always)]
     pub fn prefetch_readiness(&self) {
         prefetch(&self.ordinary_count);
-    }
-
-    pub fn get_ordinary_count(&self) -> usize {
-        self.ordinary_count
     }
 
     /// Makes `has_all_votes` look at every voter again.

@@ -258,7 +258,8 @@ impl Source {
 /// Returns the number of votes that the dense shard has taken through links.
 fn run_random_history(seed: u64) -> u64 {
     let rng = &mut Rng::with_seed(seed);
-    let chunks = build_chunks(rng.u64(8..STEP_COUNT), [1, 1, 16][rng.usize(..3)]);
+    let burst_length = [1, 1, 16][rng.usize(..3)];
+    let chunks = build_chunks(rng.u64(8..STEP_COUNT), burst_length);
     let shard_map = ShardMap { shard_count: 1, graphs: Default::default() };
     let (groups, run_limits) = Default::default();
     let admission =
@@ -281,12 +282,12 @@ fn run_random_history(seed: u64) -> u64 {
             assert_eq!(general.host.work_counts[Work::PlaneStep], 0);
             return dense.host.work_counts[Work::DirectDelivery];
         } else if rng.u8(..4) == 0 {
-            // A close waits for both sources' acks, so neither falls far behind.
-            let index = rng.usize(..source_count);
-            let other_end = sources[source_count - 1 - index].next_chunk + 2;
-            let start = sources[index].next_chunk;
-            let end =
-                (start + rng.usize(1..3)).min(other_end).min((step_count + max_lead) as usize);
+            // The second source is rare, and starts after the chunks whose receipts are recorded.
+            let index = usize::from(rng.u8(..8) == 0) % source_count;
+            let recorded_end = (step_count - step_count % burst_length) as usize;
+            let start = sources[index].next_chunk.max(recorded_end + usize::from(recorded_end > 0));
+            let end = (start + rng.usize(1..3)).min((step_count + max_lead) as usize);
+            sources[index].next_chunk = start;
             let chunks = &chunks[start..end.clamp(start, chunks.len())];
             sources[index].send_chunks(
                 NodeId(index as u64 + 1),

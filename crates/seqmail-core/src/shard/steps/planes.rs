@@ -15,7 +15,7 @@ use crate::shard::vote_link::PlaneGeneration;
 
 /// Bounds the planes after the first two, of which a voter that is far ahead fills only one position.
 const MAX_POSITION_COUNT: usize = 4096;
-/// Each attempt to open the planes reads the unparked messages, so it allows this many beyond theirs.
+/// Each call of `add_voters` reads the unparked messages, so it allows this many beyond theirs.
 const MAX_QUEUED_COUNT: usize = 256;
 const MIN_PLANE_COUNT: usize = 2;
 const VACANT: Position = Position { section: SectionKey::MAX - 1, offset: 0 };
@@ -164,56 +164,62 @@ impl VotePlanes {
         (0..plane_count.into()).flat_map(|depth| self.iter_plane(depth))
     }
 
-    /// Gives each of `voters` a position and moves its votes from `mailbox` here, unless it has a parked
-    /// one or more than `max_plane_count`. `count_pending` returns `None` for another that must stay
-    /// queued. No envelope may be taken, or held by a duplicate.
-    pub fn open(
+    /// Gives each of `voters` that lacks one a position, and moves its votes from `mailbox` here, unless it
+    /// has a parked one or more than `max_plane_count`. `count_pending` returns `None` for another that must
+    /// stay queued. No envelope may be taken, or held by a duplicate. Returns each moved vote's pair.
+    pub fn add_voters(
         &mut self,
         mailbox: &mut Mailbox,
         voters: &[u32],
         max_plane_count: usize,
         count_pending: impl Fn(u32) -> Option<u32>,
-    ) {
-        let Some(width) = voters.iter().max().map(|index| *index as usize + 1) else { return };
+    ) -> Vec<u32> {
+        let width = voters.iter().max().map_or(1, |index| *index as usize + 1);
         let max_plane_count = max_plane_count.min(MAX_POSITION_COUNT / width).max(MIN_PLANE_COUNT);
         let parked_count = mailbox.get_parked_count();
         if mailbox.get_length() - parked_count > max_plane_count * width + MAX_QUEUED_COUNT {
-            return;
+            return Vec::new();
         }
         let mut counts = vec![0; width];
         for envelope in mailbox.iter_envelopes(parked_count..) {
             counts.get_mut(envelope.pair_index as usize).into_iter().for_each(|count| *count += 1);
         }
-        let (mut plane, mut voter_count) = (vec![UNUSED; width], 0);
-        for &index in voters {
-            let count = std::mem::take(&mut counts[index as usize]);
-            if count as usize <= max_plane_count && count_pending(index) == Some(count) {
-                plane[index as usize] = VACANT;
-                voter_count += 1;
-            }
-        }
-        if voter_count == 0 {
-            return;
-        }
-        *self = Self {
-            positions: plane.repeat(MIN_PLANE_COUNT).into(),
-            generation: self.generation.wrapping_add(1).max(1),
-            width: width as u32,
-            voter_count,
-            plane_count: MIN_PLANE_COUNT as u16,
-            max_plane_count: max_plane_count as u16,
-            has_queued_voters: (voter_count as usize) < voters.len(),
-            ..Self::default()
+        let (old_voter_count, mut plane_count) = (self.voter_count, MIN_PLANE_COUNT);
+        let is_movable = |index: &u32| {
+            let count = std::mem::take(&mut counts[*index as usize]);
+            let is_movable = !self.has_position(*index)
+                && count as usize <= max_plane_count
+                && count_pending(*index) == Some(count);
+            plane_count = plane_count.max(if is_movable { count as usize } else { 0 });
+            is_movable
         };
+        let added: Vec<_> = voters.iter().copied().filter(is_movable).collect();
+        if added.is_empty() {
+            return added;
+        } else if !self.is_open() {
+            let plane_count = plane_count.next_power_of_two();
+            self.positions = vec![UNUSED; plane_count * width].into();
+            self.generation = self.generation.wrapping_add(1).max(1);
+            (self.width, self.plane_count) = (width as u32, plane_count as u16);
+        }
+        for plane in self.positions.chunks_mut(width) {
+            added.iter().for_each(|index| plane[*index as usize] = VACANT);
+        }
+        self.voter_count = old_voter_count + added.len() as u32;
+        self.has_queued_voters = (self.voter_count as usize) < voters.len();
+        self.max_plane_count = max_plane_count as u16;
+        let mut moved_pairs = Vec::new();
         for envelope in mailbox.remove_after(parked_count).collect::<Vec<_>>() {
             if self.has_position(envelope.pair_index) {
                 let depth = &mut counts[envelope.pair_index as usize];
                 assert!(self.try_insert(envelope, *depth), "a counted vote has a position");
                 *depth += 1;
+                moved_pairs.push(envelope.pair_index);
             } else {
                 mailbox.push_envelope(envelope);
             }
         }
+        moved_pairs
     }
 
     /// Call whenever either has changed.
@@ -352,11 +358,14 @@ impl VotePlanes {
             return false;
         }
         let plane_count = (depth as usize + 1).next_power_of_two();
-        let old_positions = (0..self.plane_count.into()).flat_map(|depth| self.get_plane(depth));
+        let (width, mut positions) = (self.width as usize, Vec::new());
+        positions.reserve_exact(plane_count * width);
+        (0..self.plane_count.into())
+            .for_each(|depth| positions.extend_from_slice(self.get_plane(depth)));
         let empty_plane = (self.get_plane(0).iter())
             .map(|position| if position.section == UNUSED.section { UNUSED } else { VACANT });
-        let positions = old_positions.copied().chain(empty_plane.cycle());
-        self.positions = positions.take(plane_count * self.width as usize).collect();
+        (self.plane_count.into()..plane_count).for_each(|_| positions.extend(empty_plane.clone()));
+        self.positions = positions.into();
         (self.front_index, self.plane_count) = (0, plane_count as u16);
         true
     }
@@ -377,7 +386,7 @@ mod tests {
 
     fn open_planes(voters: &[u32], max_plane_count: usize) -> VotePlanes {
         let mut planes = VotePlanes::default();
-        planes.open(&mut Mailbox::default(), voters, max_plane_count, |_| Some(0));
+        planes.add_voters(&mut Mailbox::default(), voters, max_plane_count, |_| Some(0));
         planes
     }
 
@@ -442,14 +451,19 @@ mod tests {
         let votes = [(0, 0), (1, 7), (0, 1), (2, 0), (2, 1), (0, 2), (3, 0), (4, 1)];
         mailbox.extend(votes.map(|it| build_vote(it.0, it.1)));
         let pending_counts = [Some(3), Some(1), Some(2), None, Some(2)];
-        planes.open(&mut mailbox, &[0, 3, 4], 2, |index| pending_counts[index as usize]);
+        planes.add_voters(&mut mailbox, &[0, 3, 4], 2, |index| pending_counts[index as usize]);
         assert!(!planes.is_open() && mailbox.get_length() == 9);
-        planes.open(&mut mailbox, &[0, 2, 3, 4], 2, |index| pending_counts[index as usize]);
+        planes.add_voters(&mut mailbox, &[0, 2, 3, 4], 2, |index| pending_counts[index as usize]);
         let expected = [(4, 0), (0, 0), (1, 7), (0, 1), (0, 2), (3, 0), (4, 1)];
         assert_eq!(list_votes(mailbox.iter_envelopes(..).copied()), expected);
         assert_eq!(list_votes(planes.iter_votes()), [(2, 0), (2, 1)]);
         assert!(planes.has_queued_voters());
         planes.start_step();
         assert_eq!(Vec::from_iter(planes.iter_running_ranges().flatten()), [2]);
+        planes.cancel_step();
+        let moved_pairs = planes
+            .add_voters(&mut mailbox, &[0, 2, 3, 4], 4, |index| pending_counts[index as usize]);
+        assert_eq!(moved_pairs, [0, 0, 0]);
+        assert_eq!(list_votes(planes.iter_votes()), [(0, 0), (2, 0), (0, 1), (2, 1), (0, 2)]);
     }
 }
