@@ -436,7 +436,7 @@ impl Driver {
     }
 
     fn publish_outcome(&self, outcome: &Outcome) -> Result<()> {
-        self.save_plots();
+        self.save_plots(false);
         self.launch.directory.publish(outcome)?;
         if let Err(error) = self.results.remove_copy() {
             tracing::warn!("{error:#}");

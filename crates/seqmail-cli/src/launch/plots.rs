@@ -15,15 +15,18 @@ use super::shared_file::read_record;
 
 /// Beyond it, each point covers twice as many steps.
 const MAX_POINT_COUNT: usize = 1024;
+/// Actors are at different steps, so this many of the last points may still lack rows.
+const MAX_LAG_POINTS: usize = 8;
+
+/// The last step of some rows, and their mean, minimum and maximum unless a value is not finite.
+type Point = (u64, Option<[f64; 3]>);
 
 /// One scalar attribute of one recorder.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Curve {
     pub recorder: String,
     pub attribute: String,
-    /// The last step of each point, and the mean, minimum and maximum of its rows. Those are `None`
-    /// if a value is not finite.
-    pub points: Vec<(u64, Option<[f64; 3]>)>,
+    pub points: Vec<Point>,
 }
 
 #[derive(Default)]
@@ -87,25 +90,26 @@ impl Plots {
         lock_mutex(&self.state).row_count
     }
 
-    /// Does nothing unless a scalar has been added since the last call.
-    pub fn save_curves(&self, launch: &LaunchDirectory) -> Result<()> {
+    /// Unless the run `is_complete`, it leaves out the last points while they lack rows, and does
+    /// nothing if no scalar has been added since the last call.
+    pub fn save_curves(&self, launch: &LaunchDirectory, is_complete: bool) -> Result<()> {
         let mut saved_scalar_count = lock_mutex(&self.saved_scalar_count);
         let scalar_count = lock_mutex(&self.state).scalar_count;
-        if scalar_count != *saved_scalar_count {
-            let file = PlotFile { curves: self.list_curves() };
+        if scalar_count != *saved_scalar_count || (is_complete && scalar_count > 0) {
+            let file = PlotFile { curves: self.list_curves(is_complete) };
             launch.writer.replace_record(&get_file_path(launch), &file)?;
             *saved_scalar_count = scalar_count;
         }
         Ok(())
     }
 
-    fn list_curves(&self) -> Vec<Curve> {
+    fn list_curves(&self, is_complete: bool) -> Vec<Curve> {
         let state = lock_mutex(&self.state);
         let curves = state.series.iter().flat_map(|(recorder, attributes)| {
             attributes.iter().map(|(attribute, series)| Curve {
                 recorder: recorder.clone(),
                 attribute: attribute.clone(),
-                points: series.buckets.values().map(Bucket::build_point).collect(),
+                points: series.list_points(is_complete),
             })
         });
         curves.collect()
@@ -120,6 +124,14 @@ pub fn read_run_curves(run_directory: &Path) -> Result<Vec<Curve>> {
 }
 
 impl Series {
+    fn list_points(&self, is_complete: bool) -> Vec<Point> {
+        let recent = self.buckets.values().rev().take(if is_complete { 0 } else { MAX_LAG_POINTS });
+        let full_count = recent.clone().map(|bucket| bucket.count).max().unwrap_or(0);
+        let partial_count = recent.take_while(|bucket| bucket.count < full_count).count();
+        let buckets = self.buckets.values().take(self.buckets.len() - partial_count);
+        buckets.map(Bucket::build_point).collect()
+    }
+
     fn add_value(&mut self, step: u64, value: f64) {
         self.add_bucket(Bucket { last_step: step, count: 1, sum: value, min: value, max: value });
         while self.buckets.len() > MAX_POINT_COUNT {
@@ -139,7 +151,7 @@ impl Series {
 }
 
 impl Bucket {
-    fn build_point(&self) -> (u64, Option<[f64; 3]>) {
+    fn build_point(&self) -> Point {
         let values = [self.sum / self.count as f64, self.min, self.max];
         (self.last_step, self.sum.is_finite().then_some(values))
     }
@@ -172,9 +184,16 @@ mod tests {
             series.add_value(step, step as f64);
             series.add_value(step, if step == 5 { f64::NAN } else { step as f64 + 1.0 });
         }
-        let points: Vec<_> = series.buckets.values().map(Bucket::build_point).collect();
+        let points = series.list_points(false);
         assert_eq!(points.len(), MAX_POINT_COUNT);
         let expected = [(3, Some([2.0, 0.0, 4.0])), (7, None), (11, Some([10.0, 8.0, 12.0]))];
         assert_eq!(points[..3], expected);
+    }
+
+    #[test]
+    fn last_steps_appear_once_all_actors_have_them() {
+        let mut series = Series::default();
+        [0, 0, 0, 1, 1, 1, 2, 2, 3].into_iter().for_each(|step| series.add_value(step, 1.0));
+        assert_eq!([false, true].map(|it| series.list_points(it).len()), [2, 4]);
     }
 }

@@ -8,7 +8,7 @@ const HEIGHT = 200;
 const TICK_COUNT = 4;
 const COLOR_COUNT = 8;
 
-/** By title. Each keeps its choice of scale. */
+/** By title. Each keeps its options. */
 const plots = new Map();
 
 /** `runs` has each run's `name`, `curves` and `error`. */
@@ -29,8 +29,9 @@ export function renderPlots(runs) {
 }
 
 function createPlot(title) {
-  const checkbox = Object.assign(document.createElement("input"), { type: "checkbox" });
-  const heading = createElement("div", "heading", createElement("h2", "", title), createElement("label", "muted", checkbox, "log scale"));
+  const [rangeBox, scaleBox] = ["range", "scale"].map((name) => Object.assign(createElement("input", name), { type: "checkbox" }));
+  const options = [createElement("label", "muted", rangeBox, "minimum and maximum"), createElement("label", "muted", scaleBox, "log scale")];
+  const heading = createElement("div", "heading", createElement("h2", "", title), ...options);
   const svg = createSvg("svg", { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, preserveAspectRatio: "none", "aria-hidden": true });
   const [ticks, axis, legend] = [createElement("div", "ticks"), createElement("p", "axis"), createElement("ul", "legend")];
   getElement("plots").append(createElement("section", "plot", heading, createElement("div", "frame", ticks, svg, axis), legend));
@@ -38,9 +39,8 @@ function createPlot(title) {
   let lastCurves = [];
   const render = (curves) => {
     lastCurves = curves;
-    const [transform, invert] = checkbox.checked ? [Math.log10, (value) => 10 ** value] : [Number, Number];
-    // The ranges of several runs would hide each other's means.
-    const hasBand = curves.length === 1;
+    const [transform, invert] = scaleBox.checked ? [Math.log10, (value) => 10 ** value] : [Number, Number];
+    const hasBand = rangeBox.checked;
     const points = curves.flatMap((curve) => curve.points);
     const values = points.flatMap(([, values]) => values?.slice(0, hasBand ? 3 : 1) ?? []).map(transform);
     const [low, high] = findRange(values.filter(Number.isFinite));
@@ -61,11 +61,11 @@ function createPlot(title) {
     });
     svg.replaceChildren(grid, ...paths);
     ticks.replaceChildren(...fractions.map((it) => createElement("span", "", formatValue(invert(high - it * (high - low))))));
-    const labels = [`step ${formatCount(firstStep)}`, hasBand ? "mean and range of the actors" : "mean of the actors", formatCount(lastStep)];
+    const labels = [`step ${formatCount(firstStep)}`, "mean of the actors", formatCount(lastStep)];
     axis.replaceChildren(...labels.map((text) => createElement("span", "", text)));
     legend.replaceChildren(...curves.map(createLegendEntry));
   };
-  checkbox.addEventListener("change", () => render(lastCurves));
+  heading.addEventListener("change", () => render(lastCurves));
   return render;
 }
 

@@ -216,3 +216,40 @@ fn two_thousand_nodes_can_be_sorted_and_filtered_and_their_text_stays_text() {
     assert_eq!(list_addresses(), ["host7:1"]);
     assert_eq!(browser.take_errors(), json!([]));
 }
+
+#[test]
+fn recorded_scalars_of_several_runs_share_a_plot() {
+    let directory = tempfile::tempdir().unwrap();
+    let write_run = |name: &str, points: serde_json::Value| {
+        let launch = directory.path().join(name).join("launch-1");
+        let curves = json!([{"recorder": "cells", "attribute": MARKUP, "points": points}]);
+        let plan = json!({"format_version": 1, "hosts": [], "cluster_launch": 1});
+        let plots = json!({"format_version": 1, "curves": curves});
+        std::fs::create_dir_all(&launch).unwrap();
+        std::fs::write(launch.join("plan.json"), plan.to_string()).unwrap();
+        std::fs::write(launch.join("plots.json"), plots.to_string()).unwrap();
+    };
+    write_run("stable", json!([[0, [100.0, 0.0, 400.0]], [10, [0.01, 0.0, 1.0]]]));
+    let fixture = Fixture::new(3);
+    let mut dashboard = TestDashboard::start(&App::new("fixture", 1), fixture.build_cluster());
+    let runs = ["stable", "diverged"].map(|name| directory.path().join(name));
+    dashboard.recorder = dashboard.recorder.compare_runs(runs.into());
+    dashboard.publish(fixture.build_cluster());
+    let browser = Browser::start();
+    browser.open(&format!("http://{}/{TOKEN}/", dashboard.address));
+    let wait_for_curves = |count| {
+        let list_entries = || Some(browser.list_texts(".legend li")).filter(|it| it.len() == count);
+        wait_until("the legend has each run", list_entries)
+    };
+    assert_contains(&wait_for_curves(1)[0], &["stable 0.01 at step 10"]);
+
+    write_run("diverged", json!([[0, [1.0, 1.0, 1.0]], [2000, null]]));
+    dashboard.publish(fixture.build_cluster());
+    assert_contains(&wait_for_curves(2)[1], &["diverged not finite at step 2,000"]);
+    assert_contains(&browser.get_text(".plot h2"), &[MARKUP]);
+    browser.click(".plot .scale");
+    assert_eq!(browser.list_texts(".ticks span"), ["100", "10", "1", "0.1", "0.01"]);
+    browser.click(".plot .range");
+    assert_eq!(browser.list_texts(".ticks span")[0], "400");
+    assert_eq!(browser.take_errors(), json!([]));
+}

@@ -54,7 +54,7 @@ impl Driver {
         spawn_final_task("seqmail-plots", self.clone(), |driver| {
             loop {
                 thread::sleep(PLOT_INTERVAL);
-                driver.save_plots();
+                driver.save_plots(false);
             }
         })
     }
@@ -64,12 +64,14 @@ impl Driver {
         let clients = self.app.get_recorders().map(|it| ActorId::for_client(&it.get_client_name()));
         let row_count = clients.filter_map(|client| backlog.output_counts.get(&client)).sum();
         let start = Instant::now();
-        poll_until(|| Ok(self.plots.get_row_count() >= row_count || start.elapsed() > PLOT_TIMEOUT))
+        poll_until(|| Ok(self.plots.get_row_count() >= row_count || start.elapsed() > PLOT_TIMEOUT))?;
+        self.save_plots(self.plots.get_row_count() >= row_count);
+        Ok(())
     }
 
     /// No result depends on the plots, and the next call tries again.
-    pub(super) fn save_plots(&self) {
-        if let Err(error) = self.plots.save_curves(&self.launch.directory) {
+    pub(super) fn save_plots(&self, is_complete: bool) {
+        if let Err(error) = self.plots.save_curves(&self.launch.directory, is_complete) {
             tracing::debug!("cannot save the plots: {error:#}");
         }
     }
