@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
-use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use seqmail_core::checkpoint::{Manifest, Record, RunDescription, decode_records};
@@ -141,7 +140,7 @@ impl Client {
                 let cause = format!("node {node_id} has not completed its process check");
                 return Err(deadline.build_error(cause).into());
             }
-            thread::sleep(POLL_INTERVAL);
+            self.sleep(POLL_INTERVAL)?;
             timeout = timeout.saturating_mul(2).min(deadline.get_remaining());
         }
     }

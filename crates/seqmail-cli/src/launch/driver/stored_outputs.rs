@@ -64,7 +64,9 @@ impl Driver {
         let clients = self.app.get_recorders().map(|it| ActorId::for_client(&it.get_client_name()));
         let row_count = clients.filter_map(|client| backlog.output_counts.get(&client)).sum();
         let start = Instant::now();
-        poll_until(|| Ok(self.plots.get_row_count() >= row_count || start.elapsed() > PLOT_TIMEOUT))?;
+        poll_until(|| {
+            Ok(self.plots.get_row_count() >= row_count || start.elapsed() > PLOT_TIMEOUT)
+        })?;
         self.save_plots(self.plots.get_row_count() >= row_count);
         Ok(())
     }

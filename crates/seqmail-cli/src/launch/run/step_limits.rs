@@ -275,6 +275,10 @@ impl Run {
     }
 
     fn start_send_watch(&self) -> Result<()> {
+        // There is no launch to fail, and in a simulation the thread's calls would run handlers.
+        if self.shared.launch.get().is_none() {
+            return Ok(());
+        }
         let shared = Arc::downgrade(&self.shared);
         thread::Builder::new().name("step-limit".to_owned()).spawn(|| watch_sends(shared))?;
         Ok(())
