@@ -109,6 +109,7 @@ describe today's system.
 | [step-rate](design/step-rate.md) | At most one step in each period of the wall clock | partly superseded by [bugs/steps/step-rate-failover](bugs/steps/step-rate-failover.md) |
 | [streamed-input](design/streamed-input.md) | Pacing of an actor that relays input as votes | current |
 | [reductions](design/reductions.md) | Built-in reducers for blocks of keys | current |
+| [rewiring](design/rewiring.md) | Edges and members that change inside a reduction's votes | current |
 | [reduction-errors](design/reduction-errors.md) | Overflows, and contributors that are not members | current |
 
 ## Launcher and input
@@ -123,6 +124,7 @@ describe today's system.
 | [hook-replay](design/hook-replay.md) | Matching the input hook's calls by position and key | current |
 | [finish-ambiguities](design/finish-ambiguities.md) | Programs that a finish by tracing votes could not distinguish | superseded by [finish](design/finish.md) |
 | [finish](design/finish.md) | Which votes may stay at the finish, and step limits | partly superseded by [held-steps](design/held-steps.md) |
+| [step-control](design/step-control.md) | A step limit for each owner, its replay in hooks, and forks | current |
 | [continued-runs](design/continued-runs.md) | Continuing a finished run in a new run directory | current |
 | [held-steps](design/held-steps.md) | The hold on steps and timers during `on_continue` | current |
 | [rust-parameters](design/rust-parameters.md) | Detection of unknown parameter keys in Rust | current |

@@ -3,6 +3,7 @@
 import re
 from pathlib import Path
 
+import seqmail
 from test_tutorial import run_commands
 
 PAGE_PATH = Path(__file__).parents[2] / "docs/how-to-steps.md"
@@ -24,3 +25,9 @@ def test_page_runs(tmp_path: Path) -> None:
     assert base.read_text() != fork.read_text()
     snapshot_names = sorted(path.stem for path in (tmp_path / "base/snapshots").iterdir())
     assert snapshot_names == ["step-200", "step-250", "step-300"]
+    # The hook's last limit may differ in a continued run.
+    run_commands(
+        "python ring.py launch --run-dir longer --from base --set step_count=310", tmp_path
+    )
+    cells = seqmail.read_table(tmp_path / "longer/results/export/states/Cell.parquet")
+    assert set(cells["step_count"]) == {310}

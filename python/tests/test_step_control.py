@@ -147,6 +147,11 @@ def test_fork_of_a_fork_has_both_changes_and_further_input(tmp_path: Path, base:
     assert "no snapshot of step 30, only of the steps [45]" in output
 
 
+def test_changed_parameter_that_no_hook_sends_is_refused(tmp_path: Path, base: Path) -> None:
+    output = create_workspace(tmp_path).launch_run("run", 1, f"--from={base}", "--set=gain=5")
+    assert "differ from those that it has accepted" in output
+
+
 def test_pause_of_a_client_outlasts_the_driver_and_the_nodes(tmp_path: Path) -> None:
     workspace, step_count = create_workspace(tmp_path, second="terminate"), 3000
     arguments = [f"--set=step_count={step_count}", "--snapshot-every=1000"]

@@ -166,8 +166,8 @@ impl Run {
         parse_parameters(self.run.get_config(), parameter_type)
     }
 
-    /// Like `parse_parameters`, for the configuration with which the hook has first run. After
-    /// `--from-step`, the messages before that step must be the same as then.
+    /// Like `parse_parameters`, without the changes that `on_fork` has sent. After `--from-step`, the
+    /// messages before that step must be the same as in the origin.
     fn parse_original_parameters<'py>(
         &self,
         parameter_type: &Bound<'py, PyAny>,

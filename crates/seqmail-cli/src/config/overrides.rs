@@ -1,4 +1,4 @@
-//! Applies `--set KEY=VALUE` to a configuration.
+//! Applies `--set KEY=VALUE` to a configuration, and reverts a fork's changes.
 
 use anyhow::{Context, Result, ensure};
 use toml::{Table, Value};
@@ -19,6 +19,23 @@ impl Config {
             set_value(&mut document, text).with_context(|| format!("invalid --set {text}"))?;
         }
         Self::parse(&document.to_string()).context("invalid --set")
+    }
+
+    /// Gives each key of `[application]` that has its value of `new` the one of `old`.
+    pub(crate) fn revert_changes(&self, old: &Self, new: &Self) -> Result<Self> {
+        let ([old, new], mut table) =
+            ([old, new].map(Self::get_parameter_table), self.get_parameter_table().clone());
+        for key in old.keys().chain(new.keys()) {
+            // Compared as text, because NaN differs from itself.
+            let [value, new_value] = [&table, new].map(|it| it.get(key).map(Value::to_string));
+            if value == new_value {
+                table.remove(key);
+                table.extend(old.get(key).map(|value| (key.clone(), value.clone())));
+            }
+        }
+        let mut document: Table = self.text.parse()?;
+        document.insert(SECTIONS[0].to_owned(), table.into());
+        Self::parse(&document.to_string())
     }
 }
 
@@ -56,6 +73,14 @@ mod tests {
         let expected = "rate = 0.001\ncount = 3\nsizes = [1, 2]\nnoise.kind = 'a=b'";
         assert_eq!(config.get_parameter_table(), &expected.parse().unwrap());
         assert!(!config.get_launch_settings().should_export);
+    }
+
+    #[test]
+    fn only_the_keys_that_still_have_a_changed_value_are_reverted() {
+        let (old, changes) = (apply_overrides(&[]).unwrap(), ["rate=nan", "count=4", "extra=1"]);
+        let current = apply_overrides(&[&changes[..], &["count=5"]].concat()).unwrap();
+        let config = current.revert_changes(&old, &apply_overrides(&changes).unwrap()).unwrap();
+        assert_eq!(config.get_parameter_table(), &"rate = 1.0\ncount = 5".parse().unwrap());
     }
 
     #[test]

@@ -274,6 +274,10 @@ impl Driver {
         supply_input(&directory.run_directory, program, &run)?;
         run.close_input()?;
         tracing::info!("all input has been accepted");
+        if let Some(limits) = self.client.get_run_limits(LimitOwner::Hook)?.step_limits {
+            let steps = self.app.display_steps(&limits);
+            tracing::info!("the input hook has not released the steps, so they end at {steps}");
+        }
         let Some(is_finished) = &program.finish_condition else {
             tracing::info!("the program has no finish condition, so it runs until a signal");
             loop {

@@ -142,7 +142,7 @@ pub fn supply_input(run_directory: &Path, program: &Program, run: &Run) -> Resul
             run.start_held_part(index, index + 1 == configs.len())?;
         }
         if let Some(hook) = hook {
-            let original_config = get_original_config(&configs, &forks, index)?;
+            let original_config = revert_forks(program, &configs, &forks, first_index + index)?;
             let run = run.with_configs(config, configs[..index].last(), original_config);
             hook(&run).context("the input hook failed")?;
         }
@@ -163,7 +163,7 @@ pub fn supply_fork_input(
     let run = connect(forks.len())?.with_configs(
         &configs[fork.config_index],
         Some(&Config::parse(&fork.previous_config)?),
-        get_original_config(&configs, &forks, fork.config_index)?,
+        revert_forks(program, &configs, &forks, fork.config_index)?,
     );
     run.supply_fork_input(|| {
         program.fork_hook.iter().try_for_each(|hook| hook(&run)).context("on_fork failed")
@@ -178,9 +178,26 @@ fn read_configs(run_directory: &Path, config: &Config) -> Result<(Vec<Config>, V
     Ok((configs.collect::<Result<_>>()?, forks))
 }
 
-fn get_original_config(configs: &[Config], forks: &[Fork], index: usize) -> Result<Config> {
-    let fork = forks.iter().find(|fork| fork.config_index == index);
-    fork.map_or_else(|| Ok(configs[index].clone()), |fork| Config::parse(&fork.previous_config))
+/// Returns `configs[index]` without the changes that `on_fork` has sent during its hook. Any other
+/// change stays, so that it shows in the hook's input and is never ignored.
+fn revert_forks(
+    program: &Program,
+    configs: &[Config],
+    forks: &[Fork],
+    index: usize,
+) -> Result<Config> {
+    let mut config = configs[index].clone();
+    for (fork_index, fork) in forks.iter().enumerate().rev() {
+        // Without `on_continue`, the whole history has one hook.
+        let is_own = fork.config_index == index || program.continuation_hook.is_none();
+        if is_own && fork.config_index <= index && program.fork_hook.is_some() {
+            let next = forks.get(fork_index + 1).filter(|it| it.config_index == fork.config_index);
+            let next = next.map(|next| Config::parse(&next.previous_config)).transpose()?;
+            let changed = next.as_ref().unwrap_or(&configs[fork.config_index]);
+            config = config.revert_changes(&Config::parse(&fork.previous_config)?, changed)?;
+        }
+    }
+    Ok(config)
 }
 
 fn is_started(run_directory: &Path) -> Result<bool> {

@@ -2,6 +2,7 @@
 //!
 //! Each has its own step limit in the table, so no step passes while a driver is replaced.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 use std::thread;
 
@@ -51,7 +52,7 @@ impl Driver {
         }
         if let Some(limits) = self.steps.parse_stop_step(&self.app)? {
             spawn_final_task("seqmail-stop", self.clone(), move |driver| {
-                let obstacle = driver.wait_for_steps(&limits)?;
+                let obstacle = driver.wait_for_steps(&limits, &[LimitOwner::Hook])?;
                 driver.stop_at_step(&limits, obstacle)
             })?;
         }
@@ -105,7 +106,10 @@ impl Driver {
         let mut limits = control.get_step_limits()?.ok_or(StepError::Replaced)?;
         loop {
             let step = get_highest_step(&limits);
-            match self.wait_for_steps(&limits)? {
+            match self.wait_for_steps(
+                &limits,
+                &[LimitOwner::Hook, LimitOwner::Stop, LimitOwner::Client],
+            )? {
                 None => self.write_snapshot(step)?,
                 Some(obstacle) => {
                     tracing::warn!("no snapshot of step {step} is written: {obstacle}")
@@ -151,13 +155,21 @@ impl Driver {
         }
     }
 
-    /// Describes the obstacle if some actors are at `limits`, and others have long lacked input.
-    /// That input may depend on later steps.
-    fn wait_for_steps(&self, limits: &StepCounts) -> Result<Option<String>> {
+    /// Describes the obstacle if some actors are at `limits`, and the others may need later steps to
+    /// get there: they have long lacked input, or have a lower limit from one of `other_owners`.
+    fn wait_for_steps(
+        &self,
+        limits: &StepCounts,
+        other_owners: &[LimitOwner],
+    ) -> Result<Option<String>> {
         let timeout = self.launch.config.get_launch_settings().client_timeout.0;
         let mut wait = self.start_step_wait(limits);
         while wait.poll_goal()?.is_none() {
-            if wait.is_limit_reached() && wait.has_lacked_input(timeout)? {
+            if wait.is_limit_reached()
+                && wait.get_stall_time() >= timeout
+                && (wait.has_lacked_input(timeout)?
+                    || self.has_crossing_limits(limits, other_owners)?)
+            {
                 return Ok(Some(format!(
                     "for launch.client_timeout ({timeout:?}), {}. Types with different step rates \
                      each need their own number, as in Fast=1000,Slow=100",
@@ -166,6 +178,19 @@ impl Driver {
             }
         }
         Ok(None)
+    }
+
+    /// Whether one of `owners` has a lower limit for one type and a higher one for another, so that
+    /// each may wait for the other.
+    fn has_crossing_limits(&self, limits: &StepCounts, owners: &[LimitOwner]) -> Result<bool> {
+        for owner in owners {
+            let others = self.control_steps(*owner).get_step_limits()?.unwrap_or_default();
+            let orders: Vec<_> = others.iter().map(|(group, it)| it.cmp(&limits[group])).collect();
+            if orders.contains(&Ordering::Less) && orders.contains(&Ordering::Greater) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn start_step_wait(&self, limits: &StepCounts) -> PauseWait<'_> {

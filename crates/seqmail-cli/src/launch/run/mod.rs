@@ -171,8 +171,8 @@ impl Run {
         &self.config
     }
 
-    /// Returns the configuration with which the hook has first run. After `--from-step`, the
-    /// messages before that step must be the same as then.
+    /// Returns the configuration without the changes that `on_fork` has sent. After `--from-step`,
+    /// the messages before that step must be the same as in the origin.
     pub fn get_original_config(&self) -> &Config {
         &self.original_config
     }

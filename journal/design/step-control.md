@@ -1,0 +1,62 @@
+# Step limits for users, snapshots and forks
+
+Extends the step limit of [finish](finish.md). The hold of [held-steps](held-steps.md) stays.
+
+## Problem
+
+A researcher could not run to a step. A new learning rate landed on steps 84 to 121, `checkpoint --stop` left the modules at two or three
+steps, and each checkpoint replaced the last.
+
+## One limit, or one for each owner
+
+The table had one limit, which each new driver reset. A user's limit must outlast the driver, and up to five parties want one at once.
+
+| Option | Outcome |
+|-|-|
+| The driver writes the minimum of all | A successor does not know the hook's limit until its replay gets there, and would overwrite an operator's pause |
+| A slot for each owner, and nodes take the minimum | Chosen. Without limits the table has the same bytes as before. |
+
+A snapshot limit is always set, so "limited" could no longer mean "delays are not reported". Only a hold, or a reached limit of a client or hook, now hides them.
+
+## When a run is paused
+
+"No step is ready" also holds between a clock's ticks, and before a sensor's frame. "Every actor is at the limit" never holds for a slower type.
+So an actor is *held* if it is at its limit or lacks the vote of a held one, and the run is paused once every actor with voters is held. An actor that
+lacks input instead is an error after a timeout, because a message would reach it at an earlier step than the one that was promised.
+Reducers count only through their recipients: a broadcast's are far ahead.
+
+Only a cut shows this, and a cut of 300,000 actors takes seconds. So a wait polls the nodes' status, and takes a cut once some actor is at the limit
+and the step counters stand still.
+
+## Replay in a hook
+
+A successor that repeats `run_to_step(100)` and a read, while the actors are at step 300, must get the old state. A recorded read counts
+only if accepted input follows it, and a hook that single-steps sends none.
+
+| Option | Outcome |
+|-|-|
+| A file with the number of changes | Wrong after `--abandon` and in a fork, where the cluster is older than the file |
+| The limit in the checkpoint's manifest | A live cut races with a change, and the reads still do not count |
+| Each change is an input message to a client of its own | Chosen. The cut contains the count, and the input log needs no new rule. |
+
+The message is empty, and the limit is the argument of a recorded call after it. So a limit that no input has followed may differ, as
+`run_to_step(step_count)` does in a longer run. A restore always starts frozen, and the replay sets the last limit again.
+
+## Changed parameters in a fork
+
+`on_continue` follows all input of the earlier hooks. With streamed input that is the end of the run, or the snapshot's step if the frames happened
+to be accepted: the step would depend on timing.
+
+| Option | Outcome |
+|-|-|
+| Run the held part of `on_continue` first | A hook that also sends further frames there would put them before the remaining ones, silently |
+| A new hook, `on_fork`, with its own sender and log | Chosen. Its messages have no position among those of `on_start`. |
+
+Which parameters does the continuing `on_start` get? With the origin's, `--set step_count=2000` hangs and `--set noise=0.5` is silently ignored. With the new ones,
+a start message that carries the learning rate differs, which is an error with a remedy. We chose the error.
+The first `parse_original_parameters` returned the first run's whole section, so a plain `--from --set learning_rate=0.5` exited with 0 and changed nothing. It now reverts
+only the keys that a fork with `on_fork` has changed.
+
+## Not done
+
+The hold of `on_continue` could be a pause of the hook, but its rules concern the earlier hooks of programs that set no limit. They share only the test for blocked messages.
