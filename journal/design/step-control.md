@@ -57,6 +57,22 @@ a start message that carries the learning rate differs, which is an error with a
 The first `parse_original_parameters` returned the first run's whole section, so a plain `--from --set learning_rate=0.5` exited with 0 and changed nothing. It now reverts
 only the keys that a fork with `on_fork` has changed.
 
+## Measurements
+
+3,000 Python actors with 25 voters each, on three nodes that shared four cores of a busy host, in a build with debug assertions. Three rounds, alternately:
+
+| | Round 1 | 2 | 3 |
+|-|-|-|-|
+| Steps a second without a limit | 56 | 42 | 46 |
+| Under a distant limit | 40 | 55 | 50 |
+| Through a 3 s `advance_steps`, with its polls and its pause | 44 | 37 | 37 |
+| `pause_steps`, in seconds | 0.69 | 0.26 | 0.29 |
+| `advance_steps(1)`, median of five | 0.31 | 0.28 | 0.29 |
+
+A single step takes at least two cuts, two table changes and several status polls. It was not profiled, and nothing larger was timed.
+
+Eleven runs and a fork of each took up to 18 random kills of the driver, nodes and launcher, signals and pauses. All results, outputs and snapshots equalled a serial computation.
+
 ## Not done
 
 The hold of `on_continue` could be a pause of the hook, but its rules concern the earlier hooks of programs that set no limit. They share only the test for blocked messages.
