@@ -16,7 +16,7 @@ pub enum NetworkCommand {
     Connect { connection: ConnectionId, address: String },
     /// Queue a frame. Ignored if the connection is closed.
     Send { connection: ConnectionId, frame: Frame },
-    /// Says whether the connection's input may wait while [`Node::is_awaiting_many_frames`](crate::node::Node::is_awaiting_many_frames).
+    /// Says whether the connection's input may wait for [`Node::get_deferral_time`](crate::node::Node::get_deferral_time).
     /// That of a new connection may not.
     SetDeferrable { connection: ConnectionId, is_deferrable: bool },
     /// Write what the socket takes without blocking, then close. No event follows.

@@ -1,5 +1,6 @@
 //! Divides a node's time among the phases of a round, by what held its output at each moment.
 
+use std::ops::Range;
 use std::time::Duration;
 use std::{array, mem};
 
@@ -99,12 +100,13 @@ impl PhaseClock {
         }
     }
 
-    /// The driver has executed the last flush's output until `end`.
-    pub fn record_output_end(&mut self, end: Instant) {
-        let duration = end - self.accounted_until;
-        if duration >= MIN_TRACED_OUTPUT {
+    /// The driver has been writing output from the start of `span` until its end.
+    pub fn record_output(&mut self, span: Range<Instant>, is_finished: bool) {
+        let (end, duration) = (span.end, span.end - span.start);
+        if is_finished && duration >= MIN_TRACED_OUTPUT {
             tracing::trace!(target: STEP_TRACE, end = end.0, micros = duration.as_micros(), "output");
         }
+        self.account_time(span.start, self.activity);
         self.account_time(end, Activity::Sending);
     }
 
@@ -156,7 +158,9 @@ mod tests {
             clock.start_activity(at_millis(20), Activity::Commit, round + 1);
             clock.record_commit(at_millis(50), [10, 25, 5].map(Duration::from_millis));
             clock.start_activity(at_millis(50), Activity::Waiting, round + 1);
-            clock.record_output_end(at_millis(52));
+            clock.record_output(at_millis(50)..at_millis(51), true);
+            // This output follows a partial flush, which starts no activity.
+            clock.record_output(at_millis(70)..at_millis(71), true);
         }
         clock.start_activity(Instant(5_000_000), Activity::Waiting, 50);
         let durations = [20, 10, 15, 5, 2, 48].map(|millis| Duration::from_millis(10 * millis));

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::mem;
+use std::ops::Range;
 use std::time::Duration;
 
 use super::Node;
@@ -56,9 +57,9 @@ impl Node {
         }
     }
 
-    /// Reports that the driver had executed the last flush's output by `end`.
-    pub fn record_output_end(&mut self, end: Instant) {
-        self.meter.phases.record_output_end(end);
+    /// Reports that the driver has been writing output for `span`, which the next call may extend.
+    pub fn record_output(&mut self, span: Range<Instant>, is_finished: bool) {
+        self.meter.phases.record_output(span, is_finished);
     }
 
     /// Call at the end of each flush.

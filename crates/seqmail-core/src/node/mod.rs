@@ -428,10 +428,15 @@ impl Node {
         self.deadline.min(self.witness_deadline).min(self.write_deadline)
     }
 
-    /// Whether so many of a round's frames are missing that the next few cannot complete it.
+    /// Returns for how long a round's frames may stay unread, because so many others are missing.
     /// Valid after [`Node::flush`].
-    pub fn is_awaiting_many_frames(&self) -> bool {
-        self.schedule.is_awaiting_many_frames(self.now, self.received_count)
+    pub fn get_deferral_time(&self) -> Duration {
+        self.schedule.get_deferral_time(self.now, self.received_count)
+    }
+
+    /// Returns the last monotonic time that the node was given.
+    pub fn get_time(&self) -> Instant {
+        self.now
     }
 
     pub fn get_table(&self) -> Option<&Table> {

@@ -44,6 +44,8 @@ pub(super) struct Io {
     storage_outage: Option<(Instant, String)>,
     outputs: Vec<Output>,
     inputs: Inputs,
+    /// Since when the transport has had bulk frames to write.
+    sweep_start: Option<time::Instant>,
 }
 
 /// What waits for the node's lock.
@@ -85,6 +87,7 @@ impl Io {
             storage_outage: None,
             outputs: vec![],
             inputs: Inputs::default(),
+            sweep_start: None,
         }
     }
 
@@ -148,6 +151,7 @@ impl Io {
         mut state: StateGuard<'a>,
         has_ready_turn: bool,
     ) -> Result<(StateGuard<'a>, time::Instant, bool), Stopped> {
+        let output_start = self.sweep_start.unwrap_or(state.core.get_time());
         let deadline = (!has_ready_turn).then(|| state.core.get_deadline());
         state.is_poll_blocking = deadline.is_some();
         self.execute_outputs(runtime, state);
@@ -169,7 +173,9 @@ impl Io {
         let mut state = runtime.lock_state()?;
         let is_interrupted = !mem::take(&mut state.is_poll_blocking) && deadline.is_some();
         let now = runtime.clock.get_now();
-        state.core.record_output_end(if is_sweeping { now.monotonic } else { output_end });
+        let output_end = if is_sweeping { now.monotonic } else { output_end };
+        self.sweep_start = self.transport.has_bulk_write().then_some(output_start);
+        state.core.record_output(output_start..output_end, self.sweep_start.is_none());
         state.core.set_time(now);
         self.inputs.deliver_to(&mut state.core);
         self.inputs.needs_full_flush |= is_interrupted;
@@ -196,7 +202,7 @@ impl Io {
             state.scheduler.dispatch_loans(ready_count);
             runtime.wake_workers(&mut state);
         }
-        self.transport.allow_deferral(state.core.is_awaiting_many_frames());
+        self.transport.set_deferral_time(state.core.get_deferral_time());
         let cleared_crashes = state.core.take_cleared_crashes();
         drop(state);
         cleared_crashes.iter().for_each(|crash| runtime.markers.remove_crash(crash));

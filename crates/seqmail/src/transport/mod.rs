@@ -160,9 +160,9 @@ impl Transport {
         self.bytes_sent
     }
 
-    /// Says whether `poll` may report the input of deferrable connections up to a millisecond late.
-    pub fn allow_deferral(&mut self, is_allowed: bool) {
-        self.poller.is_deferral_allowed = is_allowed;
+    /// Says how late `poll` may report the input of deferrable connections, in whole milliseconds.
+    pub fn set_deferral_time(&mut self, duration: Duration) {
+        self.poller.deferral_time = duration;
     }
 
     /// `Close` takes effect at once. Other commands are queued for the next `flush` or `poll`.

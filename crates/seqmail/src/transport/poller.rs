@@ -2,7 +2,7 @@
 //!
 //! A wake-up costs both ends about as much as a frame. So the *deferrable* sockets, which no commit
 //! and no client waits for, are in a second epoll set, nested in the first. While their events come in
-//! a burst and the caller allows it, that set wakes nobody and is read once in each `DEFERRAL_TIME`.
+//! a burst and the caller allows it, that set wakes nobody and is read once in each `deferral_time`.
 
 use std::io;
 use std::os::fd::AsRawFd;
@@ -12,8 +12,6 @@ use mio::event::{Event, Source};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Registry, Token};
 
-/// The resolution of `epoll_wait`.
-const DEFERRAL_TIME: Duration = Duration::from_millis(1);
 const EVENT_CAPACITY: usize = 1024;
 
 pub const SOCKET_INTEREST: Interest = Interest::READABLE.add(Interest::WRITABLE);
@@ -24,8 +22,8 @@ pub struct Poller {
     deferrable: Poll,
     main_events: Events,
     deferrable_events: Events,
-    /// Whether the deferrable sockets' events may wait.
-    pub is_deferral_allowed: bool,
+    /// How long the deferrable sockets' events may wait.
+    pub deferral_time: Duration,
     /// They do not wake `main`.
     is_deferring: bool,
     /// The last poll that had such events, and whether it has continued a burst.
@@ -42,7 +40,7 @@ impl Poller {
             deferrable,
             main_events: Events::with_capacity(EVENT_CAPACITY),
             deferrable_events: Events::with_capacity(EVENT_CAPACITY),
-            is_deferral_allowed: false,
+            deferral_time: Duration::ZERO,
             is_deferring: false,
             last_batch: None,
         })
@@ -67,15 +65,16 @@ impl Poller {
 
     /// Waits from `now` for up to `timeout`, and returns the time at which that ended.
     pub fn wait(&mut self, now: Instant, mut timeout: Option<Duration>) -> io::Result<Instant> {
-        let is_in_burst =
-            self.last_batch.is_some_and(|(time, is_burst)| is_burst && now - time < DEFERRAL_TIME);
-        self.set_deferring(self.is_deferral_allowed && is_in_burst)?;
+        let is_in_burst = self
+            .last_batch
+            .is_some_and(|(time, is_burst)| is_burst && now - time < self.deferral_time);
+        self.set_deferring(is_in_burst)?;
         // An edge-triggered set does not report again what a full list has left out.
         let has_unread_events = self.deferrable_events.iter().nth(EVENT_CAPACITY - 1).is_some();
         if has_unread_events {
             timeout = Some(Duration::ZERO);
         } else if self.is_deferring {
-            timeout = timeout.into_iter().chain([DEFERRAL_TIME]).min();
+            timeout = timeout.into_iter().chain([self.deferral_time]).min();
         }
         poll_events(&mut self.main, &mut self.main_events, timeout)?;
         let now = Instant::now();
@@ -87,7 +86,8 @@ impl Poller {
             poll_events(&mut self.deferrable, &mut self.deferrable_events, Some(Duration::ZERO))?;
         }
         if !self.deferrable_events.is_empty() {
-            let is_recent = self.last_batch.is_some_and(|(time, _)| now - time < DEFERRAL_TIME);
+            let is_recent =
+                self.last_batch.is_some_and(|(time, _)| now - time < self.deferral_time);
             self.last_batch = Some((now, self.is_deferring || is_recent));
         }
         Ok(now)
@@ -125,6 +125,7 @@ mod tests {
 
     use super::*;
 
+    const DEFERRAL_TIME: Duration = Duration::from_millis(2);
     /// Only ends a test that would otherwise hang.
     const TIMEOUT: Option<Duration> = Some(Duration::from_secs(120));
 
@@ -157,7 +158,8 @@ mod tests {
             let mut poller = Poller::new().unwrap();
             let mut sockets = [add_socket(&mut poller, 0, false), add_socket(&mut poller, 1, true)];
             let now = Instant::now();
-            (poller.is_deferral_allowed, poller.last_batch) = (is_allowed, Some((now, is_burst)));
+            (poller.deferral_time, poller.last_batch) =
+                (DEFERRAL_TIME * is_allowed.into(), Some((now, is_burst)));
             poller.wait(now, Some(Duration::ZERO)).unwrap();
             sockets.iter_mut().for_each(|[_, peer]| peer.write_all(b"x").unwrap());
             let expected =
@@ -170,7 +172,7 @@ mod tests {
     fn deferred_event_is_reported_during_and_after_the_burst() {
         let mut poller = Poller::new().unwrap();
         let [_socket, mut peer] = add_socket(&mut poller, 1, true);
-        poller.is_deferral_allowed = true;
+        poller.deferral_time = DEFERRAL_TIME;
         for delay in [Duration::ZERO, DEFERRAL_TIME] {
             let now = Instant::now();
             poller.last_batch = Some((now, true));

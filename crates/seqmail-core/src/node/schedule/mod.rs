@@ -70,8 +70,9 @@ const CLEANUP_SEAL_DELAY: Duration = Duration::from_millis(500);
 const BACKGROUND_WRITE_DELAY: Duration = Duration::from_millis(120);
 /// A node that has run a round this recently expects another.
 const ROUND_EXPECTATION_TIME: Duration = Duration::from_millis(250);
-/// Handling this many frames takes about as long as the transport may defer them.
-const MANY_FRAME_COUNT: usize = 16;
+/// For each number of missing frames, how many milliseconds the transport may defer them. Handling them
+/// takes about as long.
+const DEFERRALS: [(usize, u64); 3] = [(64, 4), (32, 2), (16, 1)];
 /// A round of this many deliveries takes several milliseconds, and so repays waking other threads.
 const MIN_PARALLEL_ROUND_SIZE: usize = 16_000;
 /// Nothing of an older round is remembered.
@@ -211,15 +212,21 @@ impl Schedule {
         }
     }
 
-    /// Whether the round lacks `MANY_FRAME_COUNT` frames, or the votes of as many average ones.
-    pub fn is_awaiting_many_frames(&self, now: Instant, received_count: u64) -> bool {
+    pub fn get_deferral_time(&self, now: Instant, received_count: u64) -> Duration {
+        let deferral =
+            DEFERRALS.iter().find(|it| self.is_missing_frames(now, received_count, it.0));
+        Duration::from_millis(deferral.map_or(0, |(_, millis)| *millis))
+    }
+
+    /// Whether the round lacks `frame_count` frames, or the votes of as many average ones.
+    fn is_missing_frames(&self, now: Instant, received_count: u64, frame_count: usize) -> bool {
         if !self.is_step_round {
-            return self.frames.get_missing_count() >= MANY_FRAME_COUNT
+            return self.frames.get_missing_count() >= frame_count
                 && now < self.frames.get_deadline();
         }
         let frame_size =
             self.round_sizes[0].max(self.round_sizes[1]) / self.get_peer_count().max(1);
-        self.steps.are_votes_missing(received_count + (frame_size * MANY_FRAME_COUNT) as u64)
+        self.steps.are_votes_missing(received_count + (frame_size * frame_count) as u64)
     }
 
     pub fn handle_arrivals_released(&mut self) {

@@ -340,7 +340,7 @@ fn write_waits_for_the_records_of_its_round_and_never_with_a_witness_entry() {
 #[test]
 fn last_frames_of_a_round_are_not_deferred() {
     let is_deferring = |schedule: &Schedule, time, received_count| {
-        schedule.is_awaiting_many_frames(to_instant(time), received_count)
+        !schedule.get_deferral_time(to_instant(time), received_count).is_zero()
     };
     let mut schedule = build_schedule();
     run_timers(&mut schedule, 1000, 4000);

@@ -303,7 +303,7 @@ fn delivers_in_order_while_a_connection_becomes_deferrable_and_back() {
         pair.client.run_step();
         for (endpoint, connection) in [(&mut pair.client, outbound), (&mut pair.server, inbound)] {
             let is_deferrable = index % 3 < 2;
-            endpoint.transport.allow_deferral(index % 2 == 1);
+            endpoint.transport.set_deferral_time(Duration::from_millis(index as u64 % 2));
             endpoint.transport.execute(NetworkCommand::SetDeferrable { connection, is_deferrable });
             endpoint.run_step();
         }
