@@ -9,7 +9,7 @@ mod stack;
 
 use std::ops::Range;
 use std::sync::{Mutex, MutexGuard, PoisonError};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use numpy::PyUntypedArrayMethods;
 use pyo3::exceptions::PyTypeError;
@@ -27,6 +27,9 @@ pub use self::stack::EventSourcedStack;
 use crate::array::{Array, read_contiguous};
 use crate::errors::StateError;
 use crate::interpreter::import_cached;
+
+/// About what a call with small arrays takes. A stack's rows share one call, but not in a replay.
+const CALL_DURATION: Duration = Duration::from_micros(10);
 
 /// A copy of the numeric array `value`, which only `function(value, *event)` changes, in place. A
 /// commit records each event instead of the changed bytes, and a load applies it again. So
@@ -248,7 +251,8 @@ fn apply_event(
     });
     let starts: SmallVec<[_; 16]> = starts.collect();
     let result = event.call_function(&function, memory, array_type);
-    let (duration, mut bytes) = (start_time.elapsed() / values.len() as u32, Vec::new());
+    let (duration, mut bytes) =
+        (start_time.elapsed() / values.len() as u32 + CALL_DURATION, Vec::new());
     for ((index, value), start) in rows().zip(starts) {
         let log = &mut value.lock_content().log;
         log.update_checksum(get_row(index));
