@@ -33,6 +33,8 @@ pub(crate) struct FramePacer {
     commit_latency: Duration,
     /// In microseconds, because the cost of a frame varies.
     budget: RateLimit,
+    /// A sweep at this time is not charged.
+    free_sweep_at: Option<Instant>,
 }
 
 impl Default for FramePacer {
@@ -41,6 +43,7 @@ impl Default for FramePacer {
             waiting: PeerSet::default(),
             commit_latency: Duration::ZERO,
             budget: RateLimit::new(1_000_000, BURST),
+            free_sweep_at: None,
         }
     }
 }
@@ -61,10 +64,11 @@ impl FramePacer {
         self.budget.get_ready_at()
     }
 
-    /// Cancels the wait for earlier sweeps. Call it for frames that no later ones can join, such as
-    /// a round of steps, whose successor depends on them.
+    /// Lets the next sweep start at once, and not delay any other. Call it for a round of steps, whose
+    /// successor depends on these frames, and on those that a move or a late commit adds to them.
     pub fn allow_sweep(&mut self, now: Instant) {
         self.budget.limit_debt(now, BURST);
+        self.free_sweep_at = Some(now);
     }
 
     pub(super) fn add_peer(&mut self, peer: PeerIndex) {
@@ -95,7 +99,9 @@ impl FramePacer {
         peers.extend(members.iter().copied().filter(has_messages));
         let interval = (self.commit_latency / FRAMES_PER_COMMIT_LATENCY)
             .clamp(MIN_FRAME_INTERVAL, MAX_FRAME_INTERVAL);
-        self.budget.charge(now, (interval * members.len() as u32).as_micros() as usize);
+        if self.free_sweep_at.take() != Some(now) {
+            self.budget.charge(now, (interval * members.len() as u32).as_micros() as usize);
+        }
         self.waiting.clear();
     }
 }
@@ -145,11 +151,13 @@ mod tests {
     }
 
     #[test]
-    fn allowed_sweep_starts_at_once_and_is_charged() {
+    fn allowed_sweep_starts_at_once_and_is_not_charged() {
         let (mut pacer, now) = (FramePacer::default(), Instant(1000));
         run_sweep(&mut pacer);
         assert!(pacer.get_next_sweep() > now);
         pacer.allow_sweep(now);
+        assert_eq!(pacer.get_next_sweep(), now);
+        run_sweep(&mut pacer);
         assert_eq!(pacer.get_next_sweep(), now);
         run_sweep(&mut pacer);
         assert_eq!(pacer.get_next_sweep(), now + 200 * MIN_FRAME_INTERVAL);
