@@ -178,10 +178,11 @@ impl Scheduler {
         }
     }
 
-    /// Returns the number of actors queued. If a timer has been replaced, its turn does nothing.
+    /// Returns the number of actors with a due timer, also those that messages have queued already. If a
+    /// timer has been replaced, its turn does nothing.
     pub fn wake_due_timers(&mut self, now: WallTime, runtimes: &mut [ActorRuntime]) -> usize {
         self.remove_stale_timers(runtimes);
-        let queued_count = self.run_queue.len();
+        let (queued_count, mut due_count) = (self.run_queue.len(), 0);
         while let Some((due, slot)) = self.timers.pop_due(now) {
             if let Some(next) = self.timers.peek_slot(TIMER_PREFETCH_DISTANCE) {
                 prefetch(&runtimes[next].schedule);
@@ -190,13 +191,14 @@ impl Scheduler {
             if schedule.watched_due.take_if(|watched| *watched == due).is_some() {
                 schedule.is_timer_due = true;
                 self.wake_actor(slot, schedule);
+                due_count += 1;
             }
         }
         self.sort_ready_actors(queued_count);
-        if self.run_queue.len() > queued_count {
+        if due_count > 0 {
             self.extend_round();
         }
-        self.run_queue.len() - queued_count
+        due_count
     }
 
     /// A distant timer gets another entry after each earlier timer of its actor.
@@ -259,6 +261,15 @@ impl Scheduler {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn timer_of_an_actor_that_is_queued_already_is_part_of_the_round() {
+        let (mut scheduler, mut runtimes) = (Scheduler::default(), [ActorRuntime::default()]);
+        scheduler.watch_due_time(Slot(0), &mut runtimes[0].schedule, Some(5));
+        scheduler.wake_actor(Slot(0), &mut runtimes[0].schedule);
+        assert_eq!(scheduler.wake_due_timers(5, &mut runtimes), 1);
+        assert_eq!(scheduler.poll_round_end(Instant(5), &runtimes), Instant::NEVER);
+    }
 
     #[test]
     fn short_timers_leave_no_entries_of_a_distant_one() {

@@ -39,7 +39,7 @@ impl ShardHost {
         self.scheduler.get_next_timer()
     }
 
-    /// Returns the number of actors that it queued.
+    /// Returns the number of actors with a due timer.
     pub fn wake_due_timers(&mut self, now: WallTime) -> usize {
         self.scheduler.wake_due_timers(now, &mut self.runtimes)
     }
