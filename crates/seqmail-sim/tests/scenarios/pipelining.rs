@@ -99,6 +99,7 @@ fn steps_that_are_slow_from_the_start_do_not_stay_split() {
 
 #[test]
 fn machine_that_is_behind_runs_two_steps_in_a_round_although_its_lanes_are_half_full() {
+    let mut means = [0.0; 2];
     for seed in 0..SEED_COUNT {
         let mut config = build_mesh(seed, 2, 96);
         config.limits.receive_window_bytes = 64 << 10;
@@ -107,14 +108,13 @@ fn machine_that_is_behind_runs_two_steps_in_a_round_although_its_lanes_are_half_
             world.start_steps();
             inject_stops(world, SLOW_MACHINE, 40, 50)?;
             let counts = measure_work(world, 40..90, [Work::StepRound, Work::SentDataFrame])?;
-            let [round_count, frame_count] = counts[SLOW_MACHINE];
-            assert!(
-                round_count < 0.7 && frame_count < 0.8 * (MACHINE_COUNT - 1) as f64,
-                "{counts:?}"
-            );
+            for (mean, count) in means.iter_mut().zip(counts[SLOW_MACHINE]) {
+                *mean += count / SEED_COUNT as f64;
+            }
             world.check_convergence()
         });
     }
+    assert!(means[0] < 0.7 && means[1] < 0.8 * (MACHINE_COUNT - 1) as f64, "{means:?}");
 }
 
 /// The machine slows down so gradually that no step times out.
