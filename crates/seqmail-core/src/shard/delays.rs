@@ -149,7 +149,7 @@ impl ShardHost {
         let get_age = |arrival: InputArrival| now - arrival.received_at;
         let is_overdue = |arrival: &InputArrival| get_age(*arrival) > overdue_time;
         let first_index = inputs.get_counts().handled_count;
-        if inputs.find_oldest_arrival(first_index, &self.inbox).filter(is_overdue).is_none() {
+        if inputs.find_arrival(first_index, &self.inbox).filter(is_overdue).is_none() {
             return;
         }
         let get_voter = |index: u32| actor.inbound.get_peer(index as usize);

@@ -15,7 +15,7 @@ use crate::format::message::Message;
 use crate::format::tag::DeliveryKind;
 use crate::id::{ActorId, CLIENT_GROUP, SequenceNumber, Slot};
 use crate::image::{ActorImage, Arrival, ShardLog};
-use crate::prefetch::prefetch;
+use crate::prefetch::{prefetch, prefetch_line};
 use crate::status::ActorFault;
 use crate::turn::{Vote, VoteStep};
 
@@ -29,7 +29,7 @@ const MAX_IDLE_CAPACITY: usize = 1 << 12;
 /// In the order of their arrival. Each holds a reference to its section.
 #[derive(Default)]
 pub(super) struct DeferredDeliveries {
-    deliveries: VecDeque<Delivery>,
+    deliveries: VecDeque<(SectionKey, Delivery)>,
     /// With the number of deliveries of each.
     sections: VecDeque<(SectionKey, LaneSection, usize)>,
     /// The last deliveries, whose section is not in `sections` yet.
@@ -51,8 +51,8 @@ impl DeferredDeliveries {
 
     /// `end_section` must follow.
     #[inline(never)]
-    pub fn push(&mut self, delivery: &Delivery) {
-        self.deliveries.push_back(*delivery);
+    pub fn push(&mut self, key: SectionKey, delivery: &Delivery) {
+        self.deliveries.push_back((key, *delivery));
         self.open_count += 1;
     }
 
@@ -80,7 +80,8 @@ impl ShardHost {
             let body = self.inbox.sections[key as usize].bytes.clone();
             for _ in 0..count {
                 self.prefetch_deferred(log);
-                let delivery = self.deferred.deliveries.pop_front().expect("a section counts them");
+                let (_, delivery) =
+                    self.deferred.deliveries.pop_front().expect("a section counts them");
                 let message = Message::read_validated(&body, delivery.offset);
                 match is_open.then(|| self.accept_delivery((key, lane), &delivery, message, log)) {
                     Some(Outcome::Accepted | Outcome::Held) => {}
@@ -110,15 +111,25 @@ impl ShardHost {
         }
     }
 
+    /// Loads the next deliveries in two stages. The second follows the pointers of the first.
     #[inline(always)]
     fn prefetch_deferred(&self, log: &ShardLog) {
-        if let Some(delivery) = self.deferred.deliveries.get(2 * PREFETCH_DISTANCE) {
+        if let Some((key, delivery)) = self.deferred.deliveries.get(2 * PREFETCH_DISTANCE) {
+            let address = self.inbox.sections.get_address(*key) + delivery.offset as usize;
+            prefetch_line(std::ptr::without_provenance(address));
             prefetch(&self.runtimes[delivery.slot]);
-            prefetch(&log.image.get_actor(delivery.slot).inbound);
+            prefetch(log.image.get_actor(delivery.slot));
         }
-        if let Some(delivery) = self.deferred.deliveries.get(PREFETCH_DISTANCE) {
-            log.image.get_actor(delivery.slot).inbound.prefetch();
-            self.runtimes[delivery.slot].inputs.prefetch_tail();
+        if let Some((_, delivery)) = self.deferred.deliveries.get(PREFETCH_DISTANCE) {
+            let (runtime, actor) =
+                (&self.runtimes[delivery.slot], log.image.get_actor(delivery.slot));
+            actor.inbound.prefetch();
+            runtime.inputs.prefetch_tail();
+            if let Some(step) = &runtime.step {
+                step.prefetch_vote_check();
+                actor.get_step_progress().into_iter().for_each(prefetch);
+                runtime.inputs.get_planes().prefetch_front();
+            }
         }
     }
 
@@ -186,6 +197,11 @@ impl ShardHost {
                 log,
             ) {
                 return Outcome::Accepted;
+            } else if sequence
+                <= log.image.get_actor(slot).inbound.get_last_recorded(pair_index as usize)
+            {
+                // A reopened lane repeats many such votes.
+                return Outcome::Dropped;
             } else if !planted_bug!(VoteOvertakesPlanes) {
                 self.spill_planes(slot, log);
             }

@@ -64,7 +64,10 @@ impl ShardHost {
             deliveries = &mut deliveries[..other_count];
         }
         let result = deliveries.chunks(BLOCK_LENGTH).try_for_each(|block| {
-            for delivery in block {
+            for delivery in block
+                .iter()
+                .filter(|it| self.recipients.get_kind(it.slot) == RecipientKind::Ordinary)
+            {
                 let pair_index = routes.get_pair_index(delivery.target);
                 log.image.get_actor(delivery.slot).inbound.prefetch_pair(pair_index);
                 self.runtimes[delivery.slot].inputs.prefetch_tail();
@@ -73,7 +76,7 @@ impl ShardHost {
                 let message =
                     Message::read(&mut Reader::with_offset(body, delivery.offset as usize))?;
                 if !self.try_accept_message(section, delivery, message, routes, log) {
-                    self.defer_delivery(delivery, message);
+                    self.defer_delivery(section, delivery, message);
                 }
                 taken_count += 1;
             }
@@ -115,7 +118,7 @@ impl ShardHost {
     }
 
     #[inline(never)]
-    fn defer_delivery(&mut self, delivery: &Delivery, message: Message<'_>) {
+    fn defer_delivery(&mut self, section: SectionKey, delivery: &Delivery, message: Message<'_>) {
         let recipients = &mut self.recipients;
         if recipients.get_kind(delivery.slot) != RecipientKind::StepActor {
             recipients.has_ordinary_message = true;
@@ -124,7 +127,7 @@ impl ShardHost {
             recipients.early_count +=
                 u64::from(header.is_some_and(|(step, _)| step > awaited_step));
         }
-        self.deferred.push(delivery);
+        self.deferred.push(section, delivery);
     }
 }
 

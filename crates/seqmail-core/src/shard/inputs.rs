@@ -205,7 +205,7 @@ impl ActorInputs {
         arrivals.min_by_key(|arrival| arrival.received_at)
     }
 
-    /// Returns the first arrival of `iter_arrivals`.
+    /// Returns the earlier of `find_arrival` and `find_oldest_plane_arrival`.
     #[inline]
     pub fn find_oldest_arrival(&self, first_index: usize, inbox: &Inbox) -> Option<InputArrival> {
         let arrivals =
@@ -213,23 +213,14 @@ impl ActorInputs {
         arrivals.into_iter().flatten().min_by_key(|arrival| arrival.received_at)
     }
 
-    /// Iterates over the arrivals of the messages from `first_index` of the mailbox onward, and of
-    /// those in the planes, in about the order of their arrival.
+    /// Iterates over the arrivals of the messages from `first_index` of the mailbox onward, in about
+    /// their order. A voter that is far ahead has its votes there, and not in the planes.
     pub fn iter_arrivals(
         &self,
         first_index: usize,
         inbox: &Inbox,
     ) -> impl DoubleEndedIterator<Item = InputArrival> {
-        let to_arrival = |envelope| get_arrival(envelope, inbox);
-        let mut queued = self.mailbox.iter_envelopes(first_index..).copied();
-        let mut merged = Vec::new();
-        if self.planes.is_open() {
-            merged.extend(
-                std::mem::take(&mut queued).chain(self.planes.iter_votes()).map(to_arrival),
-            );
-            merged.sort_by_key(|arrival: &InputArrival| arrival.received_at);
-        }
-        queued.map(to_arrival).chain(merged)
+        self.mailbox.iter_envelopes(first_index..).map(|envelope| get_arrival(*envelope, inbox))
     }
 
     /// Makes every message whose receipt is not recorded unhandled.

@@ -157,6 +157,13 @@ impl StepState {
         prefetch(&self.ordinary_count);
     }
 
+    /// Loads what `is_voter_group` and `check_vote` read.
+    #[inline(always)]
+    pub fn prefetch_vote_check(&self) {
+        self.prefetch_readiness();
+        prefetch(&self.voter_groups);
+    }
+
     /// Makes `has_all_votes` look at every voter again.
     pub fn forget_present_votes(&mut self) {
         self.present_count = 0;
