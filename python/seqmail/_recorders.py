@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from seqmail._native import EventSourced
 from seqmail._plain_numbers import check_plain_numbers
+from seqmail._streams import Streams
 
 
 @dataclasses.dataclass(frozen=True, eq=False)
@@ -71,6 +72,15 @@ def convert_attribute(name: str, value: Any) -> NDArray[Any]:
         )
     is_half = (array.dtype.kind, array.dtype.itemsize) == ("f", 2)
     return array.astype(np.float32 if is_half else array.dtype.newbyteorder("="), copy=False)
+
+
+def check_streams(streams: Streams) -> None:
+    """`streams` were new when the attributes were read."""
+    if streams or any(streams.entropy_counts.values()):
+        raise RuntimeError(
+            "a recorded property has drawn from a global or unseeded generator. Draw in the step "
+            "handler, and record the attribute that it sets"
+        )
 
 
 def _read_column(

@@ -37,7 +37,7 @@ class Simulation:
         app: Its classes may be those of a notebook.
         parameters: Values of the `[application]` section, as a mapping or a dataclass.
         config: A configuration file, which `parameters` overrides.
-        checkpoint: A checkpoint or snapshot file to start from. `on_start` skips the input in it.
+        checkpoint: A checkpoint or snapshot file to start from. `on_start` cannot run then.
         results_directory: For the hooks. The default is temporary, and removed by `close`.
         should_call_on_start: False for a test that supplies the input itself.
     """

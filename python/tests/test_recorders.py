@@ -127,6 +127,15 @@ def test_other_values_fail_the_step(value: Any) -> None:
         record_values(lambda step, key: value)
 
 
+@pytest.mark.parametrize(
+    "draw",
+    [lambda: np.random.random(), lambda: np.random.default_rng().random()],
+)
+def test_property_that_would_vary_between_runs_fails_the_step(draw: Any) -> None:
+    with pytest.raises(RuntimeError, match="recorded property has drawn"):
+        record_values(lambda step, key: draw())
+
+
 def add_number(value: Any, numbers: Any) -> None:
     value += numbers[..., None]
 

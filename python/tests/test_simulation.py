@@ -45,9 +45,7 @@ def build_ring(first_vote: Any = 1.0, failing_step: int = -1) -> tuple[seqmail.A
 
 def test_simulation_has_the_digest_of_a_launch_however_it_is_paused(tmp_path: Path) -> None:
     command = [sys.executable, started_application.__file__, "launch", "--run-dir", "run"]
-    subprocess.run(
-        [*command, "--snapshot-every", "10"], cwd=tmp_path, check=True, capture_output=True
-    )
+    subprocess.run(command, cwd=tmp_path, check=True, capture_output=True)
     expected = (tmp_path / "run/results/digest.txt").read_text()
     # The hook then blocks, and the steps would take a minute of real time.
     parameters = Parameters(padding_bytes=1 << 20, step_rate=0.5)
@@ -59,8 +57,13 @@ def test_simulation_has_the_digest_of_a_launch_however_it_is_paused(tmp_path: Pa
         assert (simulation.results_directory / "digest.txt").read_text() == expected
         assert [output.value for output in simulation.list_outputs()] == list(range(30))
     assert not simulation.results_directory.exists()
-    snapshot = tmp_path / "run/snapshots/step-20.seqmail"
-    with Simulation(started_application.app, checkpoint=snapshot) as simulation:
+    with Simulation(started_application.app) as simulation:
+        simulation.run_to_step(20)
+        path = simulation.client.write_checkpoint(tmp_path)
+    app = started_application.app
+    with pytest.raises(seqmail.SeqmailError, match="on_start cannot continue"):
+        Simulation(app, checkpoint=path)
+    with Simulation(app, checkpoint=path, should_call_on_start=False) as simulation:
         assert simulation.read(Address(Cell, 0)).step_count == 20
         simulation.run_to_step(30)
         assert compute_digest(simulation.read_many(Cell, KEYS)) == expected
@@ -108,6 +111,36 @@ def test_errors_of_hooks_and_endless_waits_are_raised() -> None:
             simulation.run_to_step(3)
     with pytest.raises(seqmail.SeqmailError, match="closed"):
         simulation.run_to_step(3)
+
+
+def test_finish_fails_as_a_launch_does_on_input_that_no_step_takes() -> None:
+    app = seqmail.App("surplus")
+    app.finish_when(lambda run: True)
+
+    @app.actor(2)
+    class Relay:
+        def __init__(self, key: int) -> None:
+            pass
+
+        def handle(self, context: Context, sender: Address, message: None) -> None:
+            context.send_vote(Sink, [0], 1)
+
+    @app.actor(3, voter_groups=[2])
+    class Sink:
+        def __init__(self, key: int) -> None:
+            pass
+
+        def handle(self, context: Context, sender: Address, message: None) -> None:
+            context.set_voters({Relay: [0, 1]})
+
+        def handle_step(self, context: Context, votes: Batch) -> None:
+            pass
+
+    with Simulation(app) as simulation:
+        simulation.send(Address(Sink, 0), None)
+        simulation.send(Address(Relay, 0), None)
+        with pytest.raises(seqmail.SeqmailError, match="1 votes are queued for steps"):
+            simulation.finish()
 
 
 def test_timers_and_closed_loop_input_run_in_simulated_time() -> None:

@@ -10,6 +10,7 @@ use crate::address::extract_keys;
 use crate::application::ActorType;
 use crate::array::{self, Array};
 use crate::interpreter::import_cached;
+use crate::streams::lend_streams;
 
 /// The native form of an `App.add_recorder` call.
 #[pyclass(module = "seqmail._native", frozen)]
@@ -65,7 +66,16 @@ pub fn record_step(
     context: &mut seqmail::Context<'_>,
 ) -> PyResult<()> {
     actor_type.recorders.iter().map(Py::get).try_for_each(|recorder| {
-        let result = recorder.recorder.record_step(context, |row| recorder.write_row(actor, row));
+        let (py, id, mut streams) = (actor.py(), context.get_actor(), None);
+        let result = recorder.recorder.record_step(context, |row| {
+            // The actor's own streams would make its results depend on what is recorded.
+            lend_streams(py, 0, id, &mut streams, || recorder.write_row(actor, row))?;
+            streams.map_or(Ok(()), |streams| {
+                import_cached!(py, "seqmail._recorders", "check_streams")?
+                    .call1((streams,))
+                    .map(drop)
+            })
+        });
         result.map_err(PyRuntimeError::new_err)?
     })
 }

@@ -3,11 +3,11 @@
 //! Every step can be repeated by the next driver, from any point at which this one dies. Write to
 //! the run directory only through `launch.directory`, whose writer fails once this one is replaced.
 
+pub(super) mod backlog_poller;
 pub(super) mod fence;
+pub(super) mod finishing;
 pub(super) mod results_directory;
 
-mod backlog_poller;
-mod finishing;
 mod foreign_stop;
 mod step_hold;
 mod step_schedule;

@@ -180,9 +180,11 @@ pub fn encode_file(outputs: &[Received]) -> Result<Vec<u8>> {
 }
 
 pub fn decode_file(bytes: &[u8]) -> io::Result<Vec<(ActorId, Vec<u8>)>> {
+    let copy_payload = |(sender, payload): (_, &[u8])| (sender, payload.to_vec());
     (bytes.strip_prefix(HEADER).and_then(<[u8]>::split_first_chunk))
         .filter(|(checksum, body)| **checksum == crc32_iscsi(body).to_le_bytes())
-        .and_then(|(_, body)| postcard::from_bytes(body).ok())
+        .and_then(|(_, body)| postcard::from_bytes::<Vec<_>>(body).ok())
+        .map(|rows| rows.into_iter().map(copy_payload).collect())
         .ok_or_else(|| io::Error::new(ErrorKind::InvalidData, "invalid header or checksum"))
 }
 

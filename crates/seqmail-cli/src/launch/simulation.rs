@@ -7,14 +7,17 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use seqmail::testing::MemoryCluster;
 use seqmail::{
     ActorFault, App, Checkpoint, Client, ExportedTable, LimitOwner, Received, RunLimits,
     StepControl, StepLimit, StoredOutputs,
 };
 
+use super::driver::backlog_poller::RunControl;
+use super::driver::finishing::reach_final_cut;
 use super::output_log::{OutputStream, list_streams};
+use super::records::StopRequest;
 use super::run::{Run, poll_with_client};
 use crate::{Config, Program};
 
@@ -42,7 +45,7 @@ struct InputProgress {
 
 impl Simulation {
     /// Starts the input hook, which continues whenever the model runs. The steps are limited to 0,
-    /// or to those that `checkpoint` has reached.
+    /// or to those that `checkpoint` has reached. A program with a checkpoint must have no input hook.
     pub fn start(
         program: impl Into<Program>,
         config: Config,
@@ -61,6 +64,13 @@ impl Simulation {
         checkpoint: Option<&Checkpoint>,
         results_directory: PathBuf,
     ) -> Result<Self> {
+        // Only a run directory has what the hook has read, and the parameters that it had then.
+        ensure!(
+            checkpoint.is_none() || program.input_hook.is_none(),
+            "on_start cannot continue from a checkpoint in a simulation. Start without it (in \
+             Python, should_call_on_start=False) and send any further input yourself, or fork the \
+             run with `launch --from RUN --from-step N`"
+        );
         let (app, options) = (&program.app, config.build_node_options(PathBuf::new())?);
         let cluster = MemoryCluster::start(app, &options, checkpoint)?;
         let client = Client::connect(cluster.get_file(), app, CLIENT_NAME)?;
@@ -135,13 +145,13 @@ impl Simulation {
     pub fn wait_until_idle(&self) -> Result<()> {
         match self.cluster.are_turns_held()? {
             true => Ok(()),
-            false => self.drain_backlog(&RunLimits::FROZEN, self.get_timeout()),
+            false => self.drain_messages(),
         }
     }
 
     /// Removes the step limit, and runs the remaining hooks as `launch` does.
     pub fn finish(&self) -> Result<()> {
-        let Program { app, finish_condition, results_hook, should_stop_steps, .. } = &self.program;
+        let Program { finish_condition, results_hook, should_stop_steps, .. } = &self.program;
         let is_finished =
             finish_condition.as_ref().context("the program has no finish condition")?;
         self.control_steps()?.release_steps()?;
@@ -157,15 +167,14 @@ impl Simulation {
                 if is_complete { "the finish condition is false" } else { "the input hook waits" };
             wait.check_progress(cause).map(|()| false)
         })?;
-        let mut limits = RunLimits { are_timers_held: true, ..RunLimits::NONE };
-        if *should_stop_steps && has_steps(app) {
-            self.control_steps()?.pause_each_type()?;
-            limits = RunLimits::FROZEN;
-        } else {
-            self.client.set_run_limits(LimitOwner::Launch, &limits)?;
-        }
-        self.drain_backlog(&limits, self.run.get_config().get_launch_settings().finish_timeout.0)?;
-        self.client.set_run_limits(LimitOwner::Launch, &RunLimits::NONE)?;
+        let result = reach_final_cut(self, *should_stop_steps);
+        // The hook's requests may need timers, and the caller may continue the model.
+        let limits = self.client.get_run_limits(LimitOwner::Launch)?;
+        self.client
+            .set_run_limits(LimitOwner::Client, &RunLimits { are_timers_held: false, ..limits })?;
+        self.apply_limits(&RunLimits::NONE)?;
+        result?.map_err(|error| anyhow!(StopRequest::from(error).reason))?;
+        self.check_suspensions()?;
         let write_results = results_hook.as_deref().unwrap_or(&|_| Ok(()));
         write_results(&self.run).context("the results hook failed")
     }
@@ -205,8 +214,8 @@ impl Simulation {
         Ok(())
     }
 
-    /// Runs until `limits` allow no turn, or only ones that wait for room.
-    fn drain_backlog(&self, limits: &RunLimits, timeout: Duration) -> Result<()> {
+    fn drain_messages(&self) -> Result<()> {
+        let (limits, timeout) = (&RunLimits::FROZEN, self.get_timeout());
         let (start, mut progress) = (self.cluster.get_elapsed(), None);
         poll_with_client(&self.client, || {
             let (backlog, now) =
@@ -221,7 +230,7 @@ impl Simulation {
             self.check_suspensions()?;
             ensure!(
                 now - start < timeout,
-                "the actors still run after {timeout:?} of simulated time"
+                "messages are still unhandled after {timeout:?} of simulated time"
             );
             Ok(false)
         })
@@ -240,6 +249,32 @@ impl Simulation {
 
     fn get_timeout(&self) -> Duration {
         self.run.get_config().get_launch_settings().client_timeout.0
+    }
+}
+
+impl RunControl for Simulation {
+    fn get_client(&self) -> &Client {
+        &self.client
+    }
+
+    fn get_app(&self) -> &App {
+        &self.program.app
+    }
+
+    fn get_finish_timeout(&self) -> Duration {
+        self.run.get_config().get_launch_settings().finish_timeout.0
+    }
+
+    fn get_time(&self) -> Duration {
+        self.cluster.get_elapsed()
+    }
+
+    fn apply_limits(&self, limits: &RunLimits) -> Result<()> {
+        Ok(self.client.set_run_limits(LimitOwner::Launch, limits)?)
+    }
+
+    fn wait_until_running(&self) -> Result<()> {
+        self.check_suspensions()
     }
 }
 

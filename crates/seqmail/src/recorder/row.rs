@@ -172,7 +172,9 @@ impl RecordedArray<'_> {
 impl Number {
     pub fn to_float(self) -> f64 {
         match self {
-            Self::Integer(integer) => integer as f64,
+            // The conversion of 128 bits is a call, which the compiler makes for every element.
+            Self::Integer(integer) if integer < 0 => integer as i64 as f64,
+            Self::Integer(integer) => integer as u64 as f64,
             Self::Float(float) => float,
         }
     }

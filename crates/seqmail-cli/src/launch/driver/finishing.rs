@@ -6,7 +6,7 @@ use anyhow::Result;
 use seqmail::{App, Backlog, LimitOwner, Queue, RunLimits};
 
 use super::Driver;
-use super::backlog_poller::BacklogPoller;
+use super::backlog_poller::{BacklogPoller, RunControl};
 use crate::launch::monitor::describe_faults;
 use crate::launch::records::{Status, StopRequest};
 use crate::launch::run::poll_until;
@@ -17,19 +17,19 @@ const STOP_STEPS: &str = "`finish_when(stop_steps=True)` (in Rust, `stop_steps_a
                           condition that waits for the last step that you need";
 
 /// A cut at which the run may finish, and the limits that keep the run there.
-pub(super) struct FinalCut {
+pub(in crate::launch) struct FinalCut {
     limits: RunLimits,
     pub backlog: Backlog,
 }
 
 struct Finish<'a> {
-    driver: &'a Driver,
+    control: &'a dyn RunControl,
     poller: BacklogPoller<'a>,
     has_warned: bool,
 }
 
 /// Each has a description with the remedy.
-pub(super) enum FinishError {
+pub(in crate::launch) enum FinishError {
     /// No actor can take a vote that may not stay.
     MissingVotes(String),
     Timeout(String),
@@ -43,17 +43,23 @@ impl From<FinishError> for StopRequest {
     }
 }
 
+/// Leaves the timers held.
+pub(in crate::launch) fn reach_final_cut(
+    control: &dyn RunControl,
+    should_stop_steps: bool,
+) -> Result<FinishResult> {
+    let mut finish = Finish { control, poller: BacklogPoller::new(control), has_warned: false };
+    let result = if should_stop_steps { finish.stop_steps()? } else { finish.drain_steps()? };
+    Ok(result.and_then(|cut| match describe_stray_contribution(&cut.backlog, control.get_app()) {
+        Some(text) => Err(FinishError::MissingVotes(text)),
+        None => Ok(cut),
+    }))
+}
+
 impl Driver {
     /// Leaves the timers held.
     pub(super) fn wait_for_final_cut(&self, should_stop_steps: bool) -> Result<FinishResult> {
-        let mut finish =
-            Finish { driver: self, poller: BacklogPoller::new(self), has_warned: false };
-        let result = if should_stop_steps { finish.stop_steps()? } else { finish.drain_steps()? };
-        let result =
-            result.and_then(|cut| match describe_stray_contribution(&cut.backlog, &self.app) {
-                Some(text) => Err(FinishError::MissingVotes(text)),
-                None => Ok(cut),
-            });
+        let result = reach_final_cut(self, should_stop_steps)?;
         self.complete_step_schedule()?;
         // An actor can be suspended without a backlog. The monitor fails the launch meanwhile.
         poll_until(|| Ok(describe_faults(&self.client.get_status()?, &self.app).is_empty()))?;
@@ -103,7 +109,7 @@ impl Finish<'_> {
             if backlog.is_drained() && limits.are_timers_held {
                 return Ok(Ok(FinalCut { limits, backlog }));
             } else if backlog.is_idle(&limits) && !backlog.has_timers && !backlog.is_drained() {
-                let votes = describe_backlog(&backlog, &limits, &self.driver.app);
+                let votes = describe_backlog(&backlog, &limits, self.control.get_app());
                 return Ok(Err(FinishError::MissingVotes(format!("no actor can run:{votes}"))));
             } else if let Some(text) = self.check_timeout(&backlog, &limits) {
                 return Ok(Err(FinishError::Timeout(text)));
@@ -148,7 +154,7 @@ impl Finish<'_> {
     /// For a finish that needs further steps, which the input hook's last limit may forbid.
     fn check_hook_limit(&self, backlog: &Backlog) -> Result<Option<FinishError>> {
         let (app, limits) =
-            (&self.driver.app, self.driver.client.get_run_limits(LimitOwner::Hook)?);
+            (self.control.get_app(), self.control.get_client().get_run_limits(LimitOwner::Hook)?);
         let mut steps = backlog.ready_steps.iter();
         let Some((actor, step)) = steps.find(|(id, step)| !limits.allows_step(id.group, || *step))
         else {
@@ -163,8 +169,8 @@ impl Finish<'_> {
 
     /// Describes the failure, once `launch.finish_timeout` has passed.
     fn check_timeout(&mut self, backlog: &Backlog, limits: &RunLimits) -> Option<String> {
-        let timeout = self.driver.launch.config.get_launch_settings().finish_timeout.0;
-        let remainder = describe_backlog(backlog, limits, &self.driver.app);
+        let timeout = self.control.get_finish_timeout();
+        let remainder = describe_backlog(backlog, limits, self.control.get_app());
         if remainder.is_empty() {
             return None;
         } else if self.poller.elapsed >= timeout {

@@ -110,7 +110,7 @@ impl StepHold {
 
     /// Fails the launch if a send of the hook waits for the held steps.
     fn watch_hook(&self, has_warned: &mut bool) -> Result<()> {
-        let mut poller = BacklogPoller::new(&self.driver);
+        let mut poller = BacklogPoller::new(&*self.driver);
         loop {
             let start_time = self.lock_start_time();
             let Some(time) = *start_time else { return Ok(()) };
@@ -134,7 +134,7 @@ impl StepHold {
 
     /// Waits until each message is handled or waits for the held steps, and updates `last_cut`.
     fn wait_for_messages(&self) -> Result<()> {
-        let (start_time, mut poller) = (self.lock_start_time(), BacklogPoller::new(&self.driver));
+        let (start_time, mut poller) = (self.lock_start_time(), BacklogPoller::new(&*self.driver));
         let timeout = self.driver.launch.config.get_launch_settings().finish_timeout.0;
         while start_time.is_some() {
             let backlog = poller.measure_backlog(&RunLimits::FROZEN)?;
