@@ -125,6 +125,8 @@ describe today's system.
 | [finish-ambiguities](design/finish-ambiguities.md) | Programs that a finish by tracing votes could not distinguish | superseded by [finish](design/finish.md) |
 | [finish](design/finish.md) | Which votes may stay at the finish, and step limits | partly superseded by [held-steps](design/held-steps.md) |
 | [step-control](design/step-control.md) | A step limit for each owner, its replay in hooks, and forks | current |
+| [simulation](design/simulation.md) | Real nodes in memory behind the ordinary client, for notebooks, tests and `debug` | current |
+| [recorders](design/recorders.md) | A row as an output of its step, and live plots from the driver | current |
 | [continued-runs](design/continued-runs.md) | Continuing a finished run in a new run directory | current |
 | [held-steps](design/held-steps.md) | The hold on steps and timers during `on_continue` | current |
 | [rust-parameters](design/rust-parameters.md) | Detection of unknown parameter keys in Rust | current |
