@@ -99,7 +99,7 @@ impl Cpu {
             micros((stopped.as_micros().pow(2) / period.as_micros() / 2) as u64)
         });
         let wake_delay = stop_delay + micros(TIME_SLICE_MICROS / 2) * competitor_count;
-        Some(CpuSample { duration, wait_time, wake_delay })
+        Some(CpuSample { duration, wait_time, wake_delay, ..CpuSample::default() })
     }
 
     fn account_time(&mut self, now: Instant) {

@@ -87,7 +87,14 @@ pub(super) fn plan_table(
         }
     }
     let may_replace = may_rebalance && has_same_members && voters == table.controllers;
-    let controllers = ring.choose_controllers(&next.controllers, may_replace);
+    // A new leader would lengthen the pauses of a batch, so slow members are replaced after it.
+    let is_postponed = !(moves.may_move && moved_shards.is_empty())
+        && next.controllers.iter().any(|node_id| ring.is_slow(*node_id))
+        && next.controllers.iter().all(|node_id| ring.is_eligible(*node_id));
+    let controllers = match is_postponed {
+        true => next.controllers.clone(),
+        false => ring.choose_controllers(&next.controllers, may_replace),
+    };
     // A disk that was replaced is remembered for as long as anything refers to it.
     let replicas = assignments
         .iter()

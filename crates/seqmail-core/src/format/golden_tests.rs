@@ -194,8 +194,14 @@ impl Listing {
             [1, 2, 3, 4, 5].map(Duration::from_secs);
         let resource = SlowResource::Disk;
         let slowness = Some(Slowness { resource, factor_percent: 300, added_delay, duration });
-        let speed =
-            NodeSpeed { cpu_wait_percent: 7, wake_delay, write_latency, round_trip, slowness };
+        let speed = NodeSpeed {
+            cpu_wait_percent: 7,
+            wake_delay,
+            write_latency,
+            round_trip,
+            retransmission_percent: 9,
+            slowness,
+        };
         self.add_enum(&[
             SpeedMessage::Probe { id: 1, speed },
             SpeedMessage::Reply { id: 1, speed, active_millis: 6 },

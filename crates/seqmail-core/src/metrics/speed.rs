@@ -18,6 +18,8 @@ pub struct NodeSpeed {
     /// The round trip to the faster half of the probed partners.
     #[serde(with = "microseconds")]
     pub round_trip: Duration,
+    /// The share of the machine's TCP segments that are retransmissions.
+    pub retransmission_percent: u8,
     pub slowness: Option<Slowness>,
 }
 
@@ -73,6 +75,7 @@ pub(crate) fn compute_quantile_speed(speeds: &[NodeSpeed], divisor: usize) -> No
         wake_delay: find(speeds.iter().map(|speed| speed.wake_delay), index),
         write_latency: find(speeds.iter().map(|speed| speed.write_latency), index),
         round_trip: find(speeds.iter().map(|speed| speed.round_trip), index),
+        retransmission_percent: find(speeds.iter().map(|it| it.retransmission_percent), index),
         slowness: None,
     }
 }

@@ -176,11 +176,12 @@ impl Table {
     }
 
     /// Whether the node may give or take a shard for load, which it does one shard at a time.
+    /// The load of a substitute, and of the home that has one, is decided by speed.
     pub(crate) fn can_start_load_move(&self, node_id: NodeId) -> bool {
         let is_usable = |id| self.is_eligible(id) && self.members[&id].relief.is_none();
         let is_moving = |entry: &Assignment| {
-            let planned = entry.get_planned_primary();
-            (planned == node_id) != (entry.primary == Some(node_id)) && is_usable(planned)
+            (entry.home == node_id) != (entry.primary == Some(node_id))
+                && (is_usable(entry.home) || entry.substitute.is_some())
         };
         is_usable(node_id) && !self.assignments.iter().any(is_moving)
     }

@@ -1,4 +1,4 @@
-//! The driver's recent measurements of the time in which the node could not run.
+//! The driver's recent measurements of the time in which the node could not run, and of its machine's packet loss.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -7,6 +7,8 @@ use super::window::compute_trimmed_mean;
 use super::{PERIOD_COUNT, SPEED_PERIOD};
 
 const WINDOW_DURATION: Duration = SPEED_PERIOD.saturating_mul(PERIOD_COUNT as u32);
+/// Fewer segments in a window count as this many, so that a few retransmissions are no packet loss.
+const MIN_SEGMENT_COUNT: u64 = 200;
 
 /// What the driver has measured in one interval of about [`SPEED_PERIOD`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -16,6 +18,9 @@ pub struct CpuSample {
     pub wait_time: Duration,
     /// The mean delay of a wake-up that was due at an arbitrary time.
     pub wake_delay: Duration,
+    /// The TCP segments that the machine has sent for the first time, and again.
+    pub segment_count: u64,
+    pub retransmission_count: u64,
 }
 
 #[derive(Default)]
@@ -41,6 +46,13 @@ impl CpuWindow {
     pub fn compute_wake_delay(&self) -> Duration {
         let get_delay = |index| self.samples.get(index).map_or(Duration::ZERO, |it| it.wake_delay);
         compute_trimmed_mean(std::array::from_fn(get_delay))
+    }
+
+    pub fn compute_retransmission_percent(&self) -> u8 {
+        let samples = || self.iter_weighted_samples().map(|(sample, _)| sample);
+        let retransmission_count: u64 = samples().map(|it| it.retransmission_count).sum();
+        let total = retransmission_count + samples().map(|it| it.segment_count).sum::<u64>();
+        (100 * retransmission_count / total.max(MIN_SEGMENT_COUNT)) as u8
     }
 
     /// Iterates over the samples in the window, each with its share of the window.

@@ -225,8 +225,14 @@ impl SpeedMonitor {
         let write_latency = compute_trimmed_mean(self.writes.get_periods());
         let is_slow = |peer| self.peer_speeds.get(&peer).is_some_and(|it| it.0.slowness.is_some());
         let round_trip = self.round_trips.finish_period(now, is_slow);
-        self.own_speed =
-            NodeSpeed { cpu_wait_percent, wake_delay, write_latency, round_trip, slowness: None };
+        self.own_speed = NodeSpeed {
+            cpu_wait_percent,
+            wake_delay,
+            write_latency,
+            round_trip,
+            retransmission_percent: self.cpu.compute_retransmission_percent(),
+            slowness: None,
+        };
         let peers = self.peer_speeds.values().map(|(speed, _)| *speed);
         let speeds: Vec<_> = peers.chain([self.own_speed]).collect();
         self.update_verdict(now, compute_quantile_speed(&speeds, 2));

@@ -4,15 +4,20 @@
 use std::time::Duration;
 
 use super::SlowResource;
+use super::verdict::MIN_ADDED_RETRANSMISSION_PERCENT;
 use crate::format::speed::SpeedReport;
 
 /// A shorter round counts as this long, so that the noise in short latencies moves nothing.
 pub(crate) const MIN_ROUND_TIME: Duration = Duration::from_millis(100);
 /// A round waits for so many writes, and round trips or wake-ups.
-const ROUND_WRITE_COUNT: u32 = 2;
+const ROUND_WRITE_COUNT: u32 = 4;
 const ROUND_HOP_COUNT: u32 = 5;
+/// More shards add this much to a latency, so counting it would make each receiver look slow in turn.
+const MAX_LOAD_DELAY: Duration = Duration::from_millis(5);
+/// On 200 machines, 20% of loss on one added about 400 ms to a step.
+const DELAY_PER_LOSS_PERCENT: Duration = Duration::from_millis(20);
 /// The share of a path that does not depend on the node's shards: a frame for each peer, and the commit.
-const FIXED_SHARE: f64 = 0.55;
+const FIXED_SHARE: f64 = 0.45;
 /// The share of a path that is the work of the backup and the witness.
 const REPLICA_SHARE: f64 = 0.25;
 /// A node whose path is longer by less counts as fast.
@@ -43,9 +48,17 @@ impl PathCost {
             (speed.write_latency, baseline.write_latency, ROUND_WRITE_COUNT, SlowResource::Disk),
             (speed.round_trip, baseline.round_trip, ROUND_HOP_COUNT, SlowResource::Network),
         ]
-        .map(|(own, fast, count, resource)| (own.saturating_sub(fast) * count, resource))
+        .map(|(own, fast, count, resource)| {
+            (own.saturating_sub(fast + MAX_LOAD_DELAY) * count, resource)
+        })
         .into_iter()
         .fold((Duration::ZERO, SlowResource::Cpu), Ord::max);
+        let loss_percent =
+            speed.retransmission_percent.saturating_sub(baseline.retransmission_percent);
+        let loss_delay = Some(u32::from(loss_percent))
+            .filter(|percent| *percent >= MIN_ADDED_RETRANSMISSION_PERCENT)
+            .map_or(Duration::ZERO, |percent| DELAY_PER_LOSS_PERCENT * percent);
+        let (delay, resource) = (delay, resource).max((loss_delay, SlowResource::Network));
         let delay = delay.div_duration_f64(round_time.max(MIN_ROUND_TIME));
         let largest = if delay > cpu_factor - 1.0 { resource } else { SlowResource::Cpu };
         let resource = speed.slowness.map_or(largest, |slowness| slowness.resource);

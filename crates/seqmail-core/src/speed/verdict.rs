@@ -12,6 +12,9 @@ const MIN_LATENCY_FACTOR_PERCENT: u32 = 300;
 /// Among machines that all wait for most of the time, the ratio of what remains is noise. There a
 /// node is slow only by its wake delay.
 const MIN_ADDED_WAIT_PERCENT: u32 = 25;
+/// Healthy machines retransmit up to 1.3%. With a short retransmission timeout, loss hardly shows in the
+/// mean round trip, while a step waits for the unluckiest of all connections.
+pub(super) const MIN_ADDED_RETRANSMISSION_PERCENT: u32 = 3;
 /// A stop also delays the write or the probe that it interrupts. With stops for half of the time,
 /// their length is this multiple of the mean wake delay.
 const WAKE_DELAYS_PER_STOP: u32 = 4;
@@ -53,7 +56,13 @@ pub(super) fn find_slowness(
                 compare_latency(own.write_latency, median.write_latency, stop_length)
             }
             SlowResource::Network => {
+                let added_percent =
+                    own.retransmission_percent.saturating_sub(median.retransmission_percent);
+                let has_loss =
+                    u32::from(added_percent) >= MIN_ADDED_RETRANSMISSION_PERCENT.div_ceil(divisor);
+                let added_delay = own.round_trip.saturating_sub(median.round_trip);
                 compare_latency(own.round_trip, median.round_trip, stop_length)
+                    .or(has_loss.then_some((MIN_LATENCY_FACTOR_PERCENT, added_delay)))
             }
         }?;
         Some(Slowness { resource, factor_percent, added_delay, duration: Duration::ZERO })
@@ -73,7 +82,13 @@ mod tests {
     fn build_speed(cpu_wait_percent: u8, [wake, write, round_trip]: [u64; 3]) -> NodeSpeed {
         let [wake_delay, write_latency, round_trip] =
             [wake, write, round_trip].map(Duration::from_millis);
-        NodeSpeed { cpu_wait_percent, wake_delay, write_latency, round_trip, slowness: None }
+        NodeSpeed {
+            cpu_wait_percent,
+            wake_delay,
+            write_latency,
+            round_trip,
+            ..NodeSpeed::default()
+        }
     }
 
     fn find_factor(
@@ -92,6 +107,8 @@ mod tests {
             (build_speed(70, [20, 90, 90]), Some((Cpu, 300))),
             (build_speed(10, [0, 100, 1]), Some((Disk, 5000))),
             (build_speed(10, [0, 2, 40]), Some((Network, 4000))),
+            (NodeSpeed { retransmission_percent: 3, ..median }, Some((Network, 300))),
+            (NodeSpeed { retransmission_percent: 2, ..median }, None),
             // Too small a delay, and one that the node's stops explain.
             (build_speed(10, [0, 11, 9]), None),
             (build_speed(30, [8, 40, 40]), None),

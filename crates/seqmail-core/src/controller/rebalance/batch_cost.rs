@@ -21,12 +21,18 @@ pub(super) struct BatchCost {
 }
 
 impl BatchCost {
-    pub fn handle_table(&mut self, now: Instant, table: &Table, is_new_plan: bool) {
+    pub fn handle_table(
+        &mut self,
+        now: Instant,
+        table: &Table,
+        is_new_plan: bool,
+        period: Duration,
+    ) {
         if is_new_plan {
             *self = Self { started_at: Some(now), ..Self::default() };
         }
-        if self.started_at.is_none() || self.finished_at.is_some_and(|it| now - it >= SETTLING_TIME)
-        {
+        // A pause that has begun counts however long it is.
+        if self.get_running_since(now, period).is_none() && self.paused_since.is_none() {
             return;
         }
         let has_health = |health| table.assignments.iter().any(|it| it.get_health() == health);
@@ -45,8 +51,12 @@ impl BatchCost {
         self.pause_time + round_time * self.pause_count.max(1)
     }
 
-    /// Returns the time since the last plan.
-    pub fn get_age(&self, now: Instant) -> Duration {
+    /// Returns the mean cost of the last batch's pauses. A plan without returns has one or two.
+    pub fn estimate_pause(&self, round_time: Duration) -> Duration {
+        self.estimate(round_time) / self.pause_count.max(1)
+    }
+
+    fn get_age(&self, now: Instant) -> Duration {
         self.started_at.map_or(Duration::MAX, |time| now - time)
     }
 

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 /// A smaller share of the time is within the error of a prediction, and reduces the regret.
 const MIN_GAIN: f64 = 0.08;
-/// A plan needs this multiple of a batch's cost as regret, and at least this fraction of a period,
+/// A plan needs this multiple of a pause's cost as regret, and at least this fraction of a period,
 /// which neither one stall nor the skew between the reports of equally slow nodes reaches.
-const REPAYMENT_FACTOR: u32 = 2;
+const REPAYMENT_FACTOR: f64 = 1.5;
 const MIN_REGRET_DIVISOR: u32 = 8;
 /// Each useless plan in a row doubles the regret that the next one needs.
 const MAX_DOUBLING_COUNT: u32 = 6;
@@ -42,23 +42,23 @@ impl Regret {
         }
     }
 
-    pub fn is_repaid(&self, batch_cost: Duration, period: Duration) -> bool {
+    pub fn is_repaid(&self, pause_cost: Duration, period: Duration) -> bool {
         let doubling_count = self.useless_plan_count.min(MAX_DOUBLING_COUNT);
-        let min_seconds = compute_price(batch_cost, period) * f64::from(1 << doubling_count);
+        let min_seconds = compute_price(pause_cost, period) * f64::from(1 << doubling_count);
         self.gain > MIN_GAIN && self.lost_seconds >= min_seconds
     }
 
     /// Call when the table has a new plan.
-    pub fn handle_plan(&mut self, batch_cost: Duration, period: Duration) {
+    pub fn handle_plan(&mut self, pause_cost: Duration, period: Duration) {
         if self.gain > MIN_GAIN {
             self.previous_step_time = Some(self.step_time);
-            self.awaited_seconds = compute_price(batch_cost, period) / 2.0;
+            self.awaited_seconds = compute_price(pause_cost, period) / 2.0;
             self.useless_plan_count += 1;
         }
         (self.lost_seconds, self.gain) = (0.0, 0.0);
     }
 }
 
-fn compute_price(batch_cost: Duration, period: Duration) -> f64 {
-    (batch_cost * REPAYMENT_FACTOR).max(period / MIN_REGRET_DIVISOR).as_secs_f64()
+fn compute_price(pause_cost: Duration, period: Duration) -> f64 {
+    pause_cost.mul_f64(REPAYMENT_FACTOR).max(period / MIN_REGRET_DIVISOR).as_secs_f64()
 }

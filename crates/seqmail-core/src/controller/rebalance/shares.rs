@@ -1,25 +1,24 @@
-//! Divides the primaries among nodes of different speed, so that the longest path is shortest.
+//! Finds the shortest path that all nodes can keep with some division of the primaries.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::BTreeMap;
 
 use super::BUDGET_DIVISOR;
 use crate::id::NodeId;
 use crate::placement::{FailureDomains, Table};
 use crate::speed::PathCost;
 
-/// From this slowdown on, a node that gives up a primary loses its other roles too. It gets them back
-/// below the second.
-pub(super) const RELIEF_SLOWDOWNS: [f64; 2] = [1.4, 1.25];
+/// From this slowdown on, a node that gives up a primary loses its other roles too.
+const RELIEF_SLOWDOWN: f64 = 1.4;
+/// Below this one, a node gets its shards and roles back.
+pub(super) const RETURN_SLOWDOWN: f64 = 1.25;
 /// A shard has a primary, a backup and two witnesses.
 const MIN_UNRELIEVED_COUNT: usize = 4;
-/// No node runs more than this multiple of the mean number of primaries, which bounds its memory.
-const MAX_LOAD: usize = 2;
-/// A node keeps its own shards up to this multiple of the shortest possible path.
-const HOME_TOLERANCE: f64 = 1.05;
+/// The share of the mean number of primaries that a plan adds to a node. A machine can look fast and
+/// have little capacity to spare, and timers fall behind for good on one that is saturated.
+const MAX_ADDED_LOAD: f64 = 0.375;
 /// A smaller fraction of its shards is not worth a node's frames to every peer.
 const MIN_SHARE_DIVISOR: usize = 4;
-const BISECTION_COUNT: usize = 24;
+const BISECTION_COUNT: usize = 20;
 
 /// A node's part of a plan.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -35,14 +34,27 @@ pub(super) struct Candidate {
     pub home_count: usize,
     pub current: Share,
     pub cost: PathCost,
-    /// The node has not been measured under load, and gets the smallest share at most.
-    pub needs_probation: bool,
+    /// Whether it may get back what it has lost.
+    pub may_return: bool,
+    /// Whether it may be without other roles. Set by `select_relievable`.
+    pub is_relievable: bool,
 }
 
 pub(super) struct Candidates {
     /// In the order of ids.
     pub nodes: Vec<Candidate>,
     shard_count: usize,
+}
+
+impl Candidate {
+    pub fn has_lost_roles(&self) -> bool {
+        self.current.is_relieved || self.current.primary_count < self.home_count
+    }
+
+    /// Whether the node has not been measured under load, and so gets only the smallest share.
+    pub fn needs_probation(&self) -> bool {
+        self.is_relievable && self.current.primary_count == 0 && self.home_count > 0
+    }
 }
 
 impl Candidates {
@@ -54,7 +66,8 @@ impl Candidates {
             home_count: 0,
             current: Share { primary_count: 0, is_relieved: member.relief.is_some() },
             cost: PathCost::FAST,
-            needs_probation: false,
+            may_return: false,
+            is_relievable: false,
         });
         let mut candidates = Self { nodes: nodes.collect(), shard_count: 0 };
         for entry in &table.assignments {
@@ -85,111 +98,81 @@ impl Candidates {
         paths.fold(1.0, f64::max)
     }
 
-    /// Fills every node up to the same path, from its own shards first.
-    pub fn compute_shares(&self, domains: &FailureDomains) -> Vec<Share> {
-        let may_relieve = self.select_relievable(domains);
-        let iter_nodes = || self.nodes.iter().zip(may_relieve.iter().copied());
-        let partners = iter_nodes().filter(|(_, may_relieve)| !may_relieve);
-        let mut low = partners.map(|(it, _)| it.cost.predict_partner_path()).fold(1.0, f64::max);
-        let mut high = self.nodes.iter().map(|it| it.cost.get_slowdown()).fold(low, f64::max);
-        high *= MAX_LOAD as f64;
-        for _ in 0..BISECTION_COUNT {
-            let path = (low + high) / 2.0;
-            let counts = iter_nodes().map(|(node, it)| self.count_fitting_shards(node, it, path));
-            *if counts.sum::<usize>() >= self.shard_count { &mut high } else { &mut low } = path;
-        }
-        let build_share = |(node, may_relieve): (&Candidate, bool)| {
-            let count = self.count_fitting_shards(node, may_relieve, high * HOME_TOLERANCE);
-            let is_relieved = may_relieve && count < node.home_count.max(1);
-            Share { primary_count: count.min(node.home_count), is_relieved }
-        };
-        let mut shares: Vec<_> = iter_nodes().map(build_share).collect();
-        self.distribute_remaining_shards(&mut shares);
-        shares
-    }
-
-    /// Returns the most primaries that each node may get under `shares`. Any receiver may be filled to
-    /// the path of the fullest, so that more shards can go to a node that has a copy.
-    pub fn list_capacities(&self, shares: &[Share]) -> Vec<usize> {
-        let nodes = self.nodes.iter().zip(shares);
-        let receivers = nodes.clone().filter(|(node, share)| share.primary_count > node.home_count);
-        let paths = receivers.map(|(node, share)| self.predict_path(node, share.primary_count));
-        let path = paths.fold(0.0, f64::max);
-        let get_capacity = |(node, share): (&Candidate, &Share)| {
-            let may_receive = !share.is_relieved && share.primary_count >= node.home_count;
-            let count = if may_receive { self.count_fitting_shards(node, false, path) } else { 0 };
-            count.max(share.primary_count)
-        };
-        nodes.map(get_capacity).collect()
-    }
-
-    /// Gives each to the node whose path is then shortest.
-    fn distribute_remaining_shards(&self, shares: &mut [Share]) {
-        let build_entry = |index: usize, count: usize| {
-            let node = &self.nodes[index];
-            // The bits of positive numbers are in their order.
-            let path = self.predict_path(node, count + 1).to_bits();
-            Reverse((path, index))
-        };
-        let receivers = shares.iter().enumerate().filter(|(_, share)| !share.is_relieved);
-        let mut heap: BinaryHeap<_> =
-            receivers.map(|(index, share)| build_entry(index, share.primary_count)).collect();
-        for _ in shares.iter().map(|share| share.primary_count).sum()..self.shard_count {
-            let Some(Reverse((.., index))) = heap.pop() else { return };
-            shares[index].primary_count += 1;
-            heap.push(build_entry(index, shares[index].primary_count));
-        }
+    pub fn predict_path(&self, node: &Candidate, primary_count: usize) -> f64 {
+        node.cost.predict_path(self.get_load(node, primary_count))
     }
 
     /// Selects the slowest nodes: any fifth, and beyond that up to half of each failure domain. Otherwise
-    /// the few fast nodes of a rack would hold a replica of everything.
-    fn select_relievable(&self, domains: &FailureDomains) -> Vec<bool> {
+    /// the few fast nodes of a rack would hold a replica of everything. A relieved node for which that
+    /// leaves no room returns.
+    pub fn select_relievable(&mut self, domains: &FailureDomains) {
+        let node_count = self.nodes.len();
         let mut room_counts = BTreeMap::<_, isize>::new();
         for node in &self.nodes {
             *room_counts.entry(domains.get_domain(node.node_id)).or_default() += 1;
         }
-        let get_priority = |index: &usize| {
-            let Candidate { cost, current, .. } = self.nodes[*index];
-            cost.get_slowdown() / RELIEF_SLOWDOWNS[usize::from(current.is_relieved)]
+        let get_priority = |node: &Candidate| {
+            let threshold =
+                if node.current.is_relieved { RETURN_SLOWDOWN } else { RELIEF_SLOWDOWN };
+            node.cost.get_slowdown() / threshold
         };
-        let is_slow = |index: &usize| get_priority(index) >= 1.0;
-        let mut indexes: Vec<_> = (0..self.nodes.len())
-            .filter(|index| is_slow(index) || self.nodes[*index].needs_probation)
+        let mut slow: Vec<_> = (self.nodes.iter_mut())
+            .filter(|node| node.current.is_relieved || get_priority(node) >= 1.0)
             .collect();
-        indexes.sort_by(|left, right| get_priority(right).total_cmp(&get_priority(left)));
-        let (mut is_selected, mut count) = (vec![false; self.nodes.len()], 0);
-        for index in indexes {
-            let room =
-                room_counts.entry(domains.get_domain(self.nodes[index].node_id)).or_default();
-            let has_room = *room >= 2 && count + MIN_UNRELIEVED_COUNT < self.nodes.len();
-            if has_room || count < self.nodes.len() / BUDGET_DIVISOR {
-                (is_selected[index], count, *room) = (true, count + 1, *room - 2);
+        slow.sort_by(|left, right| get_priority(right).total_cmp(&get_priority(left)));
+        let mut count = 0;
+        for node in slow {
+            let room = room_counts.entry(domains.get_domain(node.node_id)).or_default();
+            let has_room = *room >= 2 && count + MIN_UNRELIEVED_COUNT < node_count;
+            if has_room || count < node_count / BUDGET_DIVISOR {
+                (node.is_relievable, count, *room) = (true, count + 1, *room - 2);
+            } else {
+                node.may_return |= node.current.is_relieved;
             }
         }
-        is_selected
+    }
+
+    /// Returns the shortest path at which the nodes have room for all shards.
+    pub fn compute_target_path(&self) -> f64 {
+        let partners = self.nodes.iter().filter(|node| !node.is_relievable);
+        let mut low = partners.map(|node| node.cost.predict_partner_path()).fold(1.0, f64::max);
+        let slowdowns = self.nodes.iter().map(|node| node.cost.get_slowdown());
+        let mut high = slowdowns.fold(low, f64::max) * (1.0 + MAX_ADDED_LOAD);
+        for _ in 0..BISECTION_COUNT {
+            let path = (low + high) / 2.0;
+            let counts = self.nodes.iter().map(|node| self.count_fitting_shards(node, path));
+            *if counts.sum::<usize>() >= self.shard_count { &mut high } else { &mut low } = path;
+        }
+        high
     }
 
     /// Returns the most primaries with which `node` stays within `path`.
-    fn count_fitting_shards(&self, node: &Candidate, may_relieve: bool, path: f64) -> usize {
-        let min_count = node.home_count.div_ceil(MIN_SHARE_DIVISOR);
-        let max_count = match may_relieve {
-            true if node.needs_probation => min_count,
-            true => node.home_count,
-            false => node.home_count + (MAX_LOAD - 1) * self.shard_count / self.nodes.len(),
-        };
+    pub fn count_fitting_shards(&self, node: &Candidate, path: f64) -> usize {
         let fits = |count: &usize| self.predict_path(node, *count) <= path;
-        (min_count..=max_count).take_while(fits).last().unwrap_or(0)
+        (get_min_count(node)..=self.get_max_count(node)).take_while(fits).last().unwrap_or(0)
     }
 
-    fn predict_path(&self, node: &Candidate, primary_count: usize) -> f64 {
-        node.cost.predict_path(self.get_load(node, primary_count))
+    pub fn get_max_count(&self, node: &Candidate) -> usize {
+        match (node.has_lost_roles(), node.may_return) {
+            (true, false) => node.current.primary_count,
+            (true, true) if node.needs_probation() => get_min_count(node),
+            _ if node.is_relievable => node.home_count,
+            _ => node.home_count + (MAX_ADDED_LOAD * self.get_mean_count()).ceil() as usize,
+        }
     }
 
     /// A node's own shards count as one load, because those of an overloaded node have changed their home.
     fn get_load(&self, node: &Candidate, primary_count: usize) -> f64 {
         let own_count = primary_count.min(node.home_count);
-        let mean_count = self.shard_count as f64 / self.nodes.len() as f64;
         own_count as f64 / node.home_count.max(1) as f64
-            + (primary_count - own_count) as f64 / mean_count.max(1.0)
+            + (primary_count - own_count) as f64 / self.get_mean_count()
     }
+
+    fn get_mean_count(&self) -> f64 {
+        (self.shard_count as f64 / self.nodes.len() as f64).max(1.0)
+    }
+}
+
+fn get_min_count(node: &Candidate) -> usize {
+    node.home_count.div_ceil(MIN_SHARE_DIVISOR)
 }

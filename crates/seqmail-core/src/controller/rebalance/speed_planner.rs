@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use super::batch_cost::BatchCost;
 use super::regret::Regret;
-use super::shares::{Candidate, Candidates, RELIEF_SLOWDOWNS, Share};
-use super::substitutes::choose_substitutes;
+use super::shares::{Candidate, Candidates, RETURN_SLOWDOWN, Share};
+use super::substitutes::Substitution;
 use crate::id::NodeId;
 use crate::placement::{FailureDomains, Relief, Table};
 use crate::speed::{PathCost, SPEED_PERIOD, SlowNodes};
@@ -22,10 +22,12 @@ use crate::time::Instant;
 
 /// With fewer nodes, every machine is in most commit paths whatever the plan.
 const MIN_NODE_COUNT: usize = 5;
-/// A plan that only returns shards waits for this multiple of a batch's cost after the previous plan,
+/// A return waits for this multiple of a batch's cost after the previous one,
 /// within these numbers of periods.
 const RETURN_COST_FACTOR: u32 = 20;
 const RETURN_PERIOD_COUNTS: [u32; 2] = [2, 3];
+/// A node may exceed the target path by the share of a period that a pause costs, within these.
+const PATH_TOLERANCES: [f64; 2] = [0.05, 0.15];
 /// The first hold time, and the most for a hold time and the two plans of the return.
 const MIN_HOLD_PERIOD_COUNT: u32 = 2;
 const MAX_ABSENCE_PERIOD_COUNT: u32 = 10;
@@ -41,6 +43,8 @@ pub(super) struct SpeedPlanner {
     /// The best shares as of `sampled_at`, for the candidates of that time.
     best_shares: Vec<(NodeId, Share)>,
     sampled_at: Instant,
+    /// When a plan last gave anything back. Returns share a plan, because they cost another pause.
+    returned_at: Option<Instant>,
     /// When `NodeHistory::peaks` last rotated.
     rotated_at: Instant,
     /// The plan for the next table.
@@ -97,16 +101,18 @@ impl SpeedPlanner {
         }
         self.nodes.retain(|node_id, _| table.members.contains_key(node_id));
         let mut is_new_plan = false;
-        for (node_id, member) in &table.members {
+        for node_id in table.members.keys() {
             let history = self.nodes.entry(*node_id).or_default();
-            is_new_plan |= history.update_share(now, absent_counts[node_id], member.relief, period);
+            is_new_plan |= history.update_share(now, absent_counts[node_id], period);
         }
         if is_new_plan {
-            self.regret.handle_plan(self.batch_cost.estimate(self.round_time), period);
+            self.regret.handle_plan(self.batch_cost.estimate_pause(self.round_time), period);
             self.best_shares.clear();
+            self.returned_at =
+                self.nodes.values().map(|it| it.returned_at).fold(self.returned_at, Ord::max);
         }
         self.plan = None;
-        self.batch_cost.handle_table(now, table, is_new_plan);
+        self.batch_cost.handle_table(now, table, is_new_plan, period);
     }
 
     pub fn handle_tick(
@@ -133,23 +139,36 @@ impl SpeedPlanner {
         let is_enabled = period != Duration::MAX && candidates.nodes.len() >= MIN_NODE_COUNT;
         let mut latest_costs = vec![PathCost::FAST; candidates.nodes.len()];
         for (node, latest) in candidates.nodes.iter_mut().zip(&mut latest_costs) {
+            node.may_return = node.has_lost_roles();
             if let Some(history) = self.nodes.get(&node.node_id).filter(|_| is_enabled) {
                 let held_cost = history.get_held_cost(now, period, return_interval);
-                *latest = history.latest.select_slower(held_cost);
-                node.cost = history.get_peak().select_slower(held_cost);
-                node.needs_probation = node.current.is_relieved && node.current.primary_count == 0;
+                *latest = history.latest;
+                node.cost = history.get_peak().select_slower(held_cost.unwrap_or(PathCost::FAST));
+                if node.current.primary_count == 0 {
+                    *latest = node.cost;
+                }
+                node.may_return &=
+                    self.returned_at.is_none_or(|time| now - time >= return_interval)
+                        && history.changed_at.is_none_or(|time| now - time >= return_interval)
+                        && held_cost.is_none()
+                        && node.cost.get_slowdown() < RETURN_SLOWDOWN;
             }
         }
-        let shares = candidates.compute_shares(&FailureDomains::new(table));
+        candidates.select_relievable(&FailureDomains::new(table));
+        let pause_cost = self.batch_cost.estimate_pause(input.round_time);
+        let [min_tolerance, max_tolerance] = PATH_TOLERANCES;
+        let tolerance = pause_cost.div_duration_f64(period).max(min_tolerance).min(max_tolerance);
+        let Substitution { shares, substitutes, .. } =
+            Substitution::new(table, &candidates, 1.0 + tolerance);
         self.update_regret(elapsed, &candidates, &latest_costs, &shares);
         if self.batch_cost.get_running_since(now, period).is_none() {
             self.regret.evaluate_last_plan(elapsed);
         }
         // The first plan needs a verdict, so that `status` shows why shards have moved.
-        let is_repaid = self.regret.is_repaid(batch_cost, period)
+        let is_repaid = self.regret.is_repaid(pause_cost, period)
             && (has_plan || input.slow_nodes.iter().next().is_some());
-        let is_return_due = (!is_enabled || self.batch_cost.get_age(now) >= return_interval)
-            && candidates.nodes.iter().zip(&shares).any(|(node, share)| is_return(node, *share));
+        let is_return_due =
+            candidates.nodes.iter().zip(&shares).any(|(node, share)| is_return(node, *share));
         if is_repaid || is_return_due {
             tracing::debug!(
                 table_version = table.version,
@@ -160,7 +179,8 @@ impl SpeedPlanner {
                 nodes = describe_plan(table, &candidates, &shares, input.slow_nodes),
                 "planned the shares of the nodes"
             );
-            self.plan = Some(build_plan(table, &candidates, &shares));
+            self.plan =
+                Some(SpeedPlan { reliefs: list_reliefs(table, &candidates, &shares), substitutes });
         }
     }
 
@@ -208,13 +228,7 @@ impl SpeedPlanner {
 
 impl NodeHistory {
     /// Returns whether the share has changed.
-    fn update_share(
-        &mut self,
-        now: Instant,
-        absent_count: usize,
-        relief: Option<Relief>,
-        period: Duration,
-    ) -> bool {
+    fn update_share(&mut self, now: Instant, absent_count: usize, period: Duration) -> bool {
         let previous_count = mem::replace(&mut self.absent_count, absent_count);
         if absent_count > previous_count {
             let memory = period.saturating_mul(RELAPSE_PERIOD_COUNT);
@@ -222,14 +236,7 @@ impl NodeHistory {
                 self.relapse_count =
                     (self.relapse_count + 1) * u32::from(now - returned_at < memory);
             }
-            // A new member of the controller has no sample of the node under load.
-            let recorded =
-                relief.filter(|_| self.get_peak() == PathCost::FAST).map(|it| PathCost {
-                    delay: f64::from(it.slowdown_percent) / 100.0 - 1.0,
-                    resource: it.resource,
-                    ..PathCost::FAST
-                });
-            self.held_cost = recorded.or(Some(self.get_peak()));
+            self.held_cost = Some(self.get_peak());
         } else if absent_count < previous_count {
             (self.held_cost, self.returned_at) = (None, Some(now));
         } else {
@@ -243,26 +250,35 @@ impl NodeHistory {
         self.peaks[0].select_slower(self.peaks[1])
     }
 
-    fn get_held_cost(&self, now: Instant, period: Duration, return_interval: Duration) -> PathCost {
+    fn get_held_cost(
+        &self,
+        now: Instant,
+        period: Duration,
+        return_interval: Duration,
+    ) -> Option<PathCost> {
         let period_count =
             MIN_HOLD_PERIOD_COUNT << self.relapse_count.min(MAX_ABSENCE_PERIOD_COUNT);
         let max_time =
             period.saturating_mul(MAX_ABSENCE_PERIOD_COUNT) - return_interval.saturating_mul(2);
         let hold_time = period.saturating_mul(period_count).min(max_time);
         let is_held = self.changed_at.is_some_and(|time| now - time < hold_time);
-        self.held_cost.filter(|_| is_held).unwrap_or(PathCost::FAST)
+        self.held_cost.filter(|_| is_held)
     }
 }
 
 /// Whether `share` gives shards or roles back to a node that seems to have recovered.
 fn is_return(node: &Candidate, share: Share) -> bool {
     let Share { primary_count, is_relieved } = node.current;
-    node.cost.get_slowdown() < RELIEF_SLOWDOWNS[1]
-        && (share.primary_count.min(node.home_count) > primary_count
-            || is_relieved && !share.is_relieved)
+    node.may_return
+        && node.cost.get_slowdown() < RETURN_SLOWDOWN
+        && (share.primary_count > primary_count || is_relieved && !share.is_relieved)
 }
 
-fn build_plan(table: &Table, candidates: &Candidates, shares: &[Share]) -> SpeedPlan {
+fn list_reliefs(
+    table: &Table,
+    candidates: &Candidates,
+    shares: &[Share],
+) -> Vec<(NodeId, Option<Relief>)> {
     let reliefs = candidates.nodes.iter().zip(shares).map(|(node, share)| {
         let relief = table.members[&node.node_id].relief.unwrap_or(Relief {
             resource: node.cost.resource,
@@ -270,10 +286,7 @@ fn build_plan(table: &Table, candidates: &Candidates, shares: &[Share]) -> Speed
         });
         (node.node_id, share.is_relieved.then_some(relief))
     });
-    SpeedPlan {
-        reliefs: reliefs.collect(),
-        substitutes: choose_substitutes(table, candidates, candidates.list_capacities(shares)),
-    }
+    reliefs.collect()
 }
 
 /// Lists each node as `address old>new cpu_factor+delay`, with `r` after the count of a relieved one. A

@@ -1,57 +1,146 @@
-//! Turns a plan's primary counts into a *substitute* for each shard that leaves its home.
+//! Changes the *substitutes* of as few shards as brings every node near the target path.
 
-use super::shares::Candidates;
-use crate::id::{NodeId, ShardId};
-use crate::placement::ring::Ring;
+use super::shares::{Candidates, RETURN_SLOWDOWN, Share};
+use crate::id::NodeId;
 use crate::placement::{Assignment, Table};
 
-/// The nodes that have a copy, in the order of the steps that it takes to make them the primary.
-const REPLICA_ROLES: [fn(&Assignment) -> Option<NodeId>; 3] =
-    [|entry| entry.primary, |entry| entry.backup, |entry| entry.standby];
+pub(super) struct Substitution<'a> {
+    table: &'a Table,
+    candidates: &'a Candidates,
+    /// Indexed like `candidates`.
+    pub shares: Vec<Share>,
+    /// The most primaries that each node keeps.
+    limits: Vec<usize>,
+    /// By shard.
+    pub substitutes: Vec<Option<NodeId>>,
+}
 
-/// Returns each shard's substitute. `capacities` is indexed like `candidates`.
-pub(super) fn choose_substitutes(
-    table: &Table,
-    candidates: &Candidates,
-    capacities: Vec<usize>,
-) -> Vec<Option<NodeId>> {
-    // Negative for a node that gives up shards.
-    let mut surpluses: Vec<_> = (candidates.nodes.iter().zip(capacities))
-        .map(|(node, count)| count as isize - node.home_count as isize)
-        .collect();
-    // A slow node that is down does not get its shards back by returning.
-    let get_kept = |it: &Assignment| it.substitute.filter(|_| !table.is_eligible(it.home));
-    let mut substitutes: Vec<_> = table.assignments.iter().map(get_kept).collect();
-    let mut assign = |shard: ShardId, choices: &mut dyn Iterator<Item = NodeId>| {
-        let (entry, substitute) = (&table.assignments[shard.to_index()], shard.to_index());
-        if let Some(home) = candidates.find_index(entry.home)
-            && surpluses[home] < 0
-            && substitutes[substitute].is_none()
-            && let Some(index) =
-                choices.filter_map(|id| candidates.find_index(id)).find(|it| surpluses[*it] > 0)
-        {
-            surpluses[home] += 1;
-            surpluses[index] -= 1;
-            substitutes[substitute] = Some(candidates.nodes[index].node_id);
+/// Where a shard that must leave may go.
+#[derive(Clone, Copy)]
+enum Receivers {
+    /// Needs one pause.
+    Backup,
+    Standby,
+    /// Needs a copy, and then another pause.
+    Any,
+}
+
+impl<'a> Substitution<'a> {
+    /// Nothing moves for a path of up to `tolerance` times the target.
+    pub fn new(table: &'a Table, candidates: &'a Candidates, tolerance: f64) -> Self {
+        let target_path = candidates.compute_target_path();
+        let max_path = target_path * tolerance;
+        let substitutes = table.assignments.iter().map(|entry| entry.substitute).collect();
+        let shares = candidates.list_current_shares();
+        let mut plan = Self { table, candidates, shares, limits: Vec::new(), substitutes };
+        plan.set_limits(target_path, max_path);
+        plan.return_shards();
+        for (receivers, path) in [
+            (Receivers::Backup, target_path),
+            (Receivers::Backup, max_path),
+            (Receivers::Standby, max_path),
+            (Receivers::Any, f64::MAX),
+        ] {
+            plan.move_excess_shards(receivers, path);
         }
-    };
-    for get_role in REPLICA_ROLES {
-        for (shard, entry) in table.iter_assignments() {
-            assign(shard, &mut get_role(entry).into_iter());
+        plan
+    }
+
+    fn set_limits(&mut self, target_path: f64, max_path: f64) {
+        let candidates = self.candidates;
+        for (node, share) in candidates.nodes.iter().zip(&mut self.shares) {
+            let limit = if candidates.predict_path(node, share.primary_count) > max_path {
+                candidates.count_fitting_shards(node, target_path)
+            } else if node.may_return {
+                let count = candidates.count_fitting_shards(node, max_path);
+                count.min(node.home_count).max(share.primary_count)
+            } else {
+                share.primary_count
+            };
+            let has_recovered = node.may_return
+                && !node.needs_probation()
+                && node.cost.get_slowdown() < RETURN_SLOWDOWN;
+            share.is_relieved = node.is_relievable
+                && !has_recovered
+                && (share.is_relieved || limit < node.home_count.min(share.primary_count));
+            self.limits.push(limit);
         }
     }
-    let ring = Ring::new(table);
-    // A shard that is away already moves before one that is at home.
-    for is_away in [true, false] {
-        for (shard, entry) in table.iter_assignments() {
-            if entry.substitute.is_some() == is_away {
-                let preferences = [shard].into_iter();
-                assign(
-                    shard,
-                    &mut preferences.flat_map(|it| ring.iter_preferences(it, entry.home)),
-                );
+
+    fn return_shards(&mut self) {
+        for (shard, entry) in self.table.assignments.iter().enumerate() {
+            if let Some(substitute) = entry.substitute
+                && let Some(home) = self.candidates.find_index(entry.home)
+                && self.shares[home].primary_count < self.limits[home]
+            {
+                self.assign(shard, self.candidates.find_index(substitute), home);
             }
         }
     }
-    substitutes
+
+    /// Moves shards off the nodes that are over their limits, other nodes' shards first. One whose
+    /// substitute is down moves too.
+    fn move_excess_shards(&mut self, receivers: Receivers, max_path: f64) {
+        let candidates = self.candidates;
+        for is_foreign in [true, false] {
+            for (shard, entry) in self.table.assignments.iter().enumerate() {
+                let substitute = self.substitutes[shard];
+                let source = candidates.find_index(substitute.unwrap_or(entry.home));
+                let is_excess = source.is_none_or(|index| {
+                    let (count, limit) = (self.shares[index].primary_count, self.limits[index]);
+                    let may_leave =
+                        is_foreign || limit == 0 || count <= candidates.nodes[index].home_count;
+                    count > limit && may_leave
+                });
+                if substitute.is_some() == is_foreign
+                    && is_excess
+                    && self.table.is_eligible(entry.home)
+                    && let Some(target) = self.choose_receiver(entry, receivers, max_path)
+                {
+                    self.assign(shard, source, target);
+                }
+            }
+        }
+    }
+
+    fn choose_receiver(
+        &self,
+        entry: &Assignment,
+        receivers: Receivers,
+        max_path: f64,
+    ) -> Option<usize> {
+        let nodes = &self.candidates.nodes;
+        let find = |node_id: Option<NodeId>| {
+            node_id.and_then(|id| self.candidates.find_index(id)).map_or(0..0, |it| it..it + 1)
+        };
+        // A node that has a copy may exceed its share by one.
+        let (indexes, extra_count) = match receivers {
+            Receivers::Backup => (find(entry.backup), 1),
+            Receivers::Standby => (find(entry.standby), 1),
+            Receivers::Any => (0..nodes.len(), 0),
+        };
+        let may_receive = |index: &usize| {
+            let (node, share) = (&nodes[*index], self.shares[*index]);
+            !share.is_relieved
+                && self.limits[*index] >= node.current.primary_count.max(node.home_count)
+                && share.primary_count < self.candidates.get_max_count(node) + extra_count
+        };
+        let paths = indexes.filter(may_receive).map(|index| {
+            (
+                self.candidates.predict_path(&nodes[index], self.shares[index].primary_count + 1),
+                index,
+            )
+        });
+        let best = paths.min_by(|left, right| left.0.total_cmp(&right.0));
+        best.filter(|(path, _)| *path <= max_path).map(|(_, index)| index)
+    }
+
+    fn assign(&mut self, shard: usize, source: Option<usize>, target: usize) {
+        source.into_iter().for_each(|index| self.shares[index].primary_count -= 1);
+        self.shares[target].primary_count += 1;
+        self.limits[target] = self.limits[target].max(self.shares[target].primary_count);
+        let node_id = self.candidates.nodes[target].node_id;
+        self.substitutes[shard] =
+            Some(node_id).filter(|id| *id != self.table.assignments[shard].home);
+    }
 }

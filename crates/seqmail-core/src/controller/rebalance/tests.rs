@@ -47,7 +47,7 @@ fn list_roles(table: &Table) -> Vec<[Option<NodeId>; 3]> {
     table.assignments.iter().map(|entry| [entry.primary, entry.backup, entry.standby]).collect()
 }
 
-/// A round takes 100 ms, and has two writes and five round trips.
+/// A round takes 100 ms, and has four writes and five round trips. Their first 5 ms do not count.
 fn build_report(resource: SlowResource, factor_percent: u32) -> SpeedReport {
     let added_time = Duration::from_millis(u64::from(factor_percent) - 100);
     let (added_delay, duration) = Default::default();
@@ -56,8 +56,8 @@ fn build_report(resource: SlowResource, factor_percent: u32) -> SpeedReport {
         NodeSpeed { slowness: (factor_percent >= 150).then_some(slowness), ..Default::default() };
     match resource {
         SlowResource::Cpu => speed.cpu_wait_percent = (100 - 10_000 / factor_percent) as u8,
-        SlowResource::Disk => speed.write_latency = added_time / 2,
-        SlowResource::Network => speed.round_trip = added_time / 5,
+        SlowResource::Disk => speed.write_latency = added_time / 4 + Duration::from_millis(5),
+        SlowResource::Network => speed.round_trip = added_time / 5 + Duration::from_millis(5),
     }
     SpeedReport { speed, baseline: NodeSpeed::default() }
 }
@@ -198,9 +198,23 @@ fn shares_follow_the_speeds_and_only_the_fast_nodes_receive() {
     cluster.factor_percents = [(0, 160), (2, 180), (4, 400), (6, 120)].into();
     cluster.run_for(60);
     let counts = [0, 2, 4].map(|number| cluster.count_roles(number));
-    assert_eq!(counts, [[4, 0, 0], [2, 0, 0], [0; 3]]);
+    assert_eq!(counts, [[4, 0, 0], [3, 0, 0], [0; 3]]);
     assert_eq!((cluster.count_roles(6)[0], cluster.count_max_primaries()), (8, 11));
     assert_eq!(cluster.plan_count, 1);
+}
+
+#[test]
+fn another_slow_machine_moves_only_its_own_shards() {
+    let mut cluster = Cluster::new(100, None);
+    cluster.factor_percents = (0..100).step_by(7).map(|number| (number, 300)).collect();
+    cluster.run_for(20);
+    let previous = cluster.table.clone();
+    cluster.factor_percents.insert(50, 300);
+    cluster.run_for(5);
+    assert_eq!((cluster.count_roles(50), cluster.plan_count), ([0; 3], 2));
+    for (old, new) in previous.assignments.iter().zip(&cluster.table.assignments) {
+        assert!(old.primary == new.primary || old.primary == Some(get_node_id(50)), "{old:?}");
+    }
 }
 
 #[test]
@@ -247,7 +261,7 @@ fn changing_slow_sets_keep_racks_separated_and_primaries_balanced() {
                 numbers.iter().all(|number| cluster.count_roles(*number) == [0; 3]),
                 "{context}"
             );
-            assert!(cluster.count_max_primaries() <= 10, "{context}");
+            assert!(cluster.count_max_primaries() <= 11, "{context}");
             let phase_count = cluster.phase_count;
             cluster.run_for(2);
             assert_eq!(cluster.phase_count, phase_count, "{context}");
