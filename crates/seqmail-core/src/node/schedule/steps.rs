@@ -20,8 +20,8 @@ const INTERVAL_DECAY_DIVISOR: u32 = 32;
 /// A timeout that recurs when the ranks expire multiplies their lifetime by this, up to the maximum.
 const RANK_LIFETIME_FACTOR: u64 = 4;
 const MAX_RANK_LIFETIME: u64 = 1024;
-/// One step in this many has the least timeout on every node. Actors that do not depend on the late
-/// ones then get ahead, into a cohort of their own. No long lifetime of ranks ends in that step.
+/// In one step of this many, every node's first round has the least timeout. Actors that do not depend
+/// on the late ones then get ahead, into a cohort of their own. No long lifetime of ranks ends there.
 const PROBE_PERIOD: u64 = 64;
 const PROBE_PHASE: u64 = 33;
 
@@ -186,9 +186,10 @@ impl StepWaits {
     }
 
     fn get_expected_wait(&self, id: CohortId) -> Duration {
-        match is_probe(id.step) {
-            true => Duration::ZERO,
-            false => self.histories.get(&id).map_or(self.step_interval, |it| it.step_interval),
+        match self.histories.get(&id) {
+            Some(history) if is_probe(id.step) && history.started_at.is_some() => Duration::ZERO,
+            Some(history) => history.step_interval,
+            None => self.step_interval,
         }
     }
 }

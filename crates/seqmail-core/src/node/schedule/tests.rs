@@ -218,6 +218,11 @@ fn one_step_in_64_has_the_least_timeout() {
         poll_cohort_time(&mut schedule, 9000, id, INCOMPLETE) - 9000
     };
     assert_eq!([32, 33, 34, 97].map(get_timeout), [200, TIMEOUT, 200, TIMEOUT]);
+
+    let mut schedule = build_schedule();
+    let id = run_steps(&mut schedule, 31..33, 50);
+    schedule.record_cohort(to_instant(8000), id, 0, true);
+    assert!(poll_cohort_time(&mut schedule, 9000, id, INCOMPLETE) > 9190, "the late actors wait");
 }
 
 #[test]
