@@ -48,3 +48,34 @@ So the order of work is: remove the tail (slow backups, probation, split rounds)
 ## After the planner, the schedule, the commit and the slots
 
 The questions: do those four changes remove the tail on real noise, and what breaks when a full-size run with 16 KiB states loses power, packets, a disk's speed and a rack?
+
+Set 3, at `d768d6b3`. Every run was verified.
+
+| Run | Steps a second | p50, p99 in ms | CPU ns a vote | Table changes | Refused |
+|-|-:|-|-:|-:|-:|
+| Reference | 4.03 | 242, 422 | 477 | | |
+| Default | 4.69 (1.16) | 182, 1,065 | 1,809 | 76 | 0 |
+| `--vote-delay 2` | 6.85 | 147, 672 | 1,484 | 65 | 0 |
+| `random --exact`, one machine cut off for 8 s | | 184, 16,122 | 1,629 | 407 | 255 |
+| 16 KiB states and faults, 110 s | 3.82 | 197, 1,130 | 2,028 | 459 | 0 |
+
+The default run took **216 ms a step, 4.3 times the limit.**
+
+| Phase | Half done | 90% | Last | Time up to the 90% | Time of the last machine | Steps in which it is the cause |
+|-|-:|-:|-:|-:|-:|-:|
+| Waiting for votes, and receiving them | 32 | 63 | 96 | 35 | 57 | 8% |
+| Turns | 64 | 102 | 180 | 34 | 102 | 62% |
+| Own disk | 67 | 107 | 192 | 4 | 14 | 8% |
+| Waiting for the backups | 78 | 124 | 209 | 12 | 22 | 9% |
+| Waiting for the witness | 89 | 137 | 220 | 10 | 16 | 2% |
+
+The sending row is omitted: that commit booked waits as output, which also misled the planner, and the extra trace events cost about 7% of the node's CPU.
+
+- **The last machine now had more work.** Each plan dealt 700 to 1,100 of the 1,600 shards anew, with up to 17 on a node. A batch cost about 2 s of steps, every 14 s.
+  In `random` those nodes fell behind for good, which was a regression.
+- **The faults lost nothing and needed no operator.** The power loss cost under 1 s. The loss of 20 adjacent machines stalled steps for 2.7 s, and the rate then returned.
+  With 20% packet loss on one machine and 60 disk operations a second on another, the rate was about 40% for 30 s.
+
+## After incremental plans
+
+The question: do incremental plans and parallel turns remove that regression and the pauses, and what is the ratio to the reference without the trace's own cost?
