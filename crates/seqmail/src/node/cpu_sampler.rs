@@ -51,9 +51,7 @@ pub(super) fn run_cpu_sampler(runtime: &Arc<Runtime>) -> Result<(), Stopped> {
             Some(earlier) => {
                 let (sample, times) = measure_period(&earlier, core_count);
                 let idle_share = times.cores.compute_idle_share(earlier.cores);
-                let wait_share =
-                    times.sum_threads(&earlier).compute_wait_share(sample.duration, usize::MAX);
-                is_spare = has_spare_cores(is_spare, core_count, idle_share, wait_share);
+                is_spare = has_spare_cores(is_spare, core_count, idle_share);
                 previous = Some(times);
                 sample
             }

@@ -1,7 +1,4 @@
-//! Decides whether a burst of turns would find idle cores.
-//!
-//! A machine that is idle on average can still be busy in each burst, because the nodes that share it run
-//! their rounds together. That shows as time in the run queue. `journal/design/step-latency.md` has the measurements.
+//! Decides whether a burst of turns would find idle cores. `journal/design/step-latency.md` has the measurements.
 
 use std::ops::RangeInclusive;
 
@@ -9,7 +6,6 @@ use std::ops::RangeInclusive;
 const MIN_CORE_COUNT: usize = 3;
 /// The bounds at which the answer changes to yes, and back.
 const IDLE_SHARES: [f64; 2] = [0.6, 0.4];
-const WAIT_SHARES: [f64; 2] = [0.25, 0.5];
 
 /// The clock ticks of the cores on which the process may run.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -44,17 +40,9 @@ impl CoreTicks {
     }
 }
 
-/// `had_spare_cores` is the previous result, and `wait_share` the process's time in the run queue.
-pub(super) fn has_spare_cores(
-    had_spare_cores: bool,
-    core_count: usize,
-    idle_share: f64,
-    wait_share: f64,
-) -> bool {
-    let index = usize::from(had_spare_cores);
-    core_count >= MIN_CORE_COUNT
-        && idle_share >= IDLE_SHARES[index]
-        && wait_share <= WAIT_SHARES[index]
+/// `had_spare_cores` is the previous result.
+pub(super) fn has_spare_cores(had_spare_cores: bool, core_count: usize, idle_share: f64) -> bool {
+    core_count >= MIN_CORE_COUNT && idle_share >= IDLE_SHARES[usize::from(had_spare_cores)]
 }
 
 fn parse_range(text: &str) -> Option<RangeInclusive<u64>> {
@@ -77,14 +65,13 @@ mod tests {
     }
 
     #[test]
-    fn cores_are_spare_while_the_machine_is_idle_and_the_process_does_not_wait() {
-        let samples = [(0.5, 0.0), (0.8, 0.3), (0.8, 0.1), (0.5, 0.4), (0.8, 0.6), (0.8, 0.1)];
+    fn cores_are_spare_while_the_machine_is_mostly_idle() {
         let mut is_spare = false;
-        let results = samples.map(|(idle_share, wait_share)| {
-            is_spare = has_spare_cores(is_spare, 4, idle_share, wait_share);
+        let results = [0.5, 0.8, 0.5, 0.3, 0.5].map(|idle_share| {
+            is_spare = has_spare_cores(is_spare, 4, idle_share);
             is_spare
         });
-        assert_eq!(results, [false, false, true, true, false, true]);
-        assert!(!has_spare_cores(true, 2, 1.0, 0.0));
+        assert_eq!(results, [false, true, true, false, false]);
+        assert!(!has_spare_cores(true, 2, 1.0));
     }
 }
