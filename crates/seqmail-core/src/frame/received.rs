@@ -4,7 +4,10 @@ use std::ops::Deref;
 
 use bytes::Bytes;
 
-/// A received frame, or a part of one. It usually borrows a buffer that the next read reuses.
+/// Retained bytes keep at most this multiple of their length in memory.
+const MAX_PINNED_FACTOR: usize = 16;
+
+/// A received frame, or a part of one. A short one borrows a buffer that the next read reuses.
 #[derive(Clone, Copy, Debug)]
 pub struct FrameBytes<'a> {
     bytes: &'a [u8],
@@ -22,14 +25,10 @@ impl<'a> FrameBytes<'a> {
         Self { bytes: subset, ..self }
     }
 
-    /// Whether `to_bytes` copies nothing.
-    pub fn has_own_buffer(self) -> bool {
-        self.owner.is_some()
-    }
-
-    /// Returns bytes that outlast the call. They are a copy unless the frame has its own buffer.
+    /// Returns bytes that outlast the call. They are a copy unless the frame has its own buffer, and
+    /// they are a large enough part of it.
     pub fn to_bytes(self) -> Bytes {
-        match self.owner {
+        match self.owner.filter(|owner| owner.len() / MAX_PINNED_FACTOR <= self.bytes.len()) {
             Some(owner) => owner.slice_ref(self.bytes),
             None => Bytes::copy_from_slice(self.bytes),
         }
@@ -53,5 +52,19 @@ impl Deref for FrameBytes<'_> {
 
     fn deref(&self) -> &[u8] {
         self.bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn small_part_does_not_keep_its_frame() {
+        for (length, is_copied) in [(99, true), (100, false)] {
+            let frame = Bytes::from(vec![1; 100 * MAX_PINNED_FACTOR]);
+            let part = FrameBytes::from(&frame).slice_ref(&frame[..length]).to_bytes();
+            assert_eq!((part.len(), frame.is_unique()), (length, is_copied));
+        }
     }
 }
