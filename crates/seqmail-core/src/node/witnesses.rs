@@ -18,7 +18,6 @@ impl Node {
         self.witness_deadline = write_at;
         let table = self.tables.table.as_ref().filter(|_| self.is_joined);
         let Some(table) = table.filter(|_| !witness_requests.is_idle()) else { return };
-        witness_requests.tolerance = self.schedule.get_commit_tolerance(*now);
         let unreplicated = (self.shards.iter_present().filter(|_| may_wait))
             .filter_map(|local| Some((local.id, local.replica.get_unreplicated_since()?)));
         let release_at =

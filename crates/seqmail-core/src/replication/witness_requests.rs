@@ -35,8 +35,6 @@ pub(crate) struct WitnessRequests {
     typical_replication: TypicalWait,
     /// Of the answers that came first.
     typical_answer: TypicalWait,
-    /// Added to both timeouts, while a second request costs more than the wait.
-    pub tolerance: Duration,
 }
 
 /// What the current connection to a witness has carried.
@@ -104,7 +102,7 @@ impl WitnessRequests {
         if let Some(round_end) = round_end.filter(|end| now < *end) {
             return round_end;
         }
-        let timeout = self.typical_replication.get_timeout() + self.tolerance;
+        let timeout = self.typical_replication.get_timeout();
         let is_expected = |(shard, sealed_at): &(ShardId, Instant)| {
             (*sealed_at < self.held_since || Some(*sealed_at) <= round_end)
                 && self.replication_times.get(shard).is_some_and(|time| *time < timeout)
@@ -118,7 +116,7 @@ impl WitnessRequests {
 
     /// Returns the requests to send now, each with its witness.
     pub fn poll_requests(&mut self, now: Instant, table: &Table) -> BTreeMap<NodeId, FloorList> {
-        let timeout = self.get_answer_timeout();
+        let timeout = self.typical_answer.get_timeout();
         let mut requests = BTreeMap::<_, FloorList>::new();
         for (&shard, &position) in &self.uncommitted {
             for node_id in table.assignments[shard.to_index()].witnesses.iter_current() {
@@ -144,7 +142,7 @@ impl WitnessRequests {
 
     /// Returns when a witness becomes late. Call after `poll_requests`.
     pub fn get_deadline(&self, now: Instant) -> Instant {
-        let timeout = self.get_answer_timeout();
+        let timeout = self.typical_answer.get_timeout();
         let sent_times = self.witnesses.values().filter_map(|witness| witness.sent_times.front());
         let deadlines = sent_times.map(|sent_at| *sent_at + timeout).filter(|time| *time > now);
         deadlines.min().filter(|_| !self.uncommitted.is_empty()).unwrap_or(Instant::NEVER)
@@ -152,10 +150,9 @@ impl WitnessRequests {
 
     /// Call before the commits that the answer causes.
     pub fn handle_answer(&mut self, now: Instant, node_id: NodeId, floors: &FloorList) {
-        let timeout = self.get_answer_timeout();
         let Some(witness) = self.witnesses.get_mut(&node_id) else { return };
         let Some(sent_at) = witness.sent_times.pop_front() else { return };
-        if now - sent_at >= timeout {
+        if now - sent_at >= self.typical_answer.get_timeout() {
             witness.hedged_count = HEDGED_REQUEST_COUNT;
         }
         if floors.iter().any(|(shard, _)| self.uncommitted.contains_key(shard)) {
@@ -190,10 +187,6 @@ impl WitnessRequests {
             };
             witness.requested.retain(|shard, _| is_current(shard));
         }
-    }
-
-    fn get_answer_timeout(&self) -> Duration {
-        self.typical_answer.get_timeout() + self.tolerance
     }
 }
 

@@ -403,12 +403,6 @@ impl Schedule {
         if self.is_step_round { (self.sync_latency * 2).max(MIN_WAIT) } else { Duration::MAX }
     }
 
-    /// Returns for how long a late backup or witness is awaited, beyond the usual. No timer waits for it.
-    pub fn get_commit_tolerance(&self, now: Instant) -> Duration {
-        let is_timer_round = !self.is_step_round && self.is_running_rounds(now);
-        if is_timer_round { self.get_write_wait() } else { Duration::ZERO }
-    }
-
     /// Returns when to start a journal write that has had `priority` from `since`.
     pub fn get_write_deadline(&self, now: Instant, priority: Priority, since: Instant) -> Instant {
         match priority {

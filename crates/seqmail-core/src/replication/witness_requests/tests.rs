@@ -130,20 +130,6 @@ fn late_witness_is_hedged_until_it_has_answered_in_time_again() {
 }
 
 #[test]
-fn witness_that_answers_within_the_tolerance_is_not_hedged() {
-    let mut fixture = Fixture::new();
-    fixture.requests.tolerance = MILLISECOND * 10;
-    let sealed_at = fixture.start_round();
-    fixture.replicate(0, sealed_at, MILLISECOND);
-    assert_eq!(fixture.poll(&[]), [(FIRST, 1)]);
-    assert_eq!(fixture.requests.get_deadline(fixture.now), fixture.now + MILLISECOND * 12);
-    fixture.now = fixture.now + MILLISECOND * 11;
-    assert_eq!(fixture.poll(&[]), []);
-    fixture.answer(FIRST);
-    assert_eq!(fixture.run_round(), 1);
-}
-
-#[test]
 fn request_is_repeated_after_a_link_reset_and_for_a_witness_that_is_named_again() {
     let mut fixture = Fixture::new();
     let primary = fixture.table.assignments[0].primary.unwrap();
