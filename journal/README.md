@@ -72,7 +72,7 @@ describe today's system.
 | [wake-ups](design/wake-ups.md) | Fewer wake-ups, frames and journal writes in a tick | partly superseded by [direct-journal-writes](design/direct-journal-writes.md) and [memory-reserve](design/memory-reserve.md) |
 | [input-table](design/input-table.md) | Received messages in their recipients' rows, and votes in planes | current |
 | [commit-schedule](design/commit-schedule.md) | One commit schedule for timers and cohorts of step actors | partly superseded by [rounds](design/rounds.md) |
-| [rounds](design/rounds.md) | Each stage of a round starts when its input is complete; why noise caused a collapse | partly superseded by [pipelined-steps](design/pipelined-steps.md) |
+| [rounds](design/rounds.md) | Each stage of a round starts when its input is complete; why noise caused a collapse | partly superseded by [pipelined-steps](design/pipelined-steps.md) and [step-latency](design/step-latency.md) |
 | [pipelined-steps](design/pipelined-steps.md) | A step stays one round under jitter, and a node that is behind merges steps | current |
 | [flow-control](design/flow-control.md) | Parking, pauses and holds for slow actors | current |
 | [backlog-cost](design/backlog-cost.md) | Why a backlog multiplied journal writes, and the timer throttle | current |
@@ -80,7 +80,8 @@ describe today's system.
 | [pair-reclamation](design/pair-reclamation.md) | The memory of a pair, and the reclamation of idle pairs | current |
 | [memory-after-backlog](design/memory-after-backlog.md) | Why resident memory stayed high after a backlog | current |
 | [memory-reserve](design/memory-reserve.md) | A reserve of resident memory against page faults | superseded by [no-memory-reserve](design/no-memory-reserve.md) |
-| [frames](design/frames.md) | Pooled and borrowed frames, shared wake-ups, and the retransmission timeout | current |
+| [frames](design/frames.md) | Pooled and borrowed frames, shared wake-ups, and the retransmission timeout | partly superseded by [step-latency](design/step-latency.md) |
+| [step-latency](design/step-latency.md) | Early records, parallel turns and bulk frames shorten a step; what a peer still costs | current |
 | [no-memory-reserve](design/no-memory-reserve.md) | The reserve caused the stalls of fresh clusters, and is removed | current |
 | [steady-memory](design/steady-memory.md) | Memory growth in a steady run, whose target is not shown | current |
 

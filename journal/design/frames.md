@@ -1,3 +1,5 @@
+> Partly superseded by [step-latency](step-latency.md).
+
 # Frames without allocations, and fewer wake-ups
 
 Builds on `transport.md`. Supersedes its statement that each received frame gets its own allocation, and the pacing of step rounds in `lab-scale.md`.

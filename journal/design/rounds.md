@@ -1,4 +1,4 @@
-> Partly superseded by [pipelined-steps](pipelined-steps.md).
+> Partly superseded by [pipelined-steps](pipelined-steps.md) and [step-latency](step-latency.md).
 
 # Rounds: each stage starts when its input is complete
 
