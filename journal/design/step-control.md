@@ -57,6 +57,30 @@ a start message that carries the learning rate differs, which is an error with a
 The first `parse_original_parameters` returned the first run's whole section, so a plain `--from --set learning_rate=0.5` exited with 0 and changed nothing. It now reverts
 only the keys that a fork with `on_fork` has changed.
 
+### A hook that undoes the fork
+
+An independent test forked at step 0 with a new learning rate, and got the origin's result: `on_start` sent the original rate after `on_fork`. A schedule does the same at any step.
+
+| Option | Outcome |
+|-|-|
+| Refuse step 0 | Leaves the schedule, and the first snapshot of a continued run |
+| Refuse a message whose bytes the hook has sent before | Misses a halved rate |
+| Make `parse_original_parameters` a recorded call | Right values, but a call that is added to fix a hook needs a new origin |
+| It returns the new values once the snapshot's input is repeated | Chosen. The counts of that input are stored once for each fork. |
+
+That does not reach a value in a variable. So a later message to a recipient of `on_fork` is refused until the hook has read the parameters again. It also refuses a
+constant, which costs one call. It misses a hook that reaches the actor through another relay than `on_fork`.
+
+## Three pauses that were none
+
+The same test found three paths that promised an order and did not wait for it.
+
+| Path | Effect | Rule now |
+|-|-|-|
+| A snapshot waited only for steps | An actor whose start message was in flight got a fork's change 5 steps early | It waits for messages too. Those of clients to actors without steps do not count, or a slow sensor's whole queue would. |
+| Only `run_to_step` recorded a pause | After `set_step_limit(20)`, a relayed change landed on step 26 | Raising a limit takes a cut, and waits for messages if an actor is at the old one |
+| An actor at its limit held its waiters | Its timer still owed a vote, and the next layer stayed at step 0 | It holds them only without a timer. With a periodic one, slower types need their own limit, which the error says. |
+
 ## Measurements
 
 3,000 Python actors with 25 voters each, on three nodes that shared four cores of a busy host, in a build with debug assertions. Three rounds, alternately:

@@ -97,6 +97,8 @@ def inject_fault(point: str) -> None:
 
 
 def send_gain(run: Run, gain: int, point: str) -> None:
+    # States that the gain may replace that of a fork.
+    run.parse_original_parameters(Parameters)
     for key in KEYS:
         if key == len(KEYS) // 2:
             run.wait_until(lambda: True)

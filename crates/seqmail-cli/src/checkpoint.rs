@@ -69,9 +69,7 @@ impl RestoreArguments {
 
 impl ContinueArguments {
     pub(crate) fn run(self, app: &App) -> Result<()> {
-        let client = self.cluster.connect(self.timeout)?;
-        client.continue_run()?;
-        client.control_steps(app).release_steps()?;
+        self.cluster.connect(self.timeout)?.continue_run_and_steps(app)?;
         write_output("The run continues.\n")
     }
 }

@@ -166,8 +166,8 @@ impl Run {
         parse_parameters(self.run.get_config(), parameter_type)
     }
 
-    /// Like `parse_parameters`, without the changes that `on_fork` has sent. After `--from-step`, the
-    /// messages before that step must be the same as in the origin.
+    /// Like `parse_parameters`, for the hook's next message: while it repeats the input of the snapshot
+    /// of `--from-step`, without the changes that `on_fork` has sent. Call it again for later messages.
     fn parse_original_parameters<'py>(
         &self,
         parameter_type: &Bound<'py, PyAny>,

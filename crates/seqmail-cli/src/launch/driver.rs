@@ -260,18 +260,18 @@ impl Driver {
             let (path, activity) = (self.results.path.clone(), self.hook_activity.clone());
             Run::connect_fork(&self.cluster, &self.app, config, path, number, directory, activity)
         })?;
-        self.start_step_schedule()?;
 
         let run =
             Run::connect(&self.cluster, &self.app, config.clone(), self.results.path.clone())?;
         record_parameters(directory, config, program.seed, run.has_earlier_input())?;
         write_labels(directory, config, program.seed, &self.results.path)?;
+        self.start_step_schedule()?;
         run.open_input_log(directory, self.hook_activity.clone())?;
         run.end_initial_freeze()?;
         if needs_step_hold {
             StepHold::start(self.clone(), program, &run, is_held)?;
         }
-        supply_input(&directory.run_directory, program, &run)?;
+        supply_input(directory, program, &run)?;
         run.close_input()?;
         tracing::info!("all input has been accepted");
         if let Some(limits) = self.client.get_run_limits(LimitOwner::Hook)?.step_limits {

@@ -132,8 +132,9 @@ pub fn read_previous_config(
 }
 
 /// Repeats the input of the earlier runs, which `run` skips, and then supplies this run's.
-pub fn supply_input(run_directory: &Path, program: &Program, run: &Run) -> Result<()> {
-    let (configs, forks) = read_configs(run_directory, run.get_config())?;
+pub fn supply_input(launch: &LaunchDirectory, program: &Program, run: &Run) -> Result<()> {
+    let (configs, forks) = read_configs(&launch.run_directory, run.get_config())?;
+    run.load_fork_points(launch, forks.len())?;
     // Without `on_continue`, `on_start` gets the last one.
     let first_index = if program.continuation_hook.is_some() { 0 } else { configs.len() - 1 };
     for (index, config) in configs[first_index..].iter().enumerate() {
@@ -142,8 +143,8 @@ pub fn supply_input(run_directory: &Path, program: &Program, run: &Run) -> Resul
             run.start_held_part(index, index + 1 == configs.len())?;
         }
         if let Some(hook) = hook {
-            let original_config = revert_forks(program, &configs, &forks, first_index + index)?;
-            let run = run.with_configs(config, configs[..index].last(), original_config);
+            let original_configs = revert_forks(program, &configs, &forks, first_index + index)?;
+            let run = run.with_configs(config, configs[..index].last(), original_configs);
             hook(&run).context("the input hook failed")?;
         }
         run.end_held_part()?;
@@ -178,15 +179,17 @@ fn read_configs(run_directory: &Path, config: &Config) -> Result<(Vec<Config>, V
     Ok((configs.collect::<Result<_>>()?, forks))
 }
 
-/// Returns `configs[index]` without the changes that `on_fork` has sent during its hook. Any other
-/// change stays, so that it shows in the hook's input and is never ignored.
+/// Returns `configs[index]` as it was before each fork and after the last: without the changes that
+/// `on_fork` sends later in its hook. Any other change stays, so that it shows in the hook's input
+/// and is never ignored.
 fn revert_forks(
     program: &Program,
     configs: &[Config],
     forks: &[Fork],
     index: usize,
-) -> Result<Config> {
+) -> Result<Vec<Config>> {
     let mut config = configs[index].clone();
+    let mut versions = vec![config.clone()];
     for (fork_index, fork) in forks.iter().enumerate().rev() {
         // Without `on_continue`, the whole history has one hook.
         let is_own = fork.config_index == index || program.continuation_hook.is_none();
@@ -196,8 +199,9 @@ fn revert_forks(
             let changed = next.as_ref().unwrap_or(&configs[fork.config_index]);
             config = config.revert_changes(&Config::parse(&fork.previous_config)?, changed)?;
         }
+        versions.insert(0, config.clone());
     }
-    Ok(config)
+    Ok(versions)
 }
 
 fn is_started(run_directory: &Path) -> Result<bool> {

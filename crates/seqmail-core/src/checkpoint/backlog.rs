@@ -43,7 +43,7 @@ pub struct Backlog {
     pub lagging_actor: Option<LaggingActor>,
 }
 
-/// A step actor that is below its limit, and does not depend on one that is at its own.
+/// A step actor that is below its limit, and does not wait for a step beyond a limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LaggingActor {
     pub actor: ActorId,
@@ -60,6 +60,8 @@ pub enum LagCause {
     Starting,
     /// The step lacks the vote of this actor, which has no voters.
     Input(ActorId),
+    /// The step lacks the vote of this actor, which can run no step, but may vote from a timer.
+    Timer(ActorId),
     /// The step lacks the vote of this actor, which lags too.
     Vote(ActorId),
 }

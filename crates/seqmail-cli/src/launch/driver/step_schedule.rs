@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::thread;
 
 use anyhow::{Result, ensure};
-use seqmail::{Checkpoint, LimitOwner, PauseWait, StepControl, StepCounts, StepError, WaitGoal};
+use seqmail::{Checkpoint, LimitOwner, StepControl, StepCounts, StepError, WaitGoal};
 
 use super::Driver;
 use crate::launch::monitor::{replace_checkpoint, spawn_final_task};
@@ -45,14 +45,20 @@ impl Driver {
         Ok(None)
     }
 
+    /// Call before the input hook.
     pub(super) fn start_step_schedule(self: &Arc<Self>) -> Result<()> {
         if let Some(interval) = self.steps.parse_snapshot_interval(&self.app)? {
             let write_snapshots = move |driver: &Self| driver.write_snapshots(&interval);
             spawn_final_task("seqmail-snapshots", self.clone(), write_snapshots)?;
         }
         if let Some(limits) = self.steps.parse_stop_step(&self.app)? {
+            // Otherwise it would race with the hook's first messages.
+            if get_highest_step(&limits) == 0 {
+                return self.stop_at_step(&limits, None);
+            }
             spawn_final_task("seqmail-stop", self.clone(), move |driver| {
-                let obstacle = driver.wait_for_steps(&limits, &[LimitOwner::Hook])?;
+                let obstacle =
+                    driver.wait_for_steps(LimitOwner::Stop, &limits, &[LimitOwner::Hook])?;
                 driver.stop_at_step(&limits, obstacle)
             })?;
         }
@@ -63,7 +69,11 @@ impl Driver {
     pub(super) fn complete_step_schedule(&self) -> Result<()> {
         for owner in [LimitOwner::Snapshot, LimitOwner::Stop] {
             if let Some(limits) = self.control_steps(owner).get_step_limits()?
-                && self.start_step_wait(&limits).check_goal()?.is_some()
+                && self
+                    .control_steps(owner)
+                    .start_wait(WaitGoal::Steps(limits.clone()))
+                    .check_goal()?
+                    .is_some()
             {
                 match owner {
                     LimitOwner::Stop => self.stop_at_step(&limits, None)?,
@@ -107,6 +117,7 @@ impl Driver {
         loop {
             let step = get_highest_step(&limits);
             match self.wait_for_steps(
+                LimitOwner::Snapshot,
                 &limits,
                 &[LimitOwner::Hook, LimitOwner::Stop, LimitOwner::Client],
             )? {
@@ -157,18 +168,21 @@ impl Driver {
 
     /// Describes the obstacle if some actors are at `limits`, and the others may need later steps to
     /// get there: they have long lacked input, or have a lower limit from one of `other_owners`.
+    /// A message can start an actor or carry a vote, so the wait includes them.
     fn wait_for_steps(
         &self,
+        owner: LimitOwner,
         limits: &StepCounts,
         other_owners: &[LimitOwner],
     ) -> Result<Option<String>> {
         let timeout = self.launch.config.get_launch_settings().client_timeout.0;
-        let mut wait = self.start_step_wait(limits);
+        let mut wait = self.control_steps(owner).start_wait(WaitGoal::Snapshot(limits.clone()));
         while wait.poll_goal()?.is_none() {
             if wait.is_limit_reached()
-                && wait.get_stall_time() >= timeout
-                && (wait.has_lacked_input(timeout)?
-                    || self.has_crossing_limits(limits, other_owners)?)
+                && (wait.has_overdue_work(timeout)
+                    || wait.get_stall_time() >= timeout
+                        && (wait.has_lacked_input(timeout)?
+                            || self.has_crossing_limits(limits, other_owners)?))
             {
                 return Ok(Some(format!(
                     "for launch.client_timeout ({timeout:?}), {}. Types with different step rates \
@@ -191,10 +205,6 @@ impl Driver {
             }
         }
         Ok(false)
-    }
-
-    fn start_step_wait(&self, limits: &StepCounts) -> PauseWait<'_> {
-        self.client.control_steps(&self.app).start_wait(WaitGoal::Steps(limits.clone()))
     }
 
     fn control_steps(&self, owner: LimitOwner) -> StepControl<'_> {

@@ -3,6 +3,7 @@
 mod calls;
 mod deferred;
 mod failure;
+mod fork_points;
 mod held_steps;
 mod inbox;
 mod input;
@@ -23,6 +24,7 @@ use serde::de::DeserializeOwned;
 
 pub use self::calls::{RecordFunction, RecordedCall};
 use self::failure::decode_failure;
+use self::fork_points::{ForkPoint, format_fork_name};
 use self::held_steps::HeldSteps;
 pub(super) use self::held_steps::{SendWait, StepGate};
 use self::inbox::Inbox;
@@ -44,7 +46,8 @@ pub struct Run {
     shared: Arc<Shared>,
     config: Arc<Config>,
     previous_config: Option<Arc<Config>>,
-    original_config: Arc<Config>,
+    /// The configuration before each fork of the run's history, and after the last.
+    original_configs: Arc<[Config]>,
 }
 
 /// A request that has been supplied as input. It keeps its reply for a wait that is repeated.
@@ -85,8 +88,9 @@ impl Run {
         launch: &LaunchDirectory,
         activity: Arc<HookActivity>,
     ) -> Result<Self> {
-        let name = format!("launch-fork-{fork_number}");
+        let name = format_fork_name(fork_number);
         let run = Self::connect_with_name(cluster, app, config.clone(), results_directory, &name)?;
+        run.record_fork_point(launch, fork_number)?;
         let directory = launch.get_input_directory().join(name);
         run.open_log(launch, &directory, RunHistory::default(), activity).map(|()| run)
     }
@@ -127,9 +131,10 @@ impl Run {
             recorder,
             request_count: AtomicU64::new(0),
             held_steps: Mutex::default(),
+            fork_points: Mutex::default(),
         });
-        let config = Arc::new(config);
-        Ok(Self { shared, original_config: config.clone(), config, previous_config: None })
+        let original_configs = Arc::from([config.clone()]);
+        Ok(Self { shared, original_configs, config: Arc::new(config), previous_config: None })
     }
 
     /// Returns a client for `place_graph`, reads, queries and outputs. It refuses sends, which would
@@ -171,12 +176,6 @@ impl Run {
         &self.config
     }
 
-    /// Returns the configuration without the changes that `on_fork` has sent. After `--from-step`,
-    /// the messages before that step must be the same as in the origin.
-    pub fn get_original_config(&self) -> &Config {
-        &self.original_config
-    }
-
     /// In `on_continue` and `on_fork`, returns the configuration of the run that this one starts from.
     pub fn get_previous_config(&self) -> Option<&Config> {
         self.previous_config.as_deref()
@@ -213,6 +212,7 @@ impl Run {
     ) -> Result<()> {
         check_not_skippable()?;
         self.wait_for_stored_calls(recipient)?;
+        self.advance_fork_points(recipient)?;
         message.encode_with(|payload| {
             self.lock_input().send_payload(recipient, MessageContent { payload, fingerprint })
         })?
@@ -352,15 +352,16 @@ impl Run {
         &self,
         config: &Config,
         previous_config: Option<&Config>,
-        original_config: Config,
+        original_configs: Vec<Config>,
     ) -> Self {
+        self.clear_outdated_keys();
         let (shared, previous_config) =
             (self.shared.clone(), previous_config.cloned().map(Arc::new));
         Self {
             shared,
             config: Arc::new(config.clone()),
             previous_config,
-            original_config: Arc::new(original_config),
+            original_configs: original_configs.into(),
         }
     }
 
@@ -529,6 +530,7 @@ struct Shared {
     recorder: Arc<Recorder>,
     request_count: AtomicU64,
     held_steps: Mutex<Option<HeldSteps>>,
+    fork_points: Mutex<Vec<ForkPoint>>,
 }
 
 impl Shared {

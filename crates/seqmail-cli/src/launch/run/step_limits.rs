@@ -168,7 +168,16 @@ impl Run {
             ensure!(!matches!(change, Change::Pause { .. }), "no earlier pause is recorded");
             return Ok(None);
         }
-        state.pause.iter().try_for_each(|work| self.wait_for_messages(work))?;
+        let new_limits = match change {
+            Change::Limit(limits) => limits.as_ref(),
+            Change::RunTo(limits) => Some(limits),
+            Change::Pause { .. } => state.limits.as_ref(),
+        };
+        if let Some(work) = &state.pause {
+            self.wait_for_messages(work)?;
+        } else if control.is_reached_limit_raised(state.limits.as_ref(), new_limits)? {
+            self.wait_for_goal(WaitGoal::Messages)?;
+        }
         match change {
             Change::Limit(Some(limits)) | Change::RunTo(limits) => control.check_limits(limits)?,
             Change::Limit(None) => {}
@@ -212,7 +221,9 @@ impl Run {
         loop {
             if let Some(work) = wait.poll_goal()? {
                 return Ok(work);
-            } else if !wait.has_timers() && wait.has_lacked_input(timeout)? {
+            } else if wait.has_overdue_work(timeout)
+                || (!wait.has_timers() && wait.has_lacked_input(timeout)?)
+            {
                 return Err(self.shared.fail_launch(format!(
                     "the hook has waited for its step limit for launch.client_timeout \
                      ({timeout:?}), and {}. Send the input of those steps first. Types with \
@@ -313,7 +324,7 @@ impl Shared {
     }
 
     /// For an error that the next driver would only repeat.
-    fn fail_launch(&self, reason: String) -> anyhow::Error {
+    pub(super) fn fail_launch(&self, reason: String) -> anyhow::Error {
         let request = StopRequest { status: Status::Failed, reason };
         let result = self.launch.get().map(|launch| launch.publish(&request));
         result.and_then(Result::err).unwrap_or_else(|| anyhow!(request.reason))

@@ -34,6 +34,9 @@ impl VoteGraph {
         let mut stack: Vec<_> =
             (0..is_held.len() as u32).filter(|it| is_held[*it as usize]).collect();
         while let Some(voter) = stack.pop() {
+            if self.vertices[voter as usize].has_timers {
+                continue;
+            }
             let start = missing_votes.partition_point(|pair| pair.0 < voter);
             for (_, waiter) in missing_votes[start..].iter().take_while(|pair| pair.0 == voter) {
                 if !std::mem::replace(&mut is_held[*waiter as usize], true) {
@@ -43,7 +46,11 @@ impl VoteGraph {
         }
         let waits = missing_votes.iter().map(|&(voter, waiter)| {
             let Vertex { id, voters, .. } = &self.vertices[voter as usize];
-            let cause = if voters.is_empty() { LagCause::Input(*id) } else { LagCause::Vote(*id) };
+            let cause = match voters.is_empty() {
+                true => LagCause::Input(*id),
+                false if is_held[voter as usize] => LagCause::Timer(*id),
+                false => LagCause::Vote(*id),
+            };
             (waiter as usize, cause)
         });
         let others = self.vertices.iter().enumerate().filter_map(|(index, vertex)| {

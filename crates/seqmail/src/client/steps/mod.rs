@@ -40,6 +40,18 @@ impl Client {
         Ok(self.fetch_table_for_change(deadline, |_| true)?.limits.get_limits(owner))
     }
 
+    /// Like [`Client::continue_run`], and removes the clients' step limit.
+    #[doc(hidden)]
+    pub fn continue_run_and_steps(&self, app: &App) -> Result<(), StepError> {
+        self.continue_run()?;
+        // That call has made the table current. Only the leader could confirm it again.
+        let table = self.wait_for_table(self.shared.start_deadline("continue_run"), 1)?;
+        match table.limits.get_limits(LimitOwner::Client) == RunLimits::NONE {
+            true => Ok(()),
+            false => self.control_steps(app).release_steps(),
+        }
+    }
+
     /// Sets which steps and timers `owner` allows, until its next call. A cut that this client
     /// takes afterwards precedes no turn that `limits` forbids.
     pub fn set_run_limits(&self, owner: LimitOwner, limits: &RunLimits) -> Result<(), ClientError> {
@@ -134,7 +146,8 @@ impl StepControl<'_> {
     }
 
     fn change_limits(self, limits: Option<&StepCounts>) -> Result<(), StepError> {
-        if self.get_own_limits()?.are_timers_held {
+        let RunLimits { step_limits, are_timers_held } = self.get_own_limits()?;
+        if are_timers_held {
             self.client.check_application(self.app)?;
             let work = self.start_wait(WaitGoal::Messages).wait_with_timeout()?;
             // A repeated call continues, since nothing else could make room.
@@ -143,6 +156,9 @@ impl StepControl<'_> {
             if let Some(actor) = work.find_new_recipient(earlier_work.as_ref(), is_own) {
                 return Err(StepError::BlockedMessage(self.app.format_address(actor)));
             }
+        } else if self.is_reached_limit_raised(step_limits.as_ref(), limits)? {
+            self.client.check_application(self.app)?;
+            self.start_wait(WaitGoal::Messages).wait_with_timeout()?;
         }
         limits.map_or(Ok(()), |limits| self.check_limits(limits))?;
         self.replace_last_pause(None);
@@ -216,6 +232,23 @@ impl<'a> StepControl<'a> {
             }
             None => Ok(()),
         })
+    }
+
+    /// Whether `new_limits` allows further steps, and an actor is at `old_limits`. The messages so
+    /// far must then precede the change, even if no call has waited for a pause.
+    pub fn is_reached_limit_raised(
+        self,
+        old_limits: Option<&StepCounts>,
+        new_limits: Option<&StepCounts>,
+    ) -> Result<bool, StepError> {
+        let Some(old_limits) = old_limits.map(|it| self.select_step_types(it)) else {
+            return Ok(false);
+        };
+        if new_limits.is_some_and(|new| old_limits.iter().all(|(id, old)| new[id] <= *old)) {
+            return Ok(false);
+        }
+        let mut wait = self.start_wait(WaitGoal::Steps(old_limits));
+        wait.check_goal().map(|_| wait.is_limit_reached())
     }
 
     /// It also lets the timers run.

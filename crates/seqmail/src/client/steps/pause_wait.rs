@@ -4,6 +4,7 @@
 use std::time::{Duration, Instant};
 
 use seqmail_core::checkpoint::{LagCause, LaggingActor};
+use seqmail_core::id::CLIENT_GROUP;
 use seqmail_core::placement::StepCounts;
 
 use super::{BlockedWork, StepControl, StepError};
@@ -27,6 +28,8 @@ pub enum WaitGoal {
     Messages,
     /// Both, in one cut.
     Pause(StepCounts),
+    /// Like `Pause`, except for streamed input: the messages of clients to actors without steps.
+    Snapshot(StepCounts),
 }
 
 #[doc(hidden)]
@@ -82,7 +85,12 @@ impl<'a> PauseWait<'a> {
         let limits = self.get_limits().map(|limits| self.control.add_reductions(limits));
         loop {
             let start_time = get_instant();
-            let backlog = client.measure_lag(app, limits.as_ref())?;
+            let mut backlog = client.measure_lag(app, limits.as_ref())?;
+            if matches!(self.goal, WaitGoal::Snapshot(_)) {
+                let has_steps = |group| app.iter_step_types().any(|it| it == group);
+                (backlog.messages)
+                    .retain(|it| it.sender.group != CLIENT_GROUP || has_steps(it.recipient.group));
+            }
             self.cut_duration = measure_elapsed(start_time);
             self.message_progress.take_if(|(count, _)| *count != backlog.handled_count);
             let (_, time) =
@@ -135,6 +143,17 @@ impl<'a> PauseWait<'a> {
         Ok(lacks_input && self.get_stall_time() >= timeout && self.is_blocked()?)
     }
 
+    /// Whether no step has run for `timeout`, and the goal waits for what may never end: a voter's
+    /// timer or, for a snapshot, a chain of messages.
+    pub fn has_overdue_work(&self, timeout: Duration) -> bool {
+        let has_work = |backlog: &Backlog| match backlog.lagging_actor {
+            Some(actor) => matches!(actor.cause, LagCause::Timer(_)),
+            None => matches!(self.goal, WaitGoal::Snapshot(_)) && self.is_limit_reached(),
+        };
+        self.backlog.as_ref().is_some_and(has_work)
+            && self.step_progress.is_some_and(|(_, time)| measure_elapsed(time) >= timeout)
+    }
+
     /// Whether each message of the last cut waits for room.
     pub fn is_blocked(&self) -> Result<bool, StepError> {
         let (Some(backlog), frozen) = (&self.backlog, &RunLimits::FROZEN) else { return Ok(false) };
@@ -154,6 +173,10 @@ impl<'a> PauseWait<'a> {
             let cause = match cause {
                 LagCause::Ready => "it is slow, lacks room or is held by another limit".to_owned(),
                 LagCause::Starting => "it has a timer and has never set voters".to_owned(),
+                LagCause::Timer(voter) => format!(
+                    "it lacks the vote of {}, whose steps are held and whose timer may still vote",
+                    format_address(voter)
+                ),
                 LagCause::Input(voter) | LagCause::Vote(voter) => {
                     format!("it lacks the vote of {}", format_address(voter))
                 }
@@ -177,7 +200,7 @@ impl<'a> PauseWait<'a> {
                 return Ok(work);
             } else if let Some(error) = self.suspension.take() {
                 return Err(error);
-            } else if self.get_stall_time() >= timeout {
+            } else if self.get_stall_time() >= timeout || self.has_overdue_work(timeout) {
                 let deadline = Deadline::new("the wait for a pause", timeout);
                 return Err(deadline.build_error(self.describe_obstacle()).into());
             }
@@ -236,7 +259,9 @@ impl<'a> PauseWait<'a> {
 
     fn get_limits(&self) -> Option<&StepCounts> {
         match &self.goal {
-            WaitGoal::Steps(limits) | WaitGoal::Pause(limits) => Some(limits),
+            WaitGoal::Steps(limits) | WaitGoal::Pause(limits) | WaitGoal::Snapshot(limits) => {
+                Some(limits)
+            }
             WaitGoal::Messages => None,
         }
     }

@@ -1,0 +1,93 @@
+"""A cell with a scheduled gain, and a readout that it starts late, for `test_step_order.py`."""
+
+import dataclasses
+import json
+import time
+
+import seqmail
+from seqmail import Address, Batch, Context, Run, Start
+
+app = seqmail.App("step-order")
+READOUT_FIRST_STEP, EPOCH_STEP_COUNT = 7, 10
+
+
+@dataclasses.dataclass
+class Parameters:
+    gain: int = 1
+    is_gain_cached: bool = False
+
+
+@app.actor(1)
+class Cell:
+    def __init__(self, key: int) -> None:
+        self.gain, self.gains = 0, list[int]()
+
+    def handle_start(self, context: Context, start: Start) -> int:
+        return 0
+
+    def handle(self, context: Context, sender: Address, gain: int) -> None:
+        self.gain = gain
+
+    def handle_step(self, context: Context, votes: Batch) -> None:
+        self.gains.append(self.gain)
+        context.send_vote(Cell, [0], 0)
+        if context.step == READOUT_FIRST_STEP:
+            context.send(Address(Factory, 0), None)
+        if context.step >= READOUT_FIRST_STEP:
+            context.send_vote(Readout, [0], 0, step=context.step)
+
+
+@app.actor(2)
+class Factory:
+    def __init__(self, key: int) -> None:
+        pass
+
+    def handle(self, context: Context, sender: Address, message: None) -> None:
+        # The cell reaches the next snapshot meanwhile.
+        time.sleep(2)
+        context.send(Address(Readout, 0), None)
+
+
+@app.actor(3, voter_groups=[1])
+class Readout:
+    def __init__(self, key: int) -> None:
+        self.steps = list[int]()
+
+    def handle(self, context: Context, sender: Address, message: None) -> None:
+        context.skip_to_step(READOUT_FIRST_STEP)
+        context.set_voters({Cell: [0]})
+
+    def handle_step(self, context: Context, votes: Batch) -> None:
+        self.steps.append(context.step)
+
+
+@app.on_start
+def supply_input(run: Run) -> None:
+    gain = run.parse_original_parameters(Parameters).gain
+    run.pause_steps()
+    run.start_model(Cell, [(0, 0)])
+    for epoch in (1, 2):
+        if not run.parse_parameters(Parameters).is_gain_cached:
+            gain = run.parse_original_parameters(Parameters).gain
+        run.send(Address(Cell, 0), gain * epoch)
+        run.run_to_step(epoch * EPOCH_STEP_COUNT)
+
+
+@app.on_fork
+def send_gain(run: Run) -> None:
+    run.send(Address(Cell, 0), run.parse_parameters(Parameters).gain)
+
+
+@app.finish_when(stop_steps=True)
+def is_finished(run: Run) -> bool:
+    return True
+
+
+@app.on_finish
+def write_gains(run: Run) -> None:
+    gains = run.client.read(Address(Cell, 0)).gains
+    (run.results_directory / "gains.json").write_text(json.dumps(gains))
+
+
+if __name__ == "__main__":
+    app.main()
