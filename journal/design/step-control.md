@@ -55,7 +55,7 @@ to be accepted: the step would depend on timing.
 Which parameters does the continuing `on_start` get? With the origin's, `--set step_count=2000` hangs and `--set noise=0.5` is silently ignored. With the new ones,
 a start message that carries the learning rate differs, which is an error with a remedy. We chose the error.
 The first `parse_original_parameters` returned the first run's whole section, so a plain `--from --set learning_rate=0.5` exited with 0 and changed nothing. It now reverts
-only the keys that a fork with `on_fork` has changed.
+only the keys that `on_fork` names. Reverting every changed key hid one that `on_fork` did not send.
 
 ### A hook that undoes the fork
 

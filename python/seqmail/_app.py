@@ -219,11 +219,20 @@ class App:
         self._hooks.on_continue = hook
         return hook
 
-    def on_fork(self, hook: Hook) -> Hook:
-        """Decorates the function that sends the changed parameters after `launch --from-step`."""
-        check_function("on_fork", hook)
-        self._hooks.on_fork = hook
-        return hook
+    def on_fork(self, *keys: str) -> Callable[[Hook], Hook]:
+        """Decorates the function that sends the parameters `keys` after `launch --from-step`."""
+        if not all(isinstance(key, str) for key in keys):
+            raise TypeError(
+                "on_fork takes the names of the parameters that the hook sends, as in "
+                '@app.on_fork("learning_rate")'
+            )
+
+        def set_hook(hook: Hook) -> Hook:
+            check_function("on_fork", hook)
+            self._hooks.on_fork, self._hooks.fork_keys = hook, keys
+            return hook
+
+        return set_hook
 
     @overload
     def finish_when(self, condition: Hook, *, stop_steps: bool = False) -> Hook: ...
@@ -344,6 +353,7 @@ class Hooks:
     on_start: Callable[[_native.Run], object] | None = None
     on_continue: Callable[[_native.Run], object] | None = None
     on_fork: Callable[[_native.Run], object] | None = None
+    fork_keys: tuple[str, ...] = ()
     finish_when: Callable[[_native.Run], object] | None = None
     should_stop_steps: bool = False
     on_finish: Callable[[_native.Run], object] | None = None

@@ -4,6 +4,8 @@ import dataclasses
 import json
 import os
 import signal
+import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -34,10 +36,11 @@ def list_neighbors(key: int) -> list[int]:
 @app.actor(1)
 class Sensor:
     def __init__(self, key: int) -> None:
-        pass
+        self.frame_count = 0
 
     def handle(self, context: Context, sender: Address, frame: tuple[int, bytes]) -> None:
         context.send_vote(Cell, KEYS, frame)
+        self.frame_count += 1
 
 
 @app.actor(2)
@@ -111,6 +114,20 @@ def send_frames(run: Run, start: int, end: int) -> None:
         run.send(Address(Sensor, 0), (step, bytes(run.parse_parameters(Parameters).padding_bytes)))
 
 
+def send_frames_until_blocked(run: Run, step: int) -> None:
+    """Sends each once the sensor has handled the last, so that the hook itself never waits."""
+    command = [sys.executable, __file__, "inspect", "Sensor/0", "--cluster=run/cluster.toml"]
+    send_time = time.monotonic()
+    while True:
+        time.sleep(0.05)
+        if run.live_client.read(Address(Sensor, 0)).frame_count == step:
+            send_frames(run, step, step + 1)
+            step, send_time = step + 1, time.monotonic()
+        # A full outbox is a shorter wait, which ends after `timeouts.park_delay`.
+        elif time.monotonic() > send_time + 4 and b"for room" in subprocess.check_output(command):
+            return
+
+
 @app.on_start
 def supply_input(run: Run) -> None:
     parameters = run.parse_parameters(Parameters)
@@ -119,7 +136,8 @@ def supply_input(run: Run) -> None:
     send_gain(run, run.parse_original_parameters(Parameters).gain, "start")
     run.set_step_limit(FIRST_PAUSE_STEP)
     if parameters.mistake != "missing input":
-        send_frames(run, 0, 1000 if parameters.mistake == "input beyond limit" else 40)
+        # How much of a burst the queues take depends on timing, so this input has no end.
+        send_frames(run, 0, sys.maxsize if parameters.mistake == "input beyond limit" else 40)
     run.run_to_step(FIRST_PAUSE_STEP)
     # No message follows these reads until the last one.
     values = [run.read(Address(Cell, 0)).value]
@@ -133,16 +151,14 @@ def supply_input(run: Run) -> None:
     send_frames(run, 40, SECOND_PAUSE_STEP)
     run.run_to_step(FIRST_PAUSE_STEP if parameters.mistake == "passed" else SECOND_PAUSE_STEP)
     send_gain(run, 7, "second")
-    for step in range(50 * (parameters.mistake == "input in pause")):
-        # The sensor handles each before the next arrives, until the cells have no room.
-        time.sleep(0.05)
-        send_frames(run, step, step + 1)
+    if parameters.mistake == "input in pause":
+        send_frames_until_blocked(run, SECOND_PAUSE_STEP)
     if parameters.mistake != "no release":
         run.release_steps()
     send_frames(run, SECOND_PAUSE_STEP, parameters.step_count)
 
 
-@app.on_fork
+@app.on_fork("gain")
 def send_changes(run: Run) -> None:
     gain = run.parse_parameters(Parameters).gain
     if gain != run.parse_previous_parameters(Parameters).gain:

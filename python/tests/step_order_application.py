@@ -14,6 +14,8 @@ READOUT_FIRST_STEP, EPOCH_STEP_COUNT = 7, 10
 @dataclasses.dataclass
 class Parameters:
     gain: int = 1
+    # `on_fork` does not send it.
+    first_vote: int = 0
     is_gain_cached: bool = False
 
 
@@ -23,7 +25,7 @@ class Cell:
         self.gain, self.gains = 0, list[int]()
 
     def handle_start(self, context: Context, start: Start) -> int:
-        return 0
+        return int(start.parameters)
 
     def handle(self, context: Context, sender: Address, gain: int) -> None:
         self.gain = gain
@@ -65,7 +67,7 @@ class Readout:
 def supply_input(run: Run) -> None:
     gain = run.parse_original_parameters(Parameters).gain
     run.pause_steps()
-    run.start_model(Cell, [(0, 0)])
+    run.start_model(Cell, [(0, 0)], run.parse_original_parameters(Parameters).first_vote)
     for epoch in (1, 2):
         if not run.parse_parameters(Parameters).is_gain_cached:
             gain = run.parse_original_parameters(Parameters).gain
@@ -73,7 +75,7 @@ def supply_input(run: Run) -> None:
         run.run_to_step(epoch * EPOCH_STEP_COUNT)
 
 
-@app.on_fork
+@app.on_fork("gain")
 def send_gain(run: Run) -> None:
     run.send(Address(Cell, 0), run.parse_parameters(Parameters).gain)
 

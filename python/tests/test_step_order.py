@@ -49,6 +49,13 @@ def test_message_with_outdated_parameters_is_refused(tmp_path: Path, base: Path)
     assert status == 1 and "message to actor Cell/0 follows that of on_fork" in output, output
 
 
+def test_changed_parameter_that_on_fork_does_not_name_is_refused(
+    tmp_path: Path, base: Path
+) -> None:
+    status, output = run_fork(tmp_path, base, 4, "--set=first_vote=1")
+    assert status == 1 and "name them in on_fork" in output, output
+
+
 def test_snapshot_waits_for_an_actor_that_a_message_starts(base: Path) -> None:
     snapshot = seqmail.Checkpoint(base / "snapshots/step-8.seqmail", step_order_application.app)
     readouts = snapshot.read_all(step_order_application.Readout)

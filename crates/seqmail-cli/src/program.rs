@@ -23,6 +23,8 @@ pub struct Program {
     pub(crate) input_hook: Option<Hook<()>>,
     pub(crate) continuation_hook: Option<Hook<()>>,
     pub(crate) fork_hook: Option<Hook<()>>,
+    /// The keys of `[application]` whose changes `fork_hook` sends.
+    pub(crate) fork_keys: Vec<String>,
     pub(crate) finish_condition: Option<Hook<bool>>,
     pub(crate) should_stop_steps: bool,
     pub(crate) results_hook: Option<Hook<()>>,
@@ -38,6 +40,7 @@ impl Program {
             input_hook: None,
             continuation_hook: None,
             fork_hook: None,
+            fork_keys: Vec::new(),
             finish_condition: None,
             should_stop_steps: false,
             results_hook: None,
@@ -66,10 +69,16 @@ impl Program {
 
     /// Sets the hook that sends the changed parameters of a run that `launch --from-step` has
     /// started. Its messages are handled before that step. The input hook then continues, with the
-    /// new configuration: see [`Run::get_original_config`].
+    /// new configuration: see [`Run::get_original_config`]. `keys` are those of `[application]` whose
+    /// changes the hook sends.
     #[must_use]
-    pub fn on_fork(mut self, hook: impl Fn(&Run) -> Result<()> + Send + Sync + 'static) -> Self {
+    pub fn on_fork(
+        mut self,
+        keys: impl IntoIterator<Item = impl Into<String>>,
+        hook: impl Fn(&Run) -> Result<()> + Send + Sync + 'static,
+    ) -> Self {
         self.fork_hook = Some(Arc::new(hook));
+        self.fork_keys = keys.into_iter().map(Into::into).collect();
         self
     }
 

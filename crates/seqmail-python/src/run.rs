@@ -440,6 +440,7 @@ pub struct Hooks {
     on_start: Option<Py<PyAny>>,
     on_continue: Option<Py<PyAny>>,
     on_fork: Option<Py<PyAny>>,
+    fork_keys: Vec<String>,
     finish_when: Option<Py<PyAny>>,
     should_stop_steps: bool,
     on_finish: Option<Py<PyAny>>,
@@ -454,7 +455,8 @@ impl Hooks {
             program = program.on_continue(wrap_hook(hook, registry.clone(), |_| Ok(())));
         }
         if let Some(hook) = self.on_fork {
-            program = program.on_fork(wrap_hook(hook, registry.clone(), |_| Ok(())));
+            program =
+                program.on_fork(self.fork_keys, wrap_hook(hook, registry.clone(), |_| Ok(())));
         }
         if let Some(hook) = self.finish_when {
             program = program.finish_when(wrap_hook(hook, registry.clone(), |end| end.is_truthy()));

@@ -21,11 +21,11 @@ impl Config {
         Self::parse(&document.to_string()).context("invalid --set")
     }
 
-    /// Gives each key of `[application]` that has its value of `new` the one of `old`.
-    pub(crate) fn revert_changes(&self, old: &Self, new: &Self) -> Result<Self> {
+    /// Gives each of the `keys` of `[application]` that has its value of `new` the one of `old`.
+    pub(crate) fn revert_changes(&self, keys: &[String], old: &Self, new: &Self) -> Result<Self> {
         let ([old, new], mut table) =
             ([old, new].map(Self::get_parameter_table), self.get_parameter_table().clone());
-        for key in old.keys().chain(new.keys()) {
+        for key in keys {
             // Compared as text, because NaN differs from itself.
             let [value, new_value] = [&table, new].map(|it| it.get(key).map(Value::to_string));
             if value == new_value {
@@ -79,7 +79,9 @@ mod tests {
     fn only_the_keys_that_still_have_a_changed_value_are_reverted() {
         let (old, changes) = (apply_overrides(&[]).unwrap(), ["rate=nan", "count=4", "extra=1"]);
         let current = apply_overrides(&[&changes[..], &["count=5"]].concat()).unwrap();
-        let config = current.revert_changes(&old, &apply_overrides(&changes).unwrap()).unwrap();
+        let keys = ["rate", "count", "extra"].map(String::from);
+        let config =
+            current.revert_changes(&keys, &old, &apply_overrides(&changes).unwrap()).unwrap();
         assert_eq!(config.get_parameter_table(), &"rate = 1.0\ncount = 5".parse().unwrap());
     }
 

@@ -193,11 +193,15 @@ fn revert_forks(
     for (fork_index, fork) in forks.iter().enumerate().rev() {
         // Without `on_continue`, the whole history has one hook.
         let is_own = fork.config_index == index || program.continuation_hook.is_none();
-        if is_own && fork.config_index <= index && program.fork_hook.is_some() {
+        if is_own && fork.config_index <= index {
             let next = forks.get(fork_index + 1).filter(|it| it.config_index == fork.config_index);
             let next = next.map(|next| Config::parse(&next.previous_config)).transpose()?;
             let changed = next.as_ref().unwrap_or(&configs[fork.config_index]);
-            config = config.revert_changes(&Config::parse(&fork.previous_config)?, changed)?;
+            config = config.revert_changes(
+                &program.fork_keys,
+                &Config::parse(&fork.previous_config)?,
+                changed,
+            )?;
         }
         versions.insert(0, config.clone());
     }

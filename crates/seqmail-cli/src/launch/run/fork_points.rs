@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Run;
 use crate::Config;
+use crate::launch::parameters::find_changed_parameter;
 use crate::launch::records::LaunchDirectory;
 use crate::launch::shared_file::{create_directory, read_record};
 
@@ -44,7 +45,7 @@ impl Run {
             points.iter_mut().zip(self.original_configs.windows(2)).enumerate()
         {
             point.outdated_key =
-                find_changed_key(&configs[0], &configs[1]).filter(|_| index >= passed_count);
+                find_changed_parameter(&configs[0], &configs[1]).filter(|_| index >= passed_count);
         }
         &self.original_configs[passed_count.min(self.original_configs.len() - 1)]
     }
@@ -124,14 +125,4 @@ pub(super) fn format_fork_name(number: usize) -> String {
 
 fn build_record_path(launch: &LaunchDirectory, number: usize) -> PathBuf {
     launch.get_input_directory().join(DIRECTORY_NAME).join(format!("{number}.json"))
-}
-
-fn find_changed_key(old: &Config, new: &Config) -> Option<String> {
-    let tables = [old, new].map(Config::get_parameter_table);
-    let is_changed = |key: &&String| {
-        // Compared as text, because NaN differs from itself.
-        let [old, new] = tables.map(|table| table.get(*key).map(ToString::to_string));
-        old != new
-    };
-    tables.into_iter().flat_map(toml::Table::keys).find(is_changed).cloned()
 }
