@@ -1,6 +1,6 @@
 //! Faults that last until the cluster has shown that it delivers in spite of them.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use seqmail_core::id::ShardId;
@@ -66,12 +66,17 @@ impl FaultSchedule<'_> {
         if !is_redundant || voters.len() < 4 || !self.claim_machine_loss() {
             return Ok(());
         }
-        // Restarted members of one rack may all have old disks, so they need a declaration.
-        let members = &self.world.get_table().members;
-        let mut racks = voters.iter().filter_map(|voter| members.get(voter)?.rack.as_ref());
-        let mut seen = BTreeSet::new();
-        let is_rack_shared = racks.any(|rack| !seen.insert(rack));
-        self.world.set_operator(is_rack_shared);
+        // Two restarted members of one rack may both have old disks, so they need a declaration.
+        let mut racks = BTreeMap::<_, Vec<_>>::new();
+        for voter in &voters {
+            let rack = self.world.get_table().members.get(voter).and_then(|it| it.rack.clone());
+            let machine = self.world.find_node(*voter).map(|node| self.world.get_machine(node));
+            racks.entry(rack).or_default().push(machine);
+        }
+        racks.remove(&None);
+        let has_surviving_pair =
+            racks.values().any(|rack| rack.len() == 2 && !rack.contains(&Some(lost_machine)));
+        self.world.set_operator(has_surviving_pair);
         self.world.destroy_machine(lost_machine)?;
         let mut max_boot_delay = Duration::ZERO;
         for machine in self.list_machines() {
