@@ -35,11 +35,26 @@ The first interval is shortened by a golden-ratio sequence, which staggers the s
 | The backup loads its own image | Not built. It needs a peer message, and during probation both forms in the state. |
 | **Record bytes until the replicas have loaded three samples, which a client inside the node sends as queries** | Chosen. A sample is a whole saved state, so the check is the real load, in either language. |
 
-A stack of many, a stack of one and a single value are sampled apart, because a function that mixes rows passes on one row.
 At first a mismatch stayed on the node that found it. But placement moves shards to any node, so a node now fails the samples of a function that it knows to differ.
 
 A checkpoint's primary loads each such state and saves it without checks, which gives plain values. The client could not do that: it may lack the application.
 A state that does not load keeps its events, because failing a job's last checkpoint would lose more.
+
+## The event and its replay are one call
+
+An independent test made 93 of 120 actors unloadable on the machine that had recorded them. The function ran once for a stack, and on a stack of one in a load, and the sign of
+NaN + NaN depends on the position in NumPy's SIMD loop. `**`, `clip`, `fmax`, complex `*=` and strided `exp` differ so too. Samples cannot find a difference that depends on the data.
+
+| Option | Verdict |
+|-|-|
+| Record bytes while a value is not finite | Rejected. It covers only NaN, and a model that diverges would cost 13 times MPI again. |
+| A canonical NaN | Kept, for different CPUs. Alone it leaves the other operations. |
+| **Call the function for each row, with the encoded event, on aligned memory** | Chosen. One function makes the event's call and the replay's, so the three kinds of samples are gone. |
+
+The same test found that events ran with the actor's `set_flush_denormal`, and replays without it. Recording the actor's settings in each event was not built, because some cannot be
+saved. Both now run with the script's settings and the default floating-point environment, which also holds in a client.
+
+After a failed sample or a failed load for a checkpoint, the node saves its live actors with bytes, and the client takes the cut again. A final checkpoint cannot do that: its pause allows no turn.
 
 ## Changes outside an event
 
@@ -79,5 +94,6 @@ Memory is the other cost: 4 GB at its peak for 96 MB of weights. The three image
 
 ## Wrong guesses
 
+- Elementwise arithmetic was taken to give the same bits in any stack.
 - An empty value got a region of no bytes, whose offset equalled the next one's, and the state did not load. The property test found it.
 - A stack's time divided by its rows understates a replay, which makes one call for each.

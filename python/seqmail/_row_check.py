@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from seqmail._native import Context, EventSourcedStack, StackContext, StackedVotes
+from seqmail._native import Context, EventSourced, EventSourcedStack, StackContext, StackedVotes
 from seqmail._stacks import StackDeclaration
 
 # A library may round differently for another number of rows.
@@ -99,10 +99,10 @@ class _CheckedCall:
     def _repeat_rows(self, rows: list[int]) -> Outputs:
         state = self._declaration.state_class()
         for name, values in self._old_state.items():
-            function = self._event_functions.get(name)
-            setattr(
-                state, name, _EventSourcedCopy(values[rows], function) if function else values[rows]
-            )
+            stack: Any = values[rows]
+            if function := self._event_functions.get(name):
+                stack = EventSourcedStack._from_values([EventSourced(it, function) for it in stack])
+            setattr(state, name, stack)
         context = _RepeatingContext(self._context, self._old_generators, rows)
         try:
             self._declaration.handler(context, state, self._old_votes._select_rows(rows))
@@ -121,14 +121,6 @@ class _CheckedCall:
                 if value is stack:
                     setattr(state, name, outputs[f"state.{name}"])
         return outputs
-
-
-class _EventSourcedCopy:
-    def __init__(self, value: NDArray[Any], function: Any) -> None:
-        self.value, self.function = value, function
-
-    def apply(self, *event: Any) -> None:
-        self.function(self.value, *(it.copy() if type(it) is np.ndarray else it for it in event))
 
 
 class _ContextProxy:
@@ -220,7 +212,7 @@ class _RepeatingActorContext:
 
 
 def _read_stack(stack: Any) -> Any:
-    return stack.value if type(stack) in (EventSourcedStack, _EventSourcedCopy) else stack
+    return stack.value if type(stack) is EventSourcedStack else stack
 
 
 def _are_close(actual: Any, expected: Any, old: Any) -> bool:

@@ -156,17 +156,23 @@ def collect_settings() -> None:
         streams.settings = settings
 
 
+def enter_script_settings() -> contextlib.ExitStack:
+    """Call it in a copy of `_context`. Closing the result restores the thread's settings."""
+    with contextlib.ExitStack() as stack:
+        for name in list(_explicit_names):
+            library, old_values = _LIBRARIES[name], _read_values(name)
+            if _script_values[name] != old_values:
+                module = sys.modules[library.module_name]
+                stack.callback(library.write_values, module, old_values)
+                library.write_values(module, _script_values[name])
+        return stack.pop_all()
+
+
 def call_with_script_settings(function: Callable[[], Any]) -> Any:
     """Only a node has captured them. Elsewhere `function` gets the settings in effect."""
 
     def call_function() -> Any:
-        with contextlib.ExitStack() as stack:
-            for name, values in list(_script_values.items()):
-                library, old_values = _LIBRARIES[name], _read_values(name)
-                if values != old_values:
-                    module = sys.modules[library.module_name]
-                    stack.callback(library.write_values, module, old_values)
-                    library.write_values(module, values)
+        with enter_script_settings():
             return function()
 
     return _context.copy().run(call_function) if _script_values else function()

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 import seqmail
 from seqmail import EventSourced, StateError
+from seqmail._native import EventSourcedStack
 from seqmail._render import render_actor
 from seqmail.testing import StateRecorder
 
@@ -23,6 +24,7 @@ VALUE_BYTES = 4 * SHAPE[0] * SHAPE[1]
 # The samples that must pass, the save before them, and the one that reserves room for events
 WARMUP_SAVE_COUNT = 5
 CALL_COUNTER = itertools.count()
+RETAINED_VIEWS: list[NDArray[Any]] = []
 
 app = seqmail.App("event-sourced")
 
@@ -63,6 +65,32 @@ def add_argument_digest(value: NDArray[Any], *arguments: Any) -> None:
     for argument in arguments:
         if isinstance(argument, np.ndarray) and argument.dtype.kind == "f":
             argument += 1
+
+
+def raise_to_power(value: NDArray[Any], exponent: NDArray[Any]) -> None:
+    value **= exponent
+
+
+def add_layout(value: NDArray[Any], _: NDArray[Any]) -> None:
+    """Stands for a library that selects its loop by the shape and the address."""
+    value += len(value) + value.ctypes.data % 64
+
+
+def divide_by_row(value: NDArray[Any], divisor: NDArray[Any]) -> None:
+    value /= 1 // int(divisor[0]) + 1
+
+
+def assign_elements(value: NDArray[Any], elements: NDArray[Any]) -> None:
+    value[...] = elements
+
+
+def add_error_mode(value: NDArray[Any]) -> None:
+    value += len(np.geterr()["over"])
+
+
+def retain_view(value: NDArray[Any]) -> None:
+    value += 1
+    RETAINED_VIEWS[:] = [value]
 
 
 def return_sum(value: NDArray[Any]) -> NDArray[Any]:
@@ -120,6 +148,67 @@ def test_an_impure_function_gets_its_bytes_recorded() -> None:
         recorder.actor.weights.apply()
         assert recorder.save() >= VALUE_BYTES
         assert_same_after_reload(recorder)
+
+
+@pytest.mark.parametrize("function", [raise_to_power, add_layout])
+def test_a_row_of_a_stack_gets_the_bits_of_a_stack_of_one(function: Any) -> None:
+    generator = np.random.default_rng(0)
+    rows, exponents = generator.random((13, 333), np.float32), np.full((13, 1), 0.5, np.float32)
+    exponents[::2] = 2
+    stack = EventSourcedStack._from_values([EventSourced(row, function) for row in rows])
+    stack.apply(exponents)
+    for index, row in enumerate(rows):
+        single = EventSourcedStack._from_values([EventSourced(row, function)])
+        single.apply(exponents[index : index + 1])
+        assert stack.value[index].tobytes() == single.value.tobytes()
+
+
+def test_an_exception_in_one_row_does_not_skip_the_others() -> None:
+    stack = EventSourcedStack._from_values([EventSourced([8.0], divide_by_row) for _ in range(3)])
+    with pytest.raises(ZeroDivisionError):
+        stack.apply(np.array([1, 0, 1]))
+    assert stack.value.tolist() == [[4], [8], [4]]
+
+
+@pytest.mark.parametrize("dtype", list("efdFD"))
+def test_an_event_leaves_only_canonical_nans(dtype: str) -> None:
+    real_dtype = np.dtype(dtype.lower())
+    expected = np.tile(np.array([np.nan, -np.inf, -0.0, np.nan, np.inf, 1], real_dtype), 7)
+    elements = expected.copy()
+    elements[::6] = -elements[::6]
+    elements[3::6].view(f"u{real_dtype.itemsize}")[...] += 1
+    weights = EventSourced(np.zeros_like(elements).view(dtype), assign_elements)
+    weights.apply(elements.view(dtype))
+    assert weights.value.tobytes() == expected.tobytes() != elements.tobytes()
+
+
+def test_the_settings_of_the_caller_reach_neither_an_event_nor_its_replay() -> None:
+    if np.lib.NumpyVersion(np.__version__) < "2.0.0":
+        pytest.skip("only a node replaces the settings that NumPy 1 keeps for each thread")
+    recorder = create_recorder(add_error_mode)
+    with np.errstate(over="ignore"):
+        record_event(recorder)
+        assert np.geterr()["over"] == "ignore"
+    with np.errstate(over="raise"):
+        assert_same_after_reload(recorder)
+
+
+def test_a_write_through_a_view_that_the_function_has_retained_fails_the_save() -> None:
+    recorder = create_recorder(retain_view)
+    record_event(recorder)
+    expected = recorder.actor.weights.value.copy()
+    RETAINED_VIEWS.pop()[3] = -1
+    with pytest.raises(StateError, match="retain_view was changed outside an event"):
+        recorder.save()
+    assert np.array_equal(recorder.reload().weights.value, expected)
+
+
+def test_a_view_of_the_value_as_an_argument_is_copied() -> None:
+    recorder = create_recorder(add_outer, *(np.ones(length, np.float32) for length in SHAPE))
+    view = recorder.actor.weights.value
+    record_event(recorder, view[:, 0] * 0 + 1, view[0])
+    assert np.array_equal(view, recorder.actor.weights.value)
+    assert_same_after_reload(recorder)
 
 
 def test_an_edited_function_fails_the_load_until_it_is_restored(

@@ -1,10 +1,12 @@
 """Event-sourced values on clusters: failures, checkpoints, exceptions and impure functions."""
 
 import collections
+import decimal
 import itertools
 import json
 import os
-from collections.abc import Iterator
+import random
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -34,6 +36,48 @@ def add_number(value: NDArray[Any], number: Any, should_raise: bool = False) -> 
 
 def add_process_id(value: NDArray[Any]) -> None:
     value += os.getpid()
+
+
+def add_input(value: NDArray[Any], source: str) -> None:
+    """Only "constant" is pure, and a file is reproducible until it changes."""
+    sources: dict[str, Callable[[], float]] = {
+        "constant": lambda: 1,
+        "process": os.getpid,
+        "numpy": np.random.random,
+        "random": random.random,
+        "entropy": lambda: np.random.default_rng().random(),
+        "settings": lambda: decimal.getcontext().prec + len(np.geterr()["over"]),
+    }
+    value += sources[source]() if source in sources else int(Path(source).read_text())
+
+
+@app.actor(3)
+class InputAccumulator:
+    def __init__(self, key: int) -> None:
+        decimal.getcontext().prec = 5
+        np.seterr(over="ignore")
+        self.total = EventSourced(np.zeros(LENGTH), add_input)
+
+    def handle_request(self, context: Context, reply_to: ReplyTo, source: str | None) -> None:
+        if source:
+            self.total.apply(source)
+        assert (decimal.getcontext().prec, np.geterr()["over"]) == (5, "ignore")
+        context.reply(reply_to, self.total.value[0])
+
+
+@app.actor(4, vote=seqmail.Array(np.int8, ()), stacked=["total"])
+class StackedInputAccumulator:
+    def __init__(self, key: int) -> None:
+        self.total = EventSourced(np.zeros(LENGTH), add_input)
+
+    def handle_request(self, context: Context, reply_to: ReplyTo, source: str | None) -> None:
+        if source:
+            self.total.apply(source)
+        context.reply(reply_to, self.total.value[0])
+
+    @staticmethod
+    def handle_steps(context: StackContext, state: Any, votes: StackedVotes) -> None:
+        raise AssertionError("the actors get no votes")
 
 
 @app.actor(1)
@@ -240,6 +284,64 @@ def test_inspect_and_export_show_the_value(cluster: LocalCluster, tmp_path: Path
     assert json.loads(output)["state"]["total"] == [count] * LENGTH
     path = next(path for path in client.export_results(tmp_path) if path.stem == "Accumulator")
     assert pd.read_parquet(path).set_index("actor_key").total[103].tolist() == [count] * LENGTH
+
+
+def apply_until_logged(
+    cluster: LocalCluster, client: seqmail.Client, cls: type, key: int, source: str
+) -> float:
+    """Returns the total."""
+
+    def apply_source() -> float | None:
+        total: float = client.request(Address(cls, key), source)
+        return total if count_logging_actors(client, cls, range(key, key + 1), add_input) else None
+
+    return cluster.wait_until(apply_source, allow_failures=True)
+
+
+def test_the_settings_of_an_actor_do_not_reach_its_events(cluster: LocalCluster) -> None:
+    client = cluster.connect()
+    total = apply_until_logged(cluster, client, InputAccumulator, 1, "settings")
+    assert total % (decimal.DefaultContext.prec + len("warn")) == 0
+    assert client.read(Address(InputAccumulator, 1)).total.value[0] == total
+
+
+@pytest.mark.parametrize("source", ["numpy", "random", "entropy"])
+def test_an_event_that_draws_gets_its_bytes_recorded(cluster: LocalCluster, source: str) -> None:
+    client, address = cluster.connect(), Address(InputAccumulator, 2)
+    apply_until_logged(cluster, client, InputAccumulator, address.key, "constant")
+    total = client.request(address, source)
+    assert client.read(address).total.value[0] == total
+
+
+@pytest.mark.parametrize("cls", [InputAccumulator, StackedInputAccumulator])
+def test_a_checkpoint_recovers_live_actors_whose_events_do_not_reproduce(
+    cls: type, tmp_path: Path
+) -> None:
+    (path := tmp_path / "increment").write_text("1")
+    with LocalCluster(app) as cluster:
+        client, keys = cluster.connect(), range(4)
+        expected = [apply_until_logged(cluster, client, cls, key, str(path)) for key in keys]
+        path.write_text("2")
+        checkpoint = client.write_checkpoint(tmp_path / "checkpoints")
+        cluster.restart_all()
+        assert [client.request(Address(cls, key), None) for key in keys] == expected
+    with LocalCluster(app, checkpoint=checkpoint) as cluster:
+        client = cluster.connect()
+        assert [client.request(Address(cls, key), None) for key in keys] == expected
+
+
+def test_a_failed_sample_replaces_the_events_of_idle_actors() -> None:
+    with LocalCluster(app) as cluster:
+        client, address = cluster.connect(), Address(InputAccumulator, 0)
+        expected = apply_until_logged(cluster, client, InputAccumulator, address.key, "constant")
+
+        def is_replaced() -> bool:
+            for key in range(1, 10):
+                client.request(Address(InputAccumulator, key), "process")
+            return not count_logging_actors(client, InputAccumulator, range(1), add_input)
+
+        cluster.wait_until(is_replaced)
+        assert client.read(address).total.value[0] == expected
 
 
 def test_an_impure_function_gets_a_warning_and_survives_a_failover() -> None:

@@ -6,16 +6,28 @@
 use std::ffi::c_int;
 use std::sync::{Mutex, PoisonError};
 
-use pyo3::ffi;
 use pyo3::prelude::*;
+use pyo3::{ffi, intern};
 
 use crate::interpreter::import_cached;
 
 // These are public since Python 3.7, but not in the stable ABI.
 unsafe extern "C" {
+    fn PyContext_New() -> *mut ffi::PyObject;
     fn PyContext_Copy(context: *mut ffi::PyObject) -> *mut ffi::PyObject;
     fn PyContext_Enter(context: *mut ffi::PyObject) -> c_int;
     fn PyContext_Exit(context: *mut ffi::PyObject) -> c_int;
+}
+
+/// Exceeds the `fenv_t` of each architecture.
+type FloatEnvironment = [u64; 16];
+
+/// `FE_DFL_ENV` of glibc and musl.
+const DEFAULT_FLOAT_ENVIRONMENT: *const FloatEnvironment = std::ptr::without_provenance(usize::MAX);
+
+unsafe extern "C" {
+    fn fegetenv(environment: *mut FloatEnvironment) -> c_int;
+    fn fesetenv(environment: *const FloatEnvironment) -> c_int;
 }
 
 /// The arguments of `set_turn_context`. No Python code may run while it is locked.
@@ -35,11 +47,10 @@ pub fn run_with_settings<R>(
     has_own_settings: bool,
     run: impl FnOnce() -> PyResult<R>,
 ) -> PyResult<R> {
-    let template = (TEMPLATE.lock().unwrap_or_else(PoisonError::into_inner).as_ref())
-        .map(|(context, needs_hooks)| (context.bind(py).clone(), *needs_hooks || has_own_settings));
-    let Some((template, needs_hooks)) = template else {
+    let Some((template, needs_hooks)) = get_template(py) else {
         return run();
     };
+    let needs_hooks = needs_hooks || has_own_settings;
     let context = EnteredContext::enter_copy(&template)?;
     if needs_hooks {
         import_cached!(py, "seqmail._turn_settings", "apply_settings")?.call0()?;
@@ -49,6 +60,45 @@ pub fn run_with_settings<R>(
         import_cached!(py, "seqmail._turn_settings", "collect_settings")?.call0()?;
     }
     result
+}
+
+/// Suspends the settings of the running actor, if any. Only a node has captured the script's, so
+/// elsewhere `run` gets an empty `contextvars.Context`.
+pub fn run_with_script_settings<R>(
+    py: Python<'_>,
+    run: impl FnOnce() -> PyResult<R>,
+) -> PyResult<R> {
+    let (template, needs_hooks) = match get_template(py) {
+        Some(template) => template,
+        // SAFETY: the thread is attached, and the call returns a new reference.
+        None => (unsafe { Bound::from_owned_ptr_or_err(py, PyContext_New()) }?, false),
+    };
+    let _context = EnteredContext::enter_copy(&template)?;
+    if !needs_hooks {
+        return run();
+    }
+    let exit_stack =
+        import_cached!(py, "seqmail._turn_settings", "enter_script_settings")?.call0()?;
+    let result = run();
+    exit_stack.call_method0(intern!(py, "close"))?;
+    result
+}
+
+/// Runs `run` with rounding to nearest and with denormal numbers, whatever the thread has set.
+pub fn run_with_default_float_mode<R>(run: impl FnOnce() -> R) -> R {
+    let mut environment = FloatEnvironment::default();
+    // SAFETY: the buffer holds a `fenv_t`, and Rust code assumes the default environment.
+    unsafe { (fegetenv(&mut environment), fesetenv(DEFAULT_FLOAT_ENVIRONMENT)) };
+    let result = run();
+    // SAFETY: `fegetenv` has filled the buffer.
+    unsafe { fesetenv(&environment) };
+    result
+}
+
+#[inline]
+fn get_template(py: Python<'_>) -> Option<(Bound<'_, PyAny>, bool)> {
+    let template = TEMPLATE.lock().unwrap_or_else(PoisonError::into_inner);
+    template.as_ref().map(|(context, needs_hooks)| (context.bind(py).clone(), *needs_hooks))
 }
 
 struct EnteredContext<'py>(Bound<'py, PyAny>);

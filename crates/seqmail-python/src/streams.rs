@@ -23,6 +23,13 @@ enum Scope {
 
 thread_local!(static SCOPE: Cell<Scope> = const { Cell::new(Scope::Process) });
 
+thread_local!(static DRAW_COUNT: Cell<u64> = const { Cell::new(0) });
+
+/// It changes whenever the thread uses a global generator, or creates one without a seed.
+pub fn get_draw_count() -> u64 {
+    DRAW_COUNT.get()
+}
+
 /// Runs code of `actor`. Its first draw or library setting creates `streams`.
 #[inline]
 pub fn lend_streams<R>(
@@ -48,6 +55,7 @@ pub fn lend_streams<R>(
 #[pyfunction]
 #[pyo3(signature = (*, should_create = true))]
 pub fn get_streams(py: Python<'_>, should_create: bool) -> PyResult<Option<Py<PyAny>>> {
+    DRAW_COUNT.set(DRAW_COUNT.get() + u64::from(should_create));
     let streams = match SCOPE.replace(Scope::Process) {
         Scope::Process => return Ok(None),
         scope @ Scope::Unused { .. } if !should_create => {

@@ -92,9 +92,9 @@ pub use reply::ReplyTo;
 #[doc(hidden)]
 pub use rewiring::apply_recipient_changes;
 pub use start::{Start, StartError, StartPlan};
-#[doc(hidden)]
-pub use state::{CallKind, EventLog, EventStart, ReplayChecks, ReplaySample, SavedValue};
 pub use state::{EventFunction, EventSourced, StateSaver, TrackedBuffer, load_state};
+#[doc(hidden)]
+pub use state::{EventLog, EventStart, ReplayChecks, ReplaySample, SavedValue};
 pub use step::{StepActor, Votes};
 pub use topology::{EdgeColumn, EdgeListOptions, EdgeSink, RowOptions, Topology, TopologyError};
 pub use turn::{MessageTurn, StepTurn, TimerTurn, Turn};

@@ -1,5 +1,6 @@
 """An `EventSourced` value with PyTorch, which ignores NumPy's read-only flag."""
 
+import sys
 from typing import Any
 
 import numpy as np
@@ -7,7 +8,7 @@ import pytest
 import torch
 from numpy.typing import NDArray
 
-from seqmail import StateError
+from seqmail import EventSourced, StateError
 from test_event_sourced import SHAPE, assert_same_after_reload, create_recorder, record_event
 
 pytestmark = pytest.mark.filterwarnings("ignore:The given NumPy array is not writable")
@@ -19,6 +20,10 @@ def add_product(value: NDArray[Any], left: Any, right: Any) -> None:
 
 def add_noise(value: NDArray[Any]) -> None:
     torch.from_numpy(value).add_(torch.randn(value.shape))
+
+
+def multiply_by(value: NDArray[Any], factor: float) -> None:
+    value *= factor
 
 
 def draw_event() -> tuple[Any, Any]:
@@ -38,6 +43,21 @@ def test_a_function_that_draws_gets_its_bytes_recorded() -> None:
         recorder.actor.weights.apply()
         recorder.save()
         assert_same_after_reload(recorder)
+
+
+@pytest.mark.parametrize("is_load_flushing", [False, True])
+def test_flushing_denormals_reaches_neither_an_event_nor_its_replay(is_load_flushing: bool) -> None:
+    recorder = create_recorder(multiply_by, 1.0)
+    recorder.actor.weights = EventSourced(np.full(SHAPE, 1e-39, np.float32), multiply_by)
+    try:
+        torch.set_flush_denormal(not is_load_flushing)
+        record_event(recorder, 0.99)
+        assert (sys.float_info.min / 2 == 0) != is_load_flushing
+        torch.set_flush_denormal(is_load_flushing)
+        assert_same_after_reload(recorder)
+    finally:
+        torch.set_flush_denormal(False)
+    assert recorder.actor.weights.value.all()
 
 
 def test_an_optimizer_on_a_view_fails_the_save() -> None:

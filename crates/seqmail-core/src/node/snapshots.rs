@@ -14,8 +14,9 @@ use crate::checkpoint::{
 use crate::format::client::{
     HOLD_TIMEOUT, RequestId, Response, SnapshotContent, SnapshotReply, SnapshotRequest,
 };
-use crate::id::{ConnectionId, Epoch, ShardId};
+use crate::id::{ConnectionId, Epoch, GroupId, ShardId};
 use crate::image::ShardSnapshot;
+use crate::status::summarize_error;
 use crate::time::Instant;
 use crate::turn::Application;
 
@@ -86,8 +87,28 @@ impl Node {
         self.state_filter = filter;
     }
 
+    /// Has each actor of `group` that is in this node's memory save its state again.
+    pub fn save_live_actors(&mut self, group: GroupId) {
+        self.pending_inputs.needs_full_flush = true;
+        for (host, _) in self.shards.iter_mut().filter_map(LocalShard::get_host) {
+            host.save_live_actors(group);
+        }
+    }
+
+    /// If a state does not load but its actor is live, the client takes the cut again after the
+    /// actor's next save.
     pub fn handle_finished_conversion(&mut self, job: ConversionJob) {
-        let ConversionJob { connection, key, request, records } = job;
+        job.collect_failed_groups().into_iter().for_each(|group| self.save_live_actors(group));
+        let ConversionJob { connection, key, request, records, failures } = job;
+        if let Some((actor, error)) = failures.first() {
+            // A paused or stopped run has no turns.
+            let host = self.shards.get_host(key.1).filter(|_| self.run.is_running());
+            if host.is_some_and(|(host, _)| failures.iter().any(|it| host.is_actor_live(it.0))) {
+                return self.send_snapshot_reply(connection, key, None);
+            }
+            let (count, error) = (failures.len(), summarize_error(error));
+            tracing::warn!(%actor, count, error, "states that do not load keep their events in a snapshot");
+        }
         if let Some(snapshot) = self.find_snapshot(connection, key) {
             snapshot.content.add_converted(records);
         }
@@ -106,7 +127,7 @@ impl Node {
             && let Some(snapshot) = self.fill_snapshot(connection, key)
             && let Some(records) = snapshot.content.take_unconverted(EXTENT_PART_COUNT * PART_BYTES)
         {
-            let job = ConversionJob { connection, key, request, records };
+            let job = ConversionJob { connection, key, request, records, failures: Vec::new() };
             return self.outputs.push_back(Output::Convert(Box::new(job)));
         }
         let reply = match request {

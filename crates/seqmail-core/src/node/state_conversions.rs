@@ -2,6 +2,7 @@
 //! than the data: that of an event-sourced value depends on its function. The driver runs the
 //! application's code outside the event loop.
 
+use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use bytes::Bytes;
@@ -11,8 +12,7 @@ use crate::checkpoint::ActorRecord;
 use crate::format::client::SnapshotRequest;
 use crate::format::codec::Reader;
 use crate::format::patch::apply_patches;
-use crate::id::{ActorId, ConnectionId};
-use crate::status::summarize_error;
+use crate::id::{ActorId, ConnectionId, GroupId};
 use crate::turn::{Application, SaveFormat, get_panic_message};
 
 /// Selects the saved states that a snapshot converts.
@@ -25,24 +25,27 @@ pub struct ConversionJob {
     /// It is handled after the job.
     pub(super) request: SnapshotRequest,
     pub(super) records: Vec<ActorRecord>,
+    /// The actors whose states do not load, with the errors.
+    pub(super) failures: Vec<(ActorId, String)>,
 }
 
 impl ConversionJob {
     /// A state that does not load stays as it is, so the snapshot loses nothing.
     pub fn run(&mut self, application: &Application) {
-        let mut failures = Vec::new();
         for ActorRecord { id, state, .. } in &mut self.records {
             let Some(state) = state else { continue };
             let result = catch_unwind(AssertUnwindSafe(|| convert_state(application, *id, state)));
             match result.unwrap_or_else(|panic| Err(get_panic_message(&*panic).to_owned())) {
                 Ok(converted) => *state = converted,
-                Err(error) => failures.push((*id, error)),
+                Err(error) => self.failures.push((*id, error)),
             }
         }
-        if let Some((actor, error)) = failures.first() {
-            let (count, error) = (failures.len(), summarize_error(error));
-            tracing::warn!(%actor, count, error, "states that do not load keep their events in a snapshot");
-        }
+    }
+
+    /// Before the job returns to the node, the driver must make the next saves of these groups'
+    /// actors ones that the [`StateFilter`] does not select.
+    pub fn collect_failed_groups(&self) -> BTreeSet<GroupId> {
+        self.failures.iter().map(|(actor, _)| actor.group).collect()
     }
 }
 

@@ -9,7 +9,7 @@ use std::mem;
 use super::scheduler::TurnState;
 use super::{ActorRuntime, ShardHost};
 use crate::format::client::{RequestId, Response, SnapshotReply};
-use crate::id::{ConnectionId, RecordIndex, Slot};
+use crate::id::{ActorId, ConnectionId, GroupId, RecordIndex, Slot};
 use crate::image::ShardLog;
 use crate::time::Instant;
 use crate::turn::Turn;
@@ -20,6 +20,16 @@ pub(super) struct OutputHold {
     snapshot_id: RequestId,
     index: RecordIndex,
     expires_at: Instant,
+}
+
+impl ActorRuntime {
+    fn is_live(&self) -> bool {
+        match self.schedule.state {
+            TurnState::Running => true,
+            TurnState::Suspended => false,
+            TurnState::Idle | TurnState::Queued => self.behavior.is_some(),
+        }
+    }
 }
 
 impl ShardHost {
@@ -75,6 +85,21 @@ impl ShardHost {
         for session in mem::take(&mut self.sessions).into_values() {
             let response = Response::SessionMoved { attempt: session.attempt };
             self.respond(log, session.connection, response);
+        }
+    }
+
+    /// Whether the actor's object is in memory, or a running turn may have it.
+    pub fn is_actor_live(&self, actor: ActorId) -> bool {
+        self.slots.get(&actor).is_some_and(|slot| self.runtimes[*slot].is_live())
+    }
+
+    /// Gives each live actor of `group` a turn that saves it.
+    pub fn save_live_actors(&mut self, group: GroupId) {
+        for (slot, runtime) in Slot::enumerate(&mut self.runtimes) {
+            if runtime.schedule.id.group == group && runtime.is_live() {
+                runtime.schedule.is_save_due = true;
+                self.scheduler.wake_actor(slot, &mut runtime.schedule);
+            }
         }
     }
 

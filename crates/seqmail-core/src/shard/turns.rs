@@ -186,8 +186,8 @@ impl ShardHost {
         runtime.inputs.selection.clear();
         let is_isolating =
             runtime.failures.as_ref().is_some_and(|failures| failures.isolated_count > 0);
-        turn.should_save = mem::take(&mut runtime.schedule.is_save_due)
-            || is_isolating
+        let is_save_due = mem::take(&mut runtime.schedule.is_save_due);
+        turn.should_save = is_isolating
             || self.inbox.is_congested()
             || runtime.step.is_some()
             || runtime.inputs.get_counts().parked_count > 0
@@ -214,6 +214,7 @@ impl ShardHost {
                 Err(error) => turn.error = Some(error),
             },
         }
+        turn.should_save |= is_save_due;
         if let Some(failures) = &self.runtimes[slot].failures {
             turn.should_save |= failures.is_split(turn);
         }

@@ -58,7 +58,7 @@ pub(super) fn serve_files(
                 state
             }
             FileWork::Convert(mut job) => {
-                job.run(&replayer.application);
+                replayer.convert_states(&mut job);
                 let mut state = runtime.lock_state()?;
                 state.core.handle_finished_conversion(*job);
                 state
@@ -70,7 +70,7 @@ pub(super) fn serve_files(
                 state
             }
             FileWork::CheckReplay { connection, request_id, sample } => {
-                let answer = encode_value(&replayer.load_sample(&sample));
+                let answer = encode_value(&replayer.load_sample(runtime, &sample));
                 let mut state = runtime.lock_state()?;
                 state.core.answer_query(connection, request_id, answer.into());
                 state

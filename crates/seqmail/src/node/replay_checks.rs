@@ -7,7 +7,8 @@ use std::sync::mpsc::{Receiver, sync_channel};
 
 use bytes::Bytes;
 use seqmail_core::format::decode_value;
-use seqmail_core::id::NodeId;
+use seqmail_core::id::{GroupId, NodeId};
+use seqmail_core::node::ConversionJob;
 use seqmail_core::placement::Table;
 use seqmail_core::status::summarize_error;
 use seqmail_core::turn::{Application, get_panic_message};
@@ -35,10 +36,25 @@ impl Replayer {
         )
     }
 
+    /// A state that does not load rejects every function of its group.
+    pub fn convert_states(&self, job: &mut ConversionJob) {
+        job.run(&self.application);
+        for group in job.collect_failed_groups() {
+            if self.checks.select_group(group).reject_group() {
+                tracing::warn!(
+                    group,
+                    "a saved state with events does not load, so this node records the bytes of the \
+                     group's event-sourced values, which is slower"
+                );
+            }
+        }
+    }
+
     /// Also fails after any earlier mismatch of the function. That spreads it through the cluster,
     /// in which a shard can move to any node.
     pub fn load_sample(
         &self,
+        runtime: &Runtime,
         SampleQuery { group, function_name, state }: &SampleQuery,
     ) -> Result<(), String> {
         let load =
@@ -55,6 +71,7 @@ impl Replayer {
             && checks.reject_function(function_name)
         {
             report_mismatch(function_name, "another node's sample", error);
+            replace_events(runtime, *group);
         }
         result
     }
@@ -77,13 +94,18 @@ pub(super) fn send_samples(
         };
         let queued_samples = samples.try_iter().take(MAX_QUEUED_SAMPLE_COUNT);
         for sample in [first_sample].into_iter().chain(queued_samples) {
-            check_sample(&client, &addresses, sample);
+            check_sample(runtime, &client, &addresses, sample);
         }
     }
 }
 
 /// A sample that some replica has not answered decides nothing.
-fn check_sample(client: &Client, addresses: &[String], mut sample: ReplaySample) {
+fn check_sample(
+    runtime: &Weak<Runtime>,
+    client: &Client,
+    addresses: &[String],
+    mut sample: ReplaySample,
+) {
     let state = Bytes::from(std::mem::take(&mut sample.state));
     let (group, name) = sample.get_function();
     let query = Query::CheckReplay(SampleQuery { group, function_name: name.to_owned(), state });
@@ -93,12 +115,21 @@ fn check_sample(client: &Client, addresses: &[String], mut sample: ReplaySample)
             Some(Ok(())) => passed_count += 1,
             Some(Err(error)) if sample.reject() => {
                 report_mismatch(name, &format!("a sample on {address}"), &error);
+                runtime.upgrade().inspect(|runtime| replace_events(runtime, group));
             }
             _ => {}
         }
     }
     if passed_count == addresses.len() && passed_count > 0 {
         sample.confirm();
+    }
+}
+
+/// The events that live actors have recorded may not reproduce either, and an idle one keeps them.
+fn replace_events(runtime: &Runtime, group: GroupId) {
+    if let Ok(mut state) = runtime.lock_state() {
+        state.core.save_live_actors(group);
+        runtime.interrupt_poll(&mut state);
     }
 }
 

@@ -16,7 +16,7 @@ use seqmail_core::format::patch::PatchWriter;
 
 use super::dirty_ranges::DirtyRanges;
 use super::layout::{Layout, LayoutId, PLAIN_FORMAT, Region, append_trailer, get_trailer_length};
-use super::replay_checks::{CallKind, FunctionCheck};
+use super::replay_checks::FunctionCheck;
 use super::source::Content;
 use crate::codec::MAX_SCRATCH_BYTES;
 use crate::{CodecError, State};
@@ -69,7 +69,7 @@ pub(super) struct Collector {
     pub purpose: Purpose,
     pub allows_event_logs: bool,
     pub sample_count: usize,
-    pub sampled_call: Option<(Arc<FunctionCheck>, CallKind)>,
+    pub sampled_function: Option<Arc<FunctionCheck>>,
     /// `postcard` drops the text of a serializer's error.
     pub failure: Option<CodecError>,
 }

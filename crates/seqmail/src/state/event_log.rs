@@ -15,7 +15,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::collector::{self, Collector, Origin, Purpose};
 use super::elements::Elements;
-use super::replay_checks::{self, CallKind, FunctionCheck, Trust};
+use super::replay_checks::{self, FunctionCheck, Trust};
 use super::source;
 use crate::CodecError;
 
@@ -37,8 +37,6 @@ pub struct EventLog {
     origin: Option<Origin>,
     /// The events since the last save, in their stored form.
     pending: Vec<u8>,
-    /// A bit for the `CallKind` of each.
-    pending_kinds: u8,
     /// Whether the value has a change that `pending` does not describe.
     needs_snapshot: bool,
     /// The bytes that the region reserves for events.
@@ -51,13 +49,12 @@ pub struct EventLog {
     /// From the last save.
     check: Option<Arc<FunctionCheck>>,
     /// The value before `pending`, which the next save appends, for another replica to replay.
-    sample: Option<(CallKind, Vec<u8>)>,
+    sample: Option<Vec<u8>>,
 }
 
 /// An event whose function is running. Without [`EventLog::end_event`], the next save records the
 /// value as the function has left it.
 pub struct EventStart {
-    kind: CallKind,
     needed_snapshot: bool,
 }
 
@@ -102,16 +99,16 @@ impl EventLog {
     }
 
     /// Call it before the function changes `value`.
-    pub fn begin_event(&mut self, value: &[u8], kind: CallKind, now: Instant) -> EventStart {
+    pub fn begin_event(&mut self, value: &[u8], now: Instant) -> EventStart {
         let needed_snapshot = std::mem::replace(&mut self.needs_snapshot, true);
         self.checksum = None;
         if !needed_snapshot
             && self.pending.is_empty()
-            && self.check.as_ref().is_some_and(|check| check.claim_sample(kind, now))
+            && self.check.as_ref().is_some_and(|check| check.claim_sample(now))
         {
-            self.sample = Some((kind, value.to_vec()));
+            self.sample = Some(value.to_vec());
         }
-        EventStart { kind, needed_snapshot }
+        EventStart { needed_snapshot }
     }
 
     /// Records `event`, whose function has taken `duration` on a value of `value_bytes`.
@@ -126,7 +123,6 @@ impl EventLog {
         if is_cheaper && !start.needed_snapshot {
             self.pending.extend_from_slice(&(event.len() as u32).to_le_bytes());
             self.pending.extend_from_slice(event);
-            self.pending_kinds |= start.kind.get_bit();
             self.replay_duration += duration;
             self.needs_snapshot = false;
         }
@@ -148,10 +144,10 @@ impl EventLog {
                 let result = self.save_changes(function_name, value, collector);
                 result.inspect_err(|error| collector.failure = Some(error.clone()))
             }
-            Purpose::Sample if collector.sampled_call.is_none() => {
+            Purpose::Sample if collector.sampled_function.is_none() => {
                 Ok(match self.sample.take().zip(self.check.clone()) {
-                    Some(((kind, bytes), check)) => {
-                        collector.sampled_call = Some((check, kind));
+                    Some((bytes, check)) => {
+                        collector.sampled_function = Some(check);
                         collector.add_copy(&bytes)
                     }
                     None => collector.add_copy(value),
@@ -173,11 +169,11 @@ impl EventLog {
     ) -> Result<usize, CodecError> {
         replay_checks::update_function_check(&mut self.check, function_name);
         let trust = match self.check.as_ref().filter(|_| collector.allows_event_logs) {
-            Some(check) => check.get_trust(self.pending_kinds),
+            Some(check) => check.get_trust(),
             None => Trust::Never,
         };
         self.sample.take_if(|_| self.needs_snapshot || trust == Trust::Never);
-        if let Some((_, bytes)) = &mut self.sample {
+        if let Some(bytes) = &mut self.sample {
             bytes.extend_from_slice(&self.pending);
             collector.sample_count += 1;
         }
@@ -201,7 +197,7 @@ impl EventLog {
                 collector.add_snapshot(old, value, self.capacity)
             }
         };
-        (self.origin, self.pending_kinds, self.needs_snapshot) = (Some(origin), 0, false);
+        (self.origin, self.needs_snapshot) = (Some(origin), false);
         self.pending.clear();
         Ok(origin.index)
     }
@@ -253,9 +249,10 @@ impl SavedValue {
         let describe = |cause: &str| {
             CodecError::new(format!(
                 "the events of {function_name} do not reproduce the saved value: {cause}. The \
-                 snapshot and the events are intact. Restore the function, the library versions \
-                 and the kind of CPU that recorded them, and load or resume the actor again. To \
-                 change any of those, restore a checkpoint, which holds plain values"
+                 snapshot and the events are intact. If the actor is not suspended, write a checkpoint \
+                 without stopping, which makes its node record the value from memory. Otherwise \
+                 restore the function, the library versions and the kind of CPU that recorded them, \
+                 and resume it. To change any of those, restore a checkpoint, which holds plain values"
             ))
         };
         let (mut events, start_time) = (&self.bytes[self.reference.value_bytes..], Instant::now());

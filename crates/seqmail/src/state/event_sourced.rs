@@ -15,7 +15,6 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::elements::Elements;
 use super::event_log::{EventLog, SavedValue};
-use super::replay_checks::CallKind;
 use super::{collector, source};
 use crate::packed_array::serialize_elements;
 use crate::{CodecError, Payload};
@@ -77,15 +76,21 @@ impl<F: EventFunction> EventSourced<F> {
         let elements = &mut self.elements[..];
         let result = event.encode_with(|bytes| {
             let start_time = Instant::now();
-            let start =
-                log.begin_event(bytemuck::cast_slice(elements), CallKind::Single, start_time);
-            F::apply_event(elements, F::Event::decode(bytes)?.borrow());
+            let start = log.begin_event(bytemuck::cast_slice(elements), start_time);
+            Self::call_function(elements, F::Event::decode(bytes)?.borrow());
             log.end_event(start, bytes, size_of_val(elements), start_time.elapsed());
             Ok(())
         });
         if let Err(error) = result.and_then(|result: Result<(), CodecError>| result) {
             panic!("invalid event for {}: {error}", type_name::<F>());
         }
+    }
+
+    /// An event and its replay run the same machine code. Two inlined copies could order the
+    /// operands differently, which selects the sign and the payload of a NaN.
+    #[inline(never)]
+    fn call_function(elements: &mut [F::Element], event: &F::Event) {
+        F::apply_event(std::hint::black_box(elements), std::hint::black_box(event));
     }
 
     fn replay_events(saved: &SavedValue) -> Result<Self, CodecError> {
@@ -96,7 +101,7 @@ impl<F: EventFunction> EventSourced<F> {
         let mut elements = source::copy_elements(snapshot)?;
         let apply_event = |elements: &mut Vec<_>, bytes: &[u8]| {
             let event = F::Event::decode(bytes).map_err(|error| error.to_string())?;
-            catch_unwind(AssertUnwindSafe(|| F::apply_event(elements, event.borrow())))
+            catch_unwind(AssertUnwindSafe(|| Self::call_function(elements, event.borrow())))
                 .map_err(|panic| format!("the function panicked: {}", get_panic_message(&*panic)))
         };
         let log = saved.replay_events(

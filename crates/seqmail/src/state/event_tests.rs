@@ -223,8 +223,7 @@ fn a_slow_function_gets_a_snapshot_before_its_log_is_full() {
     let mut saver = StateSaver::default();
     let mut count_snapshots = |event_count: usize, duration: Duration| {
         let is_snapshot = |_: &usize| {
-            let start =
-                value.0.borrow_mut().begin_event(&value.1, CallKind::Single, Instant::now());
+            let start = value.0.borrow_mut().begin_event(&value.1, Instant::now());
             value.0.borrow_mut().end_event(start, &[1], value.1.len(), duration);
             let mut output = Vec::new();
             let save = || saver.save_state(&value, false, &mut output);

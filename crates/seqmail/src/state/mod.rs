@@ -23,7 +23,7 @@ use collector::{Collector, Purpose};
 pub use event_log::{EventLog, EventStart, SavedValue};
 pub use event_sourced::{EventFunction, EventSourced};
 use layout::{EVENTS_FORMAT, Layout, PLAIN_FORMAT};
-pub use replay_checks::{CallKind, ReplayChecks, ReplaySample};
+pub use replay_checks::{ReplayChecks, ReplaySample};
 
 use crate::{CodecError, State};
 
@@ -102,9 +102,9 @@ fn submit_sample(state: &impl State) {
     collector.assign_regions(output.len());
     if collector.write_state(&mut output).is_some()
         && apply_patches(&mut sample, &mut Reader::new(&output)).is_ok()
-        && let Some(call) = collector.sampled_call
+        && let Some(check) = collector.sampled_function
     {
-        replay_checks::submit_sample(sample, call);
+        replay_checks::submit_sample(sample, check);
     }
 }
 

@@ -3,6 +3,7 @@
 //! They may once the other replicas have replayed some samples, and until one fails to. A sample
 //! is a whole saved state with the events of one save. `node/replay_checks.rs` sends them.
 
+use std::collections::BTreeSet;
 use std::sync::mpsc::SyncSender;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
@@ -10,34 +11,31 @@ use std::time::{Duration, Instant};
 use scoped_tls_hkt::scoped_thread_local;
 use seqmail_core::id::{CLIENT_GROUP, GroupId};
 
-/// The samples of one `CallKind` that must pass before its events are recorded.
+/// The samples that must pass before a function's events are recorded.
 const INITIAL_SAMPLE_COUNT: u32 = 3;
 /// The interval between later samples doubles up to the maximum.
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(32);
 
-/// How an event's function was called. A replay has one value, so each kind needs its own samples.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum CallKind {
-    Single,
-    StackOfOne,
-    /// One call has changed the values of several actors.
-    Stack,
-}
-
 /// What one node knows about event functions, as one of its actor types sees it.
 #[derive(Clone)]
 pub struct ReplayChecks {
     group: GroupId,
-    functions: Arc<Mutex<Vec<Arc<FunctionCheck>>>>,
+    functions: Arc<Mutex<Functions>>,
     samples: SyncSender<ReplaySample>,
+}
+
+#[derive(Default)]
+struct Functions {
+    checks: Vec<Arc<FunctionCheck>>,
+    /// Each of their functions has failed, also one that is not in `checks` yet.
+    rejected_groups: BTreeSet<GroupId>,
 }
 
 /// A saved state that loads only where the events of one value give the same bits.
 pub struct ReplaySample {
     pub state: Vec<u8>,
     check: Arc<FunctionCheck>,
-    kind: CallKind,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -56,12 +54,6 @@ pub(super) struct FunctionCheck {
 #[derive(Default)]
 struct Results {
     has_failed: bool,
-    /// Indexed by `CallKind`.
-    kinds: [Sampling; 3],
-}
-
-#[derive(Default)]
-struct Sampling {
     claimed_count: u32,
     passed_count: u32,
     next_sample_time: Option<Instant>,
@@ -82,14 +74,8 @@ pub(super) fn update_function_check(check: &mut Option<Arc<FunctionCheck>>, func
 }
 
 /// A sample that is dropped only delays the next result.
-pub(super) fn submit_sample(state: Vec<u8>, (check, kind): (Arc<FunctionCheck>, CallKind)) {
-    CHECKS.with(|checks| drop(checks.samples.try_send(ReplaySample { state, check, kind })));
-}
-
-impl CallKind {
-    pub(super) fn get_bit(self) -> u8 {
-        1 << self as u8
-    }
+pub(super) fn submit_sample(state: Vec<u8>, check: Arc<FunctionCheck>) {
+    CHECKS.with(|checks| drop(checks.samples.try_send(ReplaySample { state, check })));
 }
 
 impl ReplayChecks {
@@ -110,6 +96,13 @@ impl ReplayChecks {
         self.find_function(function_name).reject()
     }
 
+    /// Rejects every function of the group. Returns whether that is new.
+    pub(crate) fn reject_group(&self) -> bool {
+        let mut functions = self.functions.lock().unwrap_or_else(PoisonError::into_inner);
+        functions.checks.iter().filter(|it| it.group == self.group).for_each(|it| _ = it.reject());
+        functions.rejected_groups.insert(self.group)
+    }
+
     /// Lets `save` record events. Any other save writes plain values.
     #[inline]
     pub fn run_save<R>(checks: Option<&Self>, save: impl FnOnce() -> R) -> R {
@@ -121,13 +114,15 @@ impl ReplayChecks {
 
     fn find_function(&self, name: &str) -> Arc<FunctionCheck> {
         let mut functions = self.functions.lock().unwrap_or_else(PoisonError::into_inner);
-        let index = functions.iter().position(|it| it.group == self.group && *it.name == *name);
+        let Functions { checks, rejected_groups } = &mut *functions;
+        let index = checks.iter().position(|it| it.group == self.group && *it.name == *name);
         let index = index.unwrap_or_else(|| {
-            let (group, name, results) = (self.group, name.into(), Mutex::default());
-            functions.push(Arc::new(FunctionCheck { group, name, results }));
-            functions.len() - 1
+            let has_failed = rejected_groups.contains(&self.group);
+            let results = Mutex::new(Results { has_failed, ..Results::default() });
+            checks.push(Arc::new(FunctionCheck { group: self.group, name: name.into(), results }));
+            checks.len() - 1
         });
-        functions[index].clone()
+        checks[index].clone()
     }
 }
 
@@ -138,7 +133,7 @@ impl ReplaySample {
 
     /// Every replica has loaded the state.
     pub fn confirm(self) {
-        self.check.lock_results().kinds[self.kind as usize].passed_count += 1;
+        self.check.lock_results().passed_count += 1;
     }
 
     /// A replica could not load the state. Returns whether that is the function's first failure.
@@ -148,13 +143,9 @@ impl ReplaySample {
 }
 
 impl FunctionCheck {
-    /// `kind_bits` has the bit of each event's `CallKind`.
-    pub fn get_trust(&self, kind_bits: u8) -> Trust {
+    pub fn get_trust(&self) -> Trust {
         let results = self.lock_results();
-        let is_verified = |(index, sampling): (usize, &Sampling)| {
-            kind_bits & 1 << index == 0 || sampling.passed_count >= INITIAL_SAMPLE_COUNT
-        };
-        match results.kinds.iter().enumerate().all(is_verified) {
+        match results.passed_count >= INITIAL_SAMPLE_COUNT {
             _ if results.has_failed => Trust::Never,
             true => Trust::Verified,
             false => Trust::Unverified,
@@ -162,17 +153,16 @@ impl FunctionCheck {
     }
 
     /// Returns whether the event that starts `now` is to be a sample.
-    pub fn claim_sample(&self, kind: CallKind, now: Instant) -> bool {
-        let Results { has_failed, kinds } = &mut *self.lock_results();
-        let sampling = &mut kinds[kind as usize];
-        if *has_failed || sampling.next_sample_time.is_some_and(|time| now < time) {
+    pub fn claim_sample(&self, now: Instant) -> bool {
+        let mut results = self.lock_results();
+        if results.has_failed || results.next_sample_time.is_some_and(|time| now < time) {
             return false;
         }
-        sampling.claimed_count += 1;
-        if sampling.claimed_count >= INITIAL_SAMPLE_COUNT {
-            let exponent = sampling.passed_count.saturating_sub(INITIAL_SAMPLE_COUNT);
+        results.claimed_count += 1;
+        if results.claimed_count >= INITIAL_SAMPLE_COUNT {
+            let exponent = results.passed_count.saturating_sub(INITIAL_SAMPLE_COUNT);
             let interval = MIN_SAMPLE_INTERVAL * 2_u32.saturating_pow(exponent);
-            sampling.next_sample_time = Some(now + interval.min(MAX_SAMPLE_INTERVAL));
+            results.next_sample_time = Some(now + interval.min(MAX_SAMPLE_INTERVAL));
         }
         true
     }

@@ -1,4 +1,4 @@
-//! The arguments of one call of an event function. The function always gets them as a load would.
+//! One call of an event function. An event and its replay make the same call.
 
 use numpy::PyUntypedArrayMethods;
 use pyo3::exceptions::{PyTypeError, PyValueError};
@@ -12,12 +12,13 @@ use super::memory::{ArrayType, Memory};
 use crate::array::{cast_plain_array, encode_scalar, read_contiguous};
 use crate::errors::StateError;
 use crate::format::Format;
+use crate::settings::run_with_default_float_mode;
 
 /// Its `postcard` encoding is part of the saved state.
 #[derive(Serialize, Deserialize)]
 pub struct Event<B> {
     /// Whether the function takes the value with a leading axis.
-    pub is_stacked: bool,
+    is_stacked: bool,
     arguments: SmallVec<[Argument<B>; 4]>,
 }
 
@@ -68,16 +69,33 @@ impl Event<Vec<u8>> {
     }
 }
 
-impl<'a> Event<&'a [u8]> {
-    pub fn decode(bytes: &'a [u8]) -> PyResult<Self> {
-        postcard::from_bytes(bytes)
-            .map_err(|error| StateError::new_err(format!("invalid event: {error}")))
+/// Applies the encoded `event` to the one value in `memory`.
+///
+/// Libraries select their loops, and so their rounding, by an array's shape and address. The
+/// function therefore never gets a larger stack than a load has, nor another alignment.
+pub fn run_event(
+    function: &Bound<'_, PyAny>,
+    memory: &Bound<'_, Memory>,
+    array_type: &ArrayType,
+    event: &[u8],
+) -> PyResult<()> {
+    if !memory.get().is_aligned() {
+        let copy = Bound::new(memory.py(), Memory::concatenate([memory.get().get_bytes()]))?;
+        let result = run_event(function, &copy, array_type, event);
+        memory.get().assign_bytes(copy.get().get_bytes());
+        return result;
     }
+    let event: Event<&[u8]> = postcard::from_bytes(event)
+        .map_err(|error| StateError::new_err(format!("invalid event: {error}")))?;
+    let array_type = if event.is_stacked { &array_type.stack_rows(1) } else { array_type };
+    let result = run_with_default_float_mode(|| event.call_function(function, memory, array_type));
+    memory.get().canonicalize_nans(array_type);
+    result
 }
 
-impl<B: AsRef<[u8]>> Event<B> {
+impl Event<&[u8]> {
     /// Calls `function` with a writeable view of `memory`, and then the arguments.
-    pub fn call_function(
+    fn call_function(
         &self,
         function: &Bound<'_, PyAny>,
         memory: &Bound<'_, Memory>,
@@ -147,18 +165,18 @@ impl Argument<Vec<u8>> {
     }
 }
 
-impl<B: AsRef<[u8]>> Argument<B> {
+impl Argument<&[u8]> {
     fn create_object<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
         let create_array = |array_type: &ArrayType, bytes: &[u8]| {
             Memory::create_view(&Bound::new(py, Memory::concatenate([bytes]))?, array_type, true)
         };
         match self {
-            Self::Array(array_type, bytes) => create_array(array_type, bytes.as_ref()),
+            Self::Array(array_type, bytes) => create_array(array_type, bytes),
             Self::Scalar(bytes) => {
-                let (&type_code, bytes) = bytes.as_ref().split_first().unwrap_or((&0, &[]));
+                let (&type_code, bytes) = bytes.split_first().unwrap_or((&0, &[]));
                 create_array(&ArrayType { type_code, shape: SmallVec::new() }, bytes)?.get_item(())
             }
-            Self::Pickle(bytes) => Format::Pickle.decode(py, bytes.as_ref()),
+            Self::Pickle(bytes) => Format::Pickle.decode(py, bytes),
         }
     }
 }

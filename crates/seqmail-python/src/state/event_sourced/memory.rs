@@ -124,6 +124,35 @@ impl Memory {
         address..address + self.length
     }
 
+    pub fn is_aligned(&self) -> bool {
+        self.get_extent().start.is_multiple_of(ALIGNMENT_BYTES)
+    }
+
+    /// Gives each NaN the bits of `numpy.nan`. IEEE 754 leaves the sign and the payload of a result
+    /// open, and they differ between kinds of CPU and between the loops of one library.
+    pub fn canonicalize_nans(&self, array_type: &ArrayType) {
+        match array_type.type_code {
+            b'e' => self.replace_elements(|bits: u16| bits & 0x7fff > 0x7c00, 0x7e00),
+            b'f' | b'F' => self.replace_elements(f32::is_nan, f32::from_bits(0x7fc0 << 16)),
+            b'd' | b'D' => self.replace_elements(f64::is_nan, f64::from_bits(0x7ff8 << 48)),
+            _ => {}
+        }
+    }
+
+    /// `T` must be a number type, and no result of `get_bytes` may be in use.
+    fn replace_elements<T: Copy>(&self, is_selected: impl Fn(T) -> bool, replacement: T) {
+        assert!(self.is_aligned());
+        let count = self.length / size_of::<T>();
+        // SAFETY: the extent is aligned and alive, any bits are a `T`, and no Python code runs.
+        let elements = unsafe { std::slice::from_raw_parts_mut(self.start.as_ptr().cast(), count) };
+        // Unlike `any`, the fold is vectorized.
+        if elements.iter().fold(false, |is_found, it| is_found | is_selected(*it)) {
+            elements
+                .iter_mut()
+                .for_each(|it| *it = if is_selected(*it) { replacement } else { *it });
+        }
+    }
+
     /// This thread must run no Python code while the result is in use.
     #[inline]
     pub fn get_bytes(&self) -> &[u8] {

@@ -9,27 +9,25 @@ mod stack;
 
 use std::ops::Range;
 use std::sync::{Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use numpy::PyUntypedArrayMethods;
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::PyTuple;
-use seqmail::{CallKind, EventLog, SavedValue};
+use seqmail::{EventLog, SavedValue};
 use serde::ser::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use smallvec::SmallVec;
 
-use self::event::Event;
+use self::event::{Event, run_event};
 use self::memory::{ArrayType, Memory};
 pub use self::stack::EventSourcedStack;
 use crate::array::{Array, read_contiguous};
 use crate::errors::StateError;
 use crate::interpreter::import_cached;
-
-/// About what a call with small arrays takes. A stack's rows share one call, but not in a replay.
-const CALL_DURATION: Duration = Duration::from_micros(10);
+use crate::settings::run_with_script_settings;
+use crate::streams::get_draw_count;
 
 /// A copy of the numeric array `value`, which only `function(value, *event)` changes, in place. A
 /// commit records each event instead of the changed bytes, and a load applies it again. So
@@ -97,8 +95,9 @@ impl EventSourced {
     /// Calls the function with the writeable value and copies of `event`, and records those.
     #[pyo3(signature = (*event))]
     fn apply(&self, event: &Bound<'_, PyTuple>) -> PyResult<()> {
-        let copy = Event::copy_arguments(event, None)?;
-        apply_event(&[self], &self.get_memory(event.py()), &copy)
+        let (py, mut bytes) = (event.py(), Vec::new());
+        Event::copy_arguments(event, None)?.encode_row(0, &mut bytes);
+        run_with_script_settings(py, || self.apply_event(&self.get_memory(py), &bytes))
     }
 
     fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<impl IntoPyObject<'py> + use<'py>> {
@@ -141,6 +140,24 @@ impl EventSourced {
         log.check_value(name, bytes).map_err(|error| StateError::new_err(error.to_string()))
     }
 
+    /// Applies the encoded `event` to `memory`, which is the value or its copy in a stack, and
+    /// records it. The script's settings must be in effect.
+    fn apply_event(&self, memory: &Bound<'_, Memory>, event: &[u8]) -> PyResult<()> {
+        let function = self.function(memory.py())?;
+        self.check_bytes(&self.lock_content().log, memory.get().get_bytes())?;
+        let (start_time, draw_count) = (Instant::now(), get_draw_count());
+        let start = self.lock_content().log.begin_event(memory.get().get_bytes(), start_time);
+        let result = run_event(&function, memory, &self.array_type, event);
+        let (log, bytes) = (&mut self.lock_content().log, memory.get().get_bytes());
+        log.update_checksum(bytes);
+        // A replay cannot repeat a draw or an exception, which a handler may catch. The next save
+        // then has the value as the function has left it.
+        if result.is_ok() && get_draw_count() == draw_count {
+            log.end_event(start, event, bytes.len(), start_time.elapsed());
+        }
+        result
+    }
+
     fn from_memory(
         py: Python<'_>,
         function_name: String,
@@ -164,13 +181,10 @@ impl EventSourced {
     ) -> PyResult<Self> {
         let memory = Memory::concatenate(saved.get_snapshot());
         let value = Self::from_memory(py, name.clone(), array_type.clone(), memory)?;
-        let (mut memory, stack_type) = (value.get_memory(py), array_type.stack_rows(1));
-        let replay_event = |memory: &mut Bound<'_, Memory>, bytes: &[u8]| {
-            let call_function = |event: Event<&[u8]>| {
-                let array_type = if event.is_stacked { &stack_type } else { array_type };
-                event.call_function(&value.function(py)?, memory, array_type)
-            };
-            Event::decode(bytes).and_then(call_function).map_err(|error| error.to_string())
+        let mut memory = value.get_memory(py);
+        let replay_event = |memory: &mut Bound<'_, Memory>, event: &[u8]| {
+            let run = || run_event(&value.function(py)?, memory, array_type, event);
+            run_with_script_settings(py, run).map_err(|error| error.to_string())
         };
         let log = saved.replay_events(name, &mut memory, |it| it.get().get_bytes(), replay_event);
         value.lock_content().log = log.map_err(|error| StateError::new_err(error.to_string()))?;
@@ -223,44 +237,4 @@ impl<'de> Deserialize<'de> for ValueSlot {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         Box::deserialize(deserializer).map(Self::Saved)
     }
-}
-
-/// Calls the function of `values` once, on `memory`, which has one row for each, and records each
-/// row's event.
-fn apply_event(
-    values: &[&EventSourced],
-    memory: &Bound<'_, Memory>,
-    event: &Event<Vec<u8>>,
-) -> PyResult<()> {
-    let (first, row_bytes) = (values[0], values[0].get_byte_count());
-    let (kind, array_type) = match (event.is_stacked, values.len()) {
-        (false, _) => (CallKind::Single, &first.array_type),
-        (true, 1) => (CallKind::StackOfOne, &first.array_type.stack_rows(1)),
-        (true, row_count) => (CallKind::Stack, &first.array_type.stack_rows(row_count)),
-    };
-    let function = first.function(memory.py())?;
-    let get_row = |index: usize| &memory.get().get_bytes()[index * row_bytes..][..row_bytes];
-    // The first rows to begin may become samples. A function that mixes rows often spares row 0.
-    let rows = || values.iter().enumerate().rev();
-    rows().try_for_each(|(index, value)| {
-        value.check_bytes(&value.lock_content().log, get_row(index))
-    })?;
-    let start_time = Instant::now();
-    let starts = rows().map(|(index, value)| {
-        value.lock_content().log.begin_event(get_row(index), kind, start_time)
-    });
-    let starts: SmallVec<[_; 16]> = starts.collect();
-    let result = event.call_function(&function, memory, array_type);
-    let (duration, mut bytes) =
-        (start_time.elapsed() / values.len() as u32 + CALL_DURATION, Vec::new());
-    for ((index, value), start) in rows().zip(starts) {
-        let log = &mut value.lock_content().log;
-        log.update_checksum(get_row(index));
-        // A handler may catch the error. Its save then has the value as the function has left it.
-        if result.is_ok() {
-            event.encode_row(index, &mut bytes);
-            log.end_event(start, &bytes, row_bytes, duration);
-        }
-    }
-    result
 }

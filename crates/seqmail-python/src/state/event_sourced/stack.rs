@@ -6,15 +6,17 @@
 use std::hash::BuildHasher;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
 use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 
+use super::EventSourced;
 use super::event::Event;
 use super::memory::Memory;
-use super::{EventSourced, apply_event};
 use crate::errors::StateError;
+use crate::settings::run_with_script_settings;
 
 /// The `EventSourced` values of the actors of one handler call, with one row for each.
 #[pyclass(module = "seqmail", frozen)]
@@ -41,14 +43,31 @@ impl EventSourcedStack {
         self.values[0].get().function(py)
     }
 
-    /// Calls the function once, with the whole stack. Each array of `event` has one row for each
-    /// actor, and numbers apply to all. A load repeats an actor's event on a stack of one.
+    /// Calls the function for each actor, on a stack of one, as a load does. Each array of `event`
+    /// has one row for each actor, and numbers apply to all. The first exception is raised at the end.
     #[pyo3(signature = (*event))]
     fn apply(&self, event: &Bound<'_, PyTuple>) -> PyResult<()> {
         self.check_unfinished()?;
-        let values: SmallVec<[_; 16]> = self.values.iter().map(Py::get).collect();
-        let memory = self.memory.bind(event.py());
-        apply_event(&values, memory, &Event::copy_arguments(event, Some(values.len()))?)
+        let (py, stack) = (event.py(), self.memory.bind(event.py()));
+        let event = Event::copy_arguments(event, Some(self.values.len()))?;
+        let (row_bytes, mut bytes) = (self.values[0].get().get_byte_count(), Vec::new());
+        let apply_row = |(index, value): (usize, &Py<EventSourced>)| {
+            event.encode_row(index, &mut bytes);
+            let row = Bound::new(py, Memory::slice_row(stack, index, row_bytes))?;
+            value.get().apply_event(&row, &bytes)
+        };
+        let results = self.values.iter().enumerate().map(apply_row);
+        run_with_script_settings(py, || results.reduce(Result::and).unwrap_or(Ok(())))
+    }
+
+    /// Returns a stack of `values`, which belong to no actor, for a call without effects.
+    #[staticmethod]
+    fn _from_values(py: Python<'_>, values: Vec<Py<EventSourced>>) -> PyResult<Bound<'_, Self>> {
+        if values.is_empty() || !values.iter().all(|it| it.get().is_stackable_with(values[0].get()))
+        {
+            return Err(PyValueError::new_err("values must share a function, a dtype and a shape"));
+        }
+        Self::gather(py, values)
     }
 }
 
