@@ -47,3 +47,21 @@ Eight nodes at lab density, one of them stopped. Every run shared 32 cores with 
 | Pause of the leader's shards with a failure timeout of 200 ms | 549-693 ms | 242-322 ms |
 
 Eight runs of 16 nodes under replayed noise, at a load of 75 to 165, evicted no node. One of three runs of the earlier code did.
+
+## A shorter stall
+
+Eight nodes at lab density on eight cores of their own, from the logs of single runs:
+
+| Part of the stall | ms |
+|-|-:|
+| The link's usual gap, which is one tick | 80-110 |
+| Unanswered pings | 208 |
+| A majority of the reports, and the table | 5-45 |
+| New primaries, and the record of their pairs | About 50 |
+| Late ticks, commits and retransmission | 80-150 |
+
+The reporter's own lateness counted four times. Its start-up, with passes of 110 to 150 ms, therefore added up to 400 ms for several seconds: one of three stalls took 994 ms. It now counts twice, and the timeout
+starts at the end of the usual gap and not at the next tick. Stalls were then 465 to 527 ms in seven runs, and 491 to 678 ms in eight others, against a target of 500. The first two rows are the price of tolerating a stop of 200 ms.
+
+The wrong guess was that real machines stop entirely. On 200 of them, a sampler's longest delay was 63 ms. They lose or delay pings instead, while their network is saturated. So the timeout now grows by 1 ms for each node, up to
+400 ms. Overloaded machines there still got single reports after 450 to 510 ms. A power loss was reported after about 500 ms, and that second's p99 of `lock-step` was 770 ms.

@@ -40,7 +40,7 @@ actors can run without one of 200 peers, and 4% can run the step after that.
 
 A layer is late in every step in which it has no rank, and in no other. So a timeout that recurs exactly when ranks expire lengthens their life, up to 1,024 steps, and any other
 recurring timeout is jitter and lengthens the timeout. An independent actor that gets one step ahead is in another cohort, and never waits again. A machine that slows down gradually
-causes no timeout, so one step in 64 has the least timeout on every node.
+causes no timeout, so in one step of 64 every node's first round has the least timeout. When all of its rounds had, a probe during a batch of moves took six.
 
 ## Two steps in one round
 
@@ -58,11 +58,35 @@ all nodes merge, a pair of steps takes `2T + C` instead of `T + C`, for turns of
 | Also within a commit's time | 8.3 | 973 | 401 | 0.55 | 4.8 | 8 |
 | Always | 7.3 | 969 | 479 | 0.47 | 4.1 | 7 |
 
+On 200 machines a step then took 0.51 rounds, 4.6 records and 94 frames, at 18% less CPU a vote than a strict one. It ran 6.9 steps a second against 4.7 strict, where the earlier code had run 8.6
+against 6.3 on faster hosts. The target is 10. Those runs do not show whether merging gains there: it saves the slowest machine one set of frames, and costs it the overlap with one commit.
+
+A step's frames are also no longer charged to the pacer. Their debt of two commit times delayed the votes that a move or a late commit added. That was found by reading, and not measured.
+
 ## What failed
 
 Votes that wait for over 2 s are parked, which probably made most of the second row's records. Exempting an actor for twice its longest recent step stalled 30 of 200 simulated seeds: where
 parking is what lets a step run, each wait doubled the next. It was not kept.
 
+Running a node's ready actors while it waits for the last peers, and sealing only when all have run, was not built. Replayed on the trace of 200 machines it saves at most 19 ms of a step of 246. With 20
+nodes only 27% of the actors are ready without one peer. It would also hold up any reducer or sensor on the node, whose turns share the record.
+
 ## What remains
 
+Strict steps on 20 nodes with replayed stops, on 12 cores, ran at 0.32, 0.34 and 0.39 of the reference for three seeds. The target is 1.0. Each step was one round without a timeout. In a trace of the first seed, one node
+was last in 40 of 45 steps, with 63 ms of turns against 22 on the others, and no shard moved. A vote took 610 to 730 ns of CPU against 150 to 160, so all 12 cores could give only half of the reference's rate.
+
 Lanes that are full, and not only half full, still split cohorts. That needs over 128 MiB in `2d + 1` steps, which is a delay of 6 at the lab's density.
+
+## Unaligned timers
+
+| `random` on 8 nodes, two or three runs each | CPU ns a vote | Timer rounds | Records | p50, ms | p99, ms |
+|-|-:|-:|-:|-:|-:|
+| Aligned | 497-547 | 1 | 8 | 34-39 | 52-65 |
+| Unaligned, slack of 16 ms | 1,073-1,154 | 12-14 | 65-68 | 19-22 | 37-50 |
+| Slack of 33 ms from 200 timers a round | 842-871 | 7.4-7.6 | 35 | 33-36 | 54-125 |
+| **The same, keeping the interval until a timer has fired** | 834-867 | 5.3-8.8 | 30-37 | 33-37 | 53-117 |
+| The same, counting quick rounds as one. Not kept | 827-855 | 6.1-6.8 | 32-34 | 34-36 | 116-240 |
+
+That is 63% over aligned timers, against a target of 60%. Three rounds a tick would do. The others come in bursts of one or two timers. A log showed one way into a burst, a round whose actors all handled
+messages first, but closing it left the count almost unchanged, as did counting the timers of actors that were queued already. The rest is not traced.
