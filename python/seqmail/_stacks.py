@@ -15,6 +15,7 @@ from seqmail._deferred_calls import check_function
 from seqmail._errors import StateError
 from seqmail._failures import format_traceback
 from seqmail._formats import Array
+from seqmail._native import EventSourced
 from seqmail._streams import Streams
 
 
@@ -61,6 +62,8 @@ def declare_stack(
         default = inspect.getattr_static(actor_class, attribute, None)
         if hasattr(default, "__get__") and not inspect.ismemberdescriptor(default):
             raise TypeError(f"the stacked {name}.{attribute} must not be a property or a method")
+        if isinstance(default, np.ndarray | EventSourced):
+            raise TypeError(f"all actors would share {name}.{attribute}; set it in __init__")
     state_class = type(f"stacked state of {name}", (), {"__slots__": names})
     has_own_getstate = actor_class.__getstate__ is not object.__getstate__
     return StackDeclaration(handler, names, state_class, has_own_getstate, pad_votes)

@@ -411,6 +411,7 @@ HANDLER = staticmethod(lambda context, state, votes: None)
         ({"handle_steps": HANDLER}, {"stacked": ["a", "a"]}, "more than once"),
         ({"handle_steps": HANDLER}, {"vote": None}, "vote must be a seqmail.Array"),
         ({"handle_steps": HANDLER, "value": property(id)}, {}, "must not be a property"),
+        ({"handle_steps": HANDLER, "value": np.zeros(3)}, {}, "all actors would share"),
         ({"handle_steps": lambda self, context, votes: None}, {}, "must be a staticmethod"),
         ({"handle_steps": HANDLER, "handle_step": Single.handle_step}, {}, "not both"),
         ({"handle_step": Single.handle_step}, {}, "has no handle_steps"),
