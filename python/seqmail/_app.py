@@ -98,6 +98,7 @@ class App:
         vote_formats: Mapping[Any, Format] | None = None,
         stacked: Iterable[str] | None = None,
         pad_votes: bool = False,
+        allow_rounding: bool = False,
         placement: Literal["hash", "graph"] = "hash",
         verify_every_save: bool | None = None,
     ) -> Callable[[ActorClass], ActorClass]:
@@ -113,6 +114,8 @@ class App:
             stacked: The attributes that `handle_steps` gets, each as one array for many actors.
             pad_votes: Whether `handle_steps` gets each actor's votes extended with zeros to a power
                 of two, so that actors with different numbers of votes can share a call.
+            allow_rounding: Whether `handle_steps` may round differently for another number of
+                actors. Otherwise each actor of such a class gets its own call, which is slower.
             placement: With "graph", sends are refused until a client has called `place_graph`.
             verify_every_save: Whether to load each saved state again before it commits, or only
                 some. By default, each one whose load runs your `__setstate__` or `__reduce__`.
@@ -129,7 +132,7 @@ class App:
         def register(actor_class: ActorClass) -> ActorClass:
             _check_class(actor_class)
             voters = _resolve_voter_groups(actor_class, group, vote, voter_groups)
-            stack = declare_stack(actor_class, stacked, pad_votes)
+            stack = declare_stack(actor_class, stacked, pad_votes, allow_rounding)
             if stack and not isinstance(vote, Array):
                 raise TypeError(f"vote must be a seqmail.Array for handle_steps, not {vote!r}")
             options = placement, verify_every_save, stack

@@ -6,6 +6,7 @@ A sampled call is repeated on copies of some of its rows. Those repetitions have
 import contextlib
 import copy
 import sys
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
@@ -21,7 +22,7 @@ _REPETITION_COUNT = 20
 _COMPARED_ROW_COUNT = 5
 
 # The state and the sent values of one call, by their descriptions
-Outputs = dict[str, NDArray[Any]]
+Outputs = dict[str, NDArray[Any] | list[NDArray[Any]]]
 
 
 def call_and_check_rows(
@@ -30,18 +31,26 @@ def call_and_check_rows(
     """Returns the handler's result, an error if it mixes rows, and whether it needs single rows."""
     call = _CheckedCall(declaration, context, state, votes)
     result, row_count = call.run(state, votes), len(context)
-    name = call.compare_row(row_count - 1, 1)
-    if name is None:
-        return result, None, False
+    tolerance = _RELATIVE_TOLERANCE if declaration.allows_rounding else 0
+    names = {
+        row: call.compare_row(row, 1, tolerance) for row in range(row_count)[-_COMPARED_ROW_COUNT:]
+    }
+    rows = [row for row, name in names.items() if name]
     # Rounding can cross a threshold in one row, but hardly in several at once. A maximum over all
     # rows, or the use of row 0, leaves one row as it would be alone.
     min_count = 2 if row_count <= 3 else 3
-    rows = [row for row in range(row_count)[-_COMPARED_ROW_COUNT:] if call.compare_row(row, 1)]
-    if len(rows) < min_count or not call.is_repeatable(name):
+    if len(rows) < (min_count if declaration.allows_rounding else 1):
         return result, None, False
     handler_name = getattr(declaration.handler, "__qualname__", "handle_steps")
     # With as many rows, a library rounds in the same way.
-    if sum(call.compare_row(row, row_count) is not None for row in rows) >= min_count:
+    mixed_names = [
+        name for row in rows if (name := call.compare_row(row, row_count, _RELATIVE_TOLERANCE))
+    ]
+    is_mixed = len(mixed_names) >= min_count
+    name = mixed_names[-1] if is_mixed else str(names[rows[-1]])
+    if not call.is_repeatable(name):
+        return result, None, False
+    if is_mixed:
         error = (
             f"{name} of one actor depends on the other actors in its call of {handler_name}, which "
             "vary with timing. Look for a reduction or an index over axis 0. After the fix, "
@@ -50,7 +59,9 @@ def call_and_check_rows(
         return result, error, False
     print(
         f"warning: {name} depends on the number of actors in a call of {handler_name}, so each "
-        "actor now gets its own call. Look for a use of len() or shape[0].",
+        "actor now gets its own call, which is slower. Look for a use of len() or shape[0]. If "
+        "only the rounding differs, as in a product of all rows with one matrix, "
+        "allow_rounding=True accepts that.",
         file=sys.stderr,
     )
     return result, None, True
@@ -77,24 +88,24 @@ class _CheckedCall:
         self._outputs = self._detach_state(state) | context.outputs
         return result
 
-    def compare_row(self, row: int, copy_count: int) -> str | None:
+    def compare_row(self, row: int, copy_count: int, tolerance: float) -> str | None:
         """Returns the first output that differs in a call with only copies of `row`."""
         for name, values in self._repeat_rows([row] * copy_count).items():
             expected = self._outputs.get(name)
-            if expected is None or expected.shape[:1] != (len(self._context),):
+            if expected is None or _count_rows(expected) != len(self._context):
                 continue
             old = self._old_state.get(name.removeprefix("state."))
-            if values.shape[:1] == (copy_count,) and not _are_close(
-                values[-1], expected[row], None if old is None else old[row]
+            if _count_rows(values) == copy_count and not _are_close(
+                values[-1], expected[row], None if old is None else old[row], tolerance
             ):
                 return name
         return None
 
     def is_repeatable(self, name: str) -> bool:
         """Whether the whole call always gives the output `name`. A handler may read a clock."""
-        rows, expected = list(range(len(self._context))), self._outputs[name].tobytes()
+        rows, expected = list(range(len(self._context))), _list_bytes(self._outputs[name])
         outputs = (self._repeat_rows(rows).get(name) for _ in range(_REPETITION_COUNT))
-        return all(output is not None and output.tobytes() == expected for output in outputs)
+        return all(output is not None and _list_bytes(output) == expected for output in outputs)
 
     def _repeat_rows(self, rows: list[int]) -> Outputs:
         state = self._declaration.state_class()
@@ -113,7 +124,7 @@ class _CheckedCall:
 
     def _detach_state(self, state: Any) -> Outputs:
         """Replaces the arrays with copies, since the handler may reuse them in its next call."""
-        outputs = {}
+        outputs: Outputs = {}
         for name in self._old_state:
             stack = getattr(state, name, None)
             if type(value := _read_stack(stack)) is np.ndarray:
@@ -133,14 +144,31 @@ class _ContextProxy:
     def __getattr__(self, name: str) -> Any:
         return getattr(self._context, name)
 
-    def _record(self, method: str, values: Any, is_empty: Any) -> None:
-        name = f"the value for context.{method} (send {len(self.outputs) + 1})"
-        # Values of another format may not form an array.
-        with contextlib.suppress(Exception):
-            # With a mask, the values of the empty rows are arbitrary.
-            array = np.asarray(values if is_empty is None else is_empty)
-            if not array.dtype.hasobject:
-                self.outputs[name] = array.copy()
+    def _record(self, description: str, values: Any, is_empty: Any = None) -> None:
+        """`values` has an element for each row. Those of the empty rows are arbitrary."""
+        if not isinstance(values, str):
+            mask = [False] * len(values) if is_empty is None else is_empty
+            rows = [_convert_row(None if it else row) for row, it in zip(values, mask, strict=True)]
+            self.outputs[f"{description} (argument {len(self.outputs) + 1})"] = rows
+
+    def send_vote(self, actor_type: Any, keys: Any, votes: Any, **options: Any) -> None:
+        keys = _list_key_rows(keys)
+        self._forward("send_vote", actor_type, keys, votes, **options)
+        self._record("the value for context.send_vote", votes, options.get("is_empty"))
+        self._record("the keys for context.send_vote", keys)
+
+    def contribute(self, reduction: Any, values: Any, **options: Any) -> None:
+        self._forward("contribute", reduction, values, **options)
+        self._record("the value for context.contribute", values, options.get("is_empty"))
+
+    def set_voters(self, voters: Any, **options: Any) -> None:
+        voters = {actor_type: _list_key_rows(keys) for actor_type, keys in voters.items()}
+        self._forward("set_voters", voters, **options)
+        for keys in voters.values():
+            self._record("the keys for context.set_voters", keys)
+
+    def _forward(self, method: str, *arguments: Any, **options: Any) -> None:
+        """Only the real call has effects."""
 
 
 class _RecordingContext(_ContextProxy):
@@ -150,13 +178,8 @@ class _RecordingContext(_ContextProxy):
     def __getitem__(self, index: int) -> Any:
         return _RecordingActorContext(self._context[index], self._generators)
 
-    def send_vote(self, actor_type: Any, keys: Any, votes: Any, **options: Any) -> None:
-        self._context.send_vote(actor_type, keys, votes, **options)
-        self._record("send_vote", votes, options.get("is_empty"))
-
-    def contribute(self, reduction: Any, values: Any, **options: Any) -> None:
-        self._context.contribute(reduction, values, **options)
-        self._record("contribute", values, options.get("is_empty"))
+    def _forward(self, method: str, *arguments: Any, **options: Any) -> None:
+        getattr(self._context, method)(*arguments, **options)
 
 
 class _RepeatingContext(_ContextProxy):
@@ -174,15 +197,6 @@ class _RepeatingContext(_ContextProxy):
             context = self._context[self._rows[index]]
             self._actor_contexts[index] = _RepeatingActorContext(context, self._generators)
         return self._actor_contexts[index]
-
-    def send_vote(self, actor_type: Any, keys: Any, votes: Any, **options: Any) -> None:
-        self._record("send_vote", votes, options.get("is_empty"))
-
-    def contribute(self, reduction: Any, values: Any, **options: Any) -> None:
-        self._record("contribute", values, options.get("is_empty"))
-
-    def set_voters(self, voters: Any, **options: Any) -> None:
-        pass
 
     def update_edges(self, reduction: Any, name: str) -> None:
         pass
@@ -211,19 +225,44 @@ class _RepeatingActorContext:
         return getattr(self._context, name) if name in self._READ_NAMES else lambda *_, **__: None
 
 
+def _list_key_rows(keys: Any) -> Any:
+    """An iterator could be read only once."""
+    if isinstance(keys, str | np.ndarray):
+        return keys
+    return [list(row) if isinstance(row, Iterator) else row for row in keys]
+
+
+def _convert_row(value: Any) -> NDArray[Any]:
+    """Returns a copy, or a constant for an empty vote and for an object that forms no array."""
+    with contextlib.suppress(Exception):
+        if not (array := np.asarray(value)).dtype.hasobject:
+            return array.copy()
+    return np.array(value is None)
+
+
+def _count_rows(output: Any) -> int:
+    return len(output) if isinstance(output, list) or output.ndim else 0
+
+
+def _list_bytes(output: Any) -> list[bytes]:
+    return [row.tobytes() for row in output] if isinstance(output, list) else [output.tobytes()]
+
+
 def _read_stack(stack: Any) -> Any:
     return stack.value if type(stack) is EventSourcedStack else stack
 
 
-def _are_close(actual: Any, expected: Any, old: Any) -> bool:
+def _are_close(actual: Any, expected: Any, old: Any, tolerance: float) -> bool:
     """A state is judged by its change from `old`, which can be much smaller than its values."""
     if actual.shape != expected.shape or actual.dtype != expected.dtype:
         return False
     if actual.tobytes() == expected.tobytes():
         return True
     if actual.dtype.names:
-        return all(_are_close(actual[name], expected[name], None) for name in actual.dtype.names)
-    if actual.dtype.kind not in "iufc":
+        return all(
+            _are_close(actual[name], expected[name], None, tolerance) for name in actual.dtype.names
+        )
+    if actual.dtype.kind not in "iufc" or not tolerance:
         return False
     epsilon = float(np.finfo(actual.dtype).eps) if actual.dtype.kind in "fc" else 0.0
     actual, expected = np.asarray(actual, complex), np.asarray(expected, complex)
@@ -233,5 +272,5 @@ def _are_close(actual: Any, expected: Any, old: Any) -> bool:
             np.abs(values).max(initial=0, where=np.isfinite(values))
             for values in (change, expected)
         )
-        tolerance = _RELATIVE_TOLERANCE * largest_change + 8 * epsilon * largest
-        return bool(np.allclose(actual, expected, rtol=0, atol=tolerance, equal_nan=True))
+        max_difference = tolerance * largest_change + 8 * epsilon * largest
+        return bool(np.allclose(actual, expected, rtol=0, atol=max_difference, equal_nan=True))

@@ -27,16 +27,17 @@ class StackDeclaration:
     state_class: type
     has_own_getstate: bool
     should_pad_votes: bool
+    allows_rounding: bool
 
 
 def declare_stack(
-    actor_class: Any, stacked: Iterable[str] | None, pad_votes: bool
+    actor_class: Any, stacked: Iterable[str] | None, pad_votes: bool, allow_rounding: bool
 ) -> StackDeclaration | None:
     """Returns `None` for a class without `handle_steps`."""
     name = actor_class.__name__
     if not hasattr(actor_class, "handle_steps"):
-        if stacked is not None or pad_votes:
-            raise TypeError(f"{name} declares stacked or pad_votes, and has no handle_steps method")
+        if stacked is not None or pad_votes or allow_rounding:
+            raise TypeError(f"{name} has no handle_steps method, to which its options would apply")
         return None
     if hasattr(actor_class, "handle_step"):
         raise TypeError(f"{name} must have either handle_step or handle_steps, not both")
@@ -66,20 +67,36 @@ def declare_stack(
             raise TypeError(f"all actors would share {name}.{attribute}; set it in __init__")
     state_class = type(f"stacked state of {name}", (), {"__slots__": names})
     has_own_getstate = actor_class.__getstate__ is not object.__getstate__
-    return StackDeclaration(handler, names, state_class, has_own_getstate, pad_votes)
+    return StackDeclaration(
+        handler, names, state_class, has_own_getstate, pad_votes, allow_rounding
+    )
 
 
-def copy_attribute(actor: object, name: str, value: Any) -> NDArray[Any]:
-    """Replaces the attribute `name` with an array that nothing else refers to, and returns it."""
+def check_plain_attribute(actor_class: type, name: str) -> None:
+    """Fails if reading the attribute `name` of an actor could run its code."""
+    for base in actor_class.__mro__[:-1]:
+        members = vars(base)
+        is_descriptor = name in members and hasattr(members[name], "__get__")
+        if (
+            (is_descriptor and not inspect.ismemberdescriptor(members[name]))
+            or "__getattr__" in members
+            or "__getattribute__" in members
+        ):
+            raise TypeError(
+                f"{actor_class.__name__}.{name} must be a plain attribute, without a property or "
+                "__getattr__, since an actor is out of date during handle_steps; pass the keys"
+            )
+
+
+def copy_attribute(actor: object, name: str, value: Any) -> None:
+    """Replaces the attribute `name` with an array that nothing else refers to."""
     is_number = type(value) in (bool, int, float, complex) or isinstance(value, np.generic)
     if not (is_number or type(value) is np.ndarray) or np.asarray(value).dtype.hasobject:
         raise StateError(
             f"the stacked attribute {name} must be a number, an EventSourced or a plain "
             f"numpy.ndarray without objects, not {_describe_value(value)}"
         )
-    copy = np.array(value, order="C")
-    object.__setattr__(actor, name, copy)
-    return copy
+    object.__setattr__(actor, name, np.array(value, order="C"))
 
 
 def convert_state_stack(

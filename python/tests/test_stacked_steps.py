@@ -217,6 +217,7 @@ FAULTS: list[tuple[Any, str]] = [
     (lambda context, state: context.send_vote(Stacked, -np.ones((1, 1), int), state.value), "key"),
     (lambda context, state: context.send_vote(Stacked, "value", state.value), "pass state.value"),
     (lambda context, state: context.send_vote(Stacked, [[1]], state.value, is_empty=[1]), "bool"),
+    (lambda context, state: context.send_vote(Stacked, "keys", state.value), "plain attribute"),
     (lambda context, _: context[1], "out of range"),
     (lambda *_: np.random.rand(), r"use context\[i\].random"),
     (lambda *_: np.seterr(all="ignore") and None, "has changed settings"),
@@ -227,6 +228,8 @@ FAULTS: list[tuple[Any, str]] = [
 
 @app.actor(7, **CLOCKED)
 class Faulty(Clocked):
+    keys = property(lambda self: [int(self.value[0])])
+
     @staticmethod
     def handle_steps(context: StackContext, state: Any, votes: StackedVotes) -> Any:
         if not retained and type(context) is StackContext:
@@ -258,7 +261,7 @@ class Counting(Clocked):
         state.step_count += 1
 
 
-@app.actor(13, **CLOCKED)
+@app.actor(13, allow_rounding=True, **CLOCKED)
 class Rounding(Clocked):
     """Its rounding depends on the number of rows, and crosses a threshold for one actor."""
 
@@ -267,6 +270,33 @@ class Rounding(Clocked):
         state.value += votes.values[:, 0] * (1 + len(context) * 1e-6)
         state.fault[context.keys == KEYS[-1]] = context.keys.sum()
         state.step_count += 1
+
+
+@app.actor(14, **CLOCKED)
+class StrictRounding(Clocked):
+    @staticmethod
+    def handle_steps(context: StackContext, state: Any, votes: StackedVotes) -> None:
+        state.value = votes.values[:, 0] * (1 + len(context) * 1e-6)
+        state.step_count += 1
+
+
+@app.actor(15, vote=VOTE, voter_groups=[6, 15], stacked=["value"])
+class MixingVotes(Clocked):
+    @staticmethod
+    def handle_steps(context: StackContext, state: Any, votes: StackedVotes) -> None:
+        keys, next_votes = [range(0)] * len(context), state.value - state.value.mean(axis=0)
+        context.send_vote(MixingVotes, keys, next_votes, is_empty=context.keys == 0)
+
+
+@app.actor(16, **CLOCKED)
+class Observed(Clocked):
+    def handle(self, context: Context, sender: Address, message: None) -> None:
+        context.send(sender, repr((self.step_count, self.value.flags.c_contiguous)))
+        self.step_count, self.value = 1, self.value[::-1]
+
+    @staticmethod
+    def handle_steps(context: StackContext, state: Any, votes: StackedVotes) -> None:
+        pass
 
 
 @app.actor(10, **CLOCKED)
@@ -353,7 +383,31 @@ def test_rounding_is_not_taken_for_a_dependence_on_other_rows(cluster: LocalClus
     start_clocked(client, Rounding, {})
     send_clock_vote(client, Rounding)
     wait_for_actors(client, Rounding, 1, KEYS)
-    assert "Rounding" not in cluster.format_logs(1000)
+    assert " Rounding." not in cluster.format_logs(1000)
+
+
+def test_rounding_is_that_of_one_row_by_default(cluster: LocalCluster) -> None:
+    client = cluster.connect()
+    start_clocked(client, StrictRounding, {})
+    send_clock_vote(client, StrictRounding)
+    actors = wait_for_actors(client, StrictRounding, 1, KEYS)
+    assert {float(actor.value[0]) for actor in actors} == {float(np.float32(1 + 1e-6))}
+
+
+def test_mixed_rows_are_found_in_votes_with_a_mask(cluster: LocalCluster) -> None:
+    client = cluster.connect()
+    start_clocked(client, MixingVotes, {})
+    send_clock_vote(client, MixingVotes)
+    wait_until(
+        lambda: "of one actor depends on the other" in str(list_failures(client, MixingVotes))
+    )
+
+
+def test_a_handler_cannot_tell_whether_a_save_has_preceded_it(cluster: LocalCluster) -> None:
+    client = cluster.connect("observed")
+    sends = [client.start_send(Address(Observed, 0), None) for _ in range(20)]
+    expected = ["(array(0), True)"] + ["(array(1), True)"] * 19
+    assert [client.receive().value for _ in sends] == expected
 
 
 def test_each_actor_keeps_its_generator_and_may_read_a_clock() -> None:
@@ -373,11 +427,10 @@ def test_each_actor_keeps_its_generator_and_may_read_a_clock() -> None:
 
 def test_a_stacked_attribute_gets_memory_of_its_own() -> None:
     recorder, shared = StateRecorder(app, Faulty(0)), np.ones(3, np.float32)
-    recorder.actor.value = recorder.actor.fault = shared  # type: ignore[assignment]
+    recorder.actor.value = shared
     recorder.save()
     actor = recorder.actor
     assert not np.shares_memory(actor.value, shared)
-    assert not np.shares_memory(actor.value, actor.fault)
     assert repr(recorder.reload().step_count) == "array(0)"
 
 
@@ -386,6 +439,8 @@ def test_a_stacked_attribute_gets_memory_of_its_own() -> None:
     [
         (lambda value: {"alias": value}, "value shares memory"),
         (lambda value: {"views": [value[1:]]}, "value shares memory"),
+        (lambda value: {"fault": value}, "fault shares memory"),
+        (lambda value: {"fault": value[::-1]}, "fault shares memory"),
         (lambda value: {"value": [1.0]}, "not a value of type list"),
         (lambda value: {"value": np.ma.array(value)}, "MaskedArray"),
         (lambda value: {"value": 1 << 70}, "not a value of type int"),

@@ -1,5 +1,6 @@
 //! Runs the handlers of a Python object as the turns of an actor.
 
+use std::cell::RefCell;
 use std::sync::{Arc, LazyLock};
 
 use pyo3::call::PyCallArgs;
@@ -23,7 +24,7 @@ use crate::settings::run_with_settings;
 use crate::simulation::retain_exception;
 use crate::stack::{MAX_BATCH_TURNS, run_steps};
 use crate::start::StartHeader;
-use crate::state::ActorState;
+use crate::state::{ActorState, ReplacedArrays};
 use crate::streams::lend_streams;
 
 #[derive(Clone)]
@@ -259,7 +260,8 @@ impl PythonActor {
             let result = lend_streams(py, registry.seed, actor, &mut self.state.streams, || {
                 begin_turns(&[actor])?;
                 Context::lend(py, (registry, actor, step), context, generator, |context| {
-                    handle(&Turn { actor_type, object, context })
+                    let replaced_arrays = RefCell::new(&mut self.state.replaced_arrays);
+                    handle(&Turn { actor_type, object, context, replaced_arrays })
                 })
             });
             // Also after an exception, because the rollback does not undo a change of a global.
@@ -280,6 +282,7 @@ struct Turn<'a, 'py> {
     actor_type: &'a ActorType,
     object: &'a Bound<'py, PyAny>,
     context: &'a Bound<'py, Context>,
+    replaced_arrays: RefCell<&'a mut ReplacedArrays>,
 }
 
 impl<'py> Turn<'_, 'py> {
@@ -352,6 +355,10 @@ impl<'py> Turn<'_, 'py> {
     ) -> Result<Bound<'py, PyAny>, Failure> {
         static SHOULD_RECORD: LazyLock<bool> =
             LazyLock::new(|| std::env::var_os("SEQMAIL_CALL_RECORDING").is_some());
+        if let Some(stack) = &self.actor_type.stack {
+            (self.replaced_arrays.borrow_mut().copy_attributes(self.object, stack))
+                .map_err(|error| Failure::new("stacking its state", error))?;
+        }
         let result = call_in_parent(name.py(), || match *SHOULD_RECORD {
             true => import_cached!(name.py(), "seqmail._call_records", "CallRecorder")
                 .and_then(|recorder| recorder.call1((self.object, name))?.call1(arguments)),

@@ -80,7 +80,10 @@ def test_gradient_descent_and_results_that_would_depend_on_the_stack() -> None:
         assert [actor.weights[0] for actor in read_learners()] == expected
         start_steps(Normalizing)
         start_steps(Dropping)
-        errors = ["send_vote (send 1) of one actor depends on the other", "use context[i].random"]
+        errors = [
+            "send_vote (argument 1) of one actor depends on the other",
+            "use context[i].random",
+        ]
         cluster.wait_until(
             lambda: all(error in str(client.get_failures()) for error in errors),
             allow_failures=True,

@@ -18,6 +18,7 @@ use crate::address::extract_group;
 use crate::application::{ActorType, Registry};
 use crate::context::Context;
 use crate::errors::convert_refusals;
+use crate::interpreter::import_cached;
 use crate::reduction::update_recipients;
 use crate::state::ActorState;
 
@@ -123,6 +124,7 @@ impl StackContext {
                 "{name} is stacked, so its length cannot change"
             )));
         }
+        self.check_plain_attribute(name)?;
         let updates = self.use_turns(|turns| {
             let mut updates = Vec::new();
             for turn in turns {
@@ -234,6 +236,12 @@ impl StackContext {
         Ok((actor_type, actor_type.stack.as_ref().expect("the class has handle_steps")))
     }
 
+    /// An actor's own code must not run during the call, when its stacked attributes are out of date.
+    fn check_plain_attribute(&self, name: &Bound<'_, PyString>) -> PyResult<()> {
+        let check = import_cached!(name.py(), "seqmail._stacks", "check_plain_attribute")?;
+        check.call1((&self.get_declarations()?.0.class, name)).map(drop)
+    }
+
     fn extract_key_rows(&self, keys: &Bound<'_, PyAny>) -> PyResult<KeyRows> {
         let Ok(name) = keys.cast::<PyString>() else {
             return KeyRows::extract(keys, self.keys.len());
@@ -243,6 +251,7 @@ impl StackContext {
                 "{name} is a stacked attribute, so pass state.{name} as keys"
             )));
         }
+        self.check_plain_attribute(name)?;
         let actors: Vec<_> = self.use_turns(|turns| {
             turns.iter_mut().map(|turn| turn.get_state().object.bind(keys.py()).clone()).collect()
         })?;

@@ -36,6 +36,7 @@ use self::collector::Contents;
 use self::generators::GeneratorLayout;
 use self::pickler::Pickler;
 use self::snapshot::{RestoredActor, Snapshot};
+pub use self::stacked::ReplacedArrays;
 use self::stacked::StackedValues;
 use self::verification::verify_snapshot;
 use crate::application::{ActorType, Application};
@@ -55,6 +56,7 @@ pub struct ActorState {
     snapshot: Snapshot,
     saver: StateSaver,
     stacked: Option<Box<StackedValues>>,
+    pub replaced_arrays: ReplacedArrays,
     is_new: bool,
 }
 
@@ -178,6 +180,7 @@ impl ActorState {
             snapshot,
             saver,
             stacked: None,
+            replaced_arrays: ReplacedArrays::default(),
             is_new: true,
         }
     }

@@ -6,12 +6,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use numpy::{PyArrayDescr, PyArrayDescrMethods, PyUntypedArrayMethods};
+use numpy::{PyArrayDescr, PyArrayDescrMethods, PyUntypedArray, PyUntypedArrayMethods};
 use pyo3::exceptions::{PyAttributeError, PyTypeError};
 use pyo3::prelude::*;
 use seqmail_core::turn::prefetch_range;
 use smallvec::SmallVec;
 
+use super::event_sourced::ValueSlot;
 use super::{ActorState, EventSourced, EventSourcedStack};
 use crate::application::ActorType;
 use crate::array::{self, Array};
@@ -23,12 +24,15 @@ use crate::stack::StackDeclaration;
 pub struct StackedValues {
     layouts: Arc<[RowLayout]>,
     values: SmallVec<[StackedValue; 4]>,
-    /// Arrays that `bind_stacked` has replaced with copies, and their attributes' indexes.
-    replaced_arrays: Vec<(usize, Py<PyAny>)>,
     /// Whether the snapshot describes the actor as it is, and each value has its segment.
     is_captured: bool,
     has_lent_generator: bool,
 }
+
+/// The arrays that copies have replaced since the last save, with their attributes' indexes. The save
+/// fails if the state still refers to their memory.
+#[derive(Default)]
+pub struct ReplacedArrays(Vec<(usize, Py<PyUntypedArray>)>);
 
 struct StackedValue {
     /// An `EventSourced`, or a C-contiguous array that only the attribute refers to. `None` until
@@ -201,18 +205,18 @@ impl ActorState {
         };
         let find_segment = |extent: &Range<usize>| {
             self.snapshot.segments.iter().position(|segment| {
-                let end = segment.address + segment.bytes.len();
-                segment.address.max(extent.start) < end.min(extent.end)
+                overlaps(&(segment.address..segment.address + segment.bytes.len()), extent)
             })
         };
-        for (index, replaced) in std::mem::take(&mut stacked.replaced_arrays) {
-            let extent = array::cast_plain_array(replaced.bind(py)).map(array::get_extent);
-            if extent.is_some_and(|extent| find_segment(&extent).is_some()) {
-                return Err(StateError::new_err(format!(
-                    "the stacked attribute {} shares memory with another part of the state; give \
-                     one of them a copy()",
-                    stack.names[index]
-                )));
+        let is_event_sourced = |extent: &Range<usize>| {
+            self.snapshot.header.event_sourced.iter().any(|slot| {
+                matches!(slot, ValueSlot::Live(value) if overlaps(&value.get().get_extent(), extent))
+            })
+        };
+        for (index, replaced) in std::mem::take(&mut self.replaced_arrays.0) {
+            let extent = array::get_extent(replaced.bind(py));
+            if find_segment(&extent).is_some() || is_event_sourced(&extent) {
+                return Err(build_sharing_error(stack, index));
             }
         }
         stacked.is_captured = !stack.has_own_getstate;
@@ -228,8 +232,6 @@ impl ActorState {
         Ok(())
     }
 
-    /// Gives each stacked attribute an array of its own. A step could otherwise change another
-    /// attribute, another actor or a global.
     #[inline]
     pub(super) fn bind_stacked(
         &mut self,
@@ -237,6 +239,7 @@ impl ActorState {
         stack: &StackDeclaration,
     ) -> PyResult<&StackedValues> {
         if self.stacked.is_none() {
+            self.replaced_arrays.copy_attributes(self.object.bind(py), stack)?;
             self.stacked = Some(Box::new(StackedValues::bind(self.object.bind(py), stack)?));
         }
         Ok(self.get_stacked())
@@ -271,12 +274,49 @@ impl ActorState {
     }
 }
 
+impl ReplacedArrays {
+    /// Gives each stacked attribute an array of its own. A step could otherwise change another
+    /// attribute, another actor or a global. Call it before each handler too, so that no handler sees
+    /// whether a save has preceded it.
+    pub fn copy_attributes(
+        &mut self,
+        actor: &Bound<'_, PyAny>,
+        stack: &StackDeclaration,
+    ) -> PyResult<()> {
+        let (py, old_count) = (actor.py(), self.0.len());
+        let mut extents = SmallVec::<[Range<usize>; 4]>::new();
+        for (index, name) in stack.names.iter().map(|name| name.bind(py)).enumerate() {
+            let Some(object) = actor.getattr_opt(name)?.filter(|it| !is_private_array(it)) else {
+                continue;
+            };
+            let extent = match object.cast_exact::<EventSourced>() {
+                Ok(value) => value.get().get_extent(),
+                Err(_) => {
+                    import_cached!(py, "seqmail._stacks", "copy_attribute")?
+                        .call1((actor, name, &object))?;
+                    let Some(array) = array::cast_plain_array(&object) else { continue };
+                    self.0.push((index, array.clone().unbind()));
+                    array::get_extent(array)
+                }
+            };
+            if extents.iter().any(|other| overlaps(other, &extent)) {
+                return Err(build_sharing_error(stack, index));
+            }
+            extents.push(extent);
+        }
+        // Many messages can precede a save, so unreachable memory is freed at once.
+        let new_arrays = self.0.split_off(old_count);
+        self.0.extend(new_arrays.into_iter().filter(|(_, array)| is_reachable(array.bind(py))));
+        Ok(())
+    }
+}
+
 impl StackedValues {
     fn bind(actor: &Bound<'_, PyAny>, stack: &StackDeclaration) -> PyResult<Self> {
         let py = actor.py();
-        let (mut layouts, mut values, mut replaced_arrays) = (vec![], SmallVec::new(), vec![]);
-        for (index, name) in stack.names.iter().map(|name| name.bind(py)).enumerate() {
-            let Some(mut object) = actor.getattr_opt(name)? else {
+        let (mut layouts, mut values) = (vec![], SmallVec::new());
+        for name in stack.names.iter().map(|name| name.bind(py)) {
+            let Some(object) = actor.getattr_opt(name)? else {
                 values.push(StackedValue { object: None, extent: 0..0, segment_index: 0 });
                 continue;
             };
@@ -290,24 +330,13 @@ impl StackedValues {
                 });
                 continue;
             }
-            if !is_private_array(&object) {
-                let copy = import_cached!(py, "seqmail._stacks", "copy_attribute")?;
-                let copy = copy.call1((actor, name, &object))?;
-                replaced_arrays.push((index, std::mem::replace(&mut object, copy).unbind()));
-            }
             let array: &Array<'_> = object.cast()?;
             let layout = ArrayLayout { dtype: array.dtype().unbind(), shape: array.shape().into() };
             layouts.push(RowLayout::Array(layout));
             let extent = array::get_extent(array);
             values.push(StackedValue { object: Some(object.unbind()), extent, segment_index: 0 });
         }
-        Ok(Self {
-            layouts: layouts.into(),
-            values,
-            replaced_arrays,
-            is_captured: false,
-            has_lent_generator: false,
-        })
+        Ok(Self { layouts: layouts.into(), values, is_captured: false, has_lent_generator: false })
     }
 }
 
@@ -319,14 +348,40 @@ impl ArrayLayout {
 
 /// `object` and the attribute are the two references.
 fn is_private_array(object: &Bound<'_, PyAny>) -> bool {
-    #[allow(unsafe_code)]
-    // SAFETY: the object is alive, and the thread is attached.
-    let reference_count = unsafe { pyo3::ffi::Py_REFCNT(object.as_ptr()) };
-    reference_count == 2
+    count_references(object) == 2
         && array::cast_plain_array(object).is_some_and(|array| {
             array::owns_memory(array)
                 && array::is_writeable(array)
                 && array.is_c_contiguous()
                 && !array.dtype().has_object()
         })
+}
+
+/// Whether anything but `array` may refer to its memory.
+fn is_reachable(array: &Array<'_>) -> bool {
+    let root = array::find_root(array);
+    // `root` is one more reference, and a view holds another.
+    count_references(&root) > 2
+        || !array::owns_memory(&root)
+        || (!root.is(array) && count_references(array) > 1)
+}
+
+fn count_references(object: &Bound<'_, PyAny>) -> isize {
+    #[allow(unsafe_code)]
+    // SAFETY: the object is alive, and the thread is attached.
+    unsafe {
+        pyo3::ffi::Py_REFCNT(object.as_ptr())
+    }
+}
+
+fn overlaps(extent: &Range<usize>, other: &Range<usize>) -> bool {
+    extent.start.max(other.start) < extent.end.min(other.end)
+}
+
+fn build_sharing_error(stack: &StackDeclaration, index: usize) -> PyErr {
+    StateError::new_err(format!(
+        "the stacked attribute {} shares memory with another part of the state; give one of them a \
+         copy()",
+        stack.names[index]
+    ))
 }
