@@ -140,6 +140,7 @@ describe today's system.
 |-|-|-|
 | [python-state](design/python-state.md) | Saving an actor with `pickle`, and its arrays separately | partly superseded by [python-large-arrays](design/python-large-arrays.md) |
 | [python-large-arrays](design/python-large-arrays.md) | Write tracking for large arrays that seldom change | current |
+| [python-stacks](design/python-stacks.md) | One Python call for the steps of many actors | current |
 | [event-sourced-state](design/event-sourced-state.md) | Recording the events of an array in place of its bytes | current |
 | [python-failover-state](design/python-failover-state.md) | Random streams for each actor, and the check of globals | current |
 | [python-process-state](design/python-process-state.md) | Explicit rules for opaque globals, process settings and caches | current |
