@@ -57,7 +57,8 @@ describe today's system.
 | [racks](design/racks.md) | Replica placement across failure domains | current |
 | [graph-partitioning](design/graph-partitioning.md) | Partitioning a declared graph with METIS | current |
 | [rebalancing](design/rebalancing.md) | Shard moves by measured load | partly superseded by [placement-by-speed](design/placement-by-speed.md) |
-| [placement-by-speed](design/placement-by-speed.md) | One planner for slow, restarted and overloaded nodes | current |
+| [placement-by-speed](design/placement-by-speed.md) | One planner for slow, restarted and overloaded nodes | partly superseded by [shares-by-speed](design/shares-by-speed.md) |
+| [shares-by-speed](design/shares-by-speed.md) | Dividing the primaries by predicted path, when a plan repays its moves, and the cost of a pause | current |
 | [handover](design/handover.md) | Planned moves in batches, which wait for no slow node | current |
 | [control-plane-scaling](design/control-plane-scaling.md) | The control plane at 2,000 nodes | current |
 

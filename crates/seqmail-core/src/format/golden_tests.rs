@@ -196,6 +196,7 @@ impl Listing {
         let slowness = Some(Slowness { resource, factor_percent: 300, added_delay, duration });
         let speed = NodeSpeed {
             cpu_wait_percent: 7,
+            stop_percent: 5,
             wake_delay,
             write_latency,
             round_trip,

@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 pub struct NodeSpeed {
     /// The share of time in which the node could not have run: it was stopped, throttled or preempted.
     pub cpu_wait_percent: u8,
+    /// The same without the waits for a core, which would hide a stop among nodes that all wait.
+    pub stop_percent: u8,
     /// The mean delay from a thread's wake-up time until it ran.
     #[serde(with = "microseconds")]
     pub wake_delay: Duration,
@@ -45,6 +47,15 @@ pub enum SlowResource {
     Network,
 }
 
+impl NodeSpeed {
+    /// Returns this node's and `other`'s share of lost time, by the figure in which this one is further behind.
+    pub(crate) fn compare_cpu_losses(&self, other: &Self) -> [u8; 2] {
+        let waits = [self.cpu_wait_percent, other.cpu_wait_percent];
+        let stops = [self.stop_percent, other.stop_percent];
+        std::cmp::max_by_key(stops, waits, |[own, other]| own.saturating_sub(*other))
+    }
+}
+
 impl SlowResource {
     pub const ALL: [Self; 3] = [Self::Cpu, Self::Disk, Self::Network];
 
@@ -72,6 +83,7 @@ pub(crate) fn compute_quantile_speed(speeds: &[NodeSpeed], divisor: usize) -> No
     let index = speeds.len().saturating_sub(1) / divisor;
     NodeSpeed {
         cpu_wait_percent: find(speeds.iter().map(|speed| speed.cpu_wait_percent), index),
+        stop_percent: find(speeds.iter().map(|speed| speed.stop_percent), index),
         wake_delay: find(speeds.iter().map(|speed| speed.wake_delay), index),
         write_latency: find(speeds.iter().map(|speed| speed.write_latency), index),
         round_trip: find(speeds.iter().map(|speed| speed.round_trip), index),

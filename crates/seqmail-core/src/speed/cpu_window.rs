@@ -16,6 +16,8 @@ pub struct CpuSample {
     pub duration: Duration,
     /// The part of `duration` in which a thread of the node would have waited for a core.
     pub wait_time: Duration,
+    /// The same if the node had its cores to itself: the process or its virtual machine was stopped.
+    pub stop_time: Duration,
     /// The mean delay of a wake-up that was due at an arbitrary time.
     pub wake_delay: Duration,
     /// The TCP segments that the machine has sent for the first time, and again.
@@ -36,9 +38,9 @@ impl CpuWindow {
     }
 
     /// Time without samples has no waits.
-    pub fn compute_wait_percent(&self) -> u8 {
+    pub fn compute_percent(&self, get_time: fn(&CpuSample) -> Duration) -> u8 {
         let get_share = |(sample, weight): (&CpuSample, f64)| {
-            weight * sample.wait_time.div_duration_f64(sample.duration).min(1.0)
+            weight * get_time(sample).div_duration_f64(sample.duration).min(1.0)
         };
         (100.0 * self.iter_weighted_samples().map(get_share).sum::<f64>()).round() as u8
     }

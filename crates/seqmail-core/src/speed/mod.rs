@@ -219,7 +219,7 @@ impl SpeedMonitor {
 
         let previous = self.own_speed.slowness;
         let (cpu_wait_percent, wake_delay) =
-            (self.cpu.compute_wait_percent(), self.cpu.compute_wake_delay());
+            (self.cpu.compute_percent(|it| it.wait_time), self.cpu.compute_wake_delay());
         let pending_latency = input.pending_write.map(|write| compute_write_latency(now, write));
         let has_written = self.writes.finish_period(pending_latency);
         let write_latency = compute_trimmed_mean(self.writes.get_periods());
@@ -230,6 +230,7 @@ impl SpeedMonitor {
             wake_delay,
             write_latency,
             round_trip,
+            stop_percent: self.cpu.compute_percent(|it| it.stop_time),
             retransmission_percent: self.cpu.compute_retransmission_percent(),
             slowness: None,
         };

@@ -40,7 +40,8 @@ impl PathCost {
     pub fn from_report(report: &SpeedReport, round_time: Duration) -> Self {
         let SpeedReport { speed, baseline } = report;
         // Among machines that all wait for most of the time, the ratio of what remains is noise.
-        let added_percent = speed.cpu_wait_percent.saturating_sub(baseline.cpu_wait_percent);
+        let [own_percent, fast_percent] = speed.compare_cpu_losses(baseline);
+        let added_percent = own_percent.saturating_sub(fast_percent);
         let cpu_factor = 100.0 / f64::from(100 - added_percent.min(99));
         // A stop also delays the write or the probe that it interrupts, so only the largest counts.
         let (delay, resource) = [

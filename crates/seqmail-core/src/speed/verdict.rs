@@ -42,9 +42,11 @@ pub(super) fn find_slowness(
         let stop_length = added_wake_delay * WAKE_DELAYS_PER_STOP;
         let (factor_percent, added_delay) = match resource {
             SlowResource::Cpu => {
-                let factor_percent = 100 * get_cpu_percent(median) / get_cpu_percent(own);
+                let [own_percent, median_percent] = own.compare_cpu_losses(median);
+                let factor_percent =
+                    100 * get_cpu_percent(median_percent) / get_cpu_percent(own_percent);
                 let min_factor_percent = scale_factor(MIN_CPU_FACTOR_PERCENT);
-                let added_percent = own.cpu_wait_percent.saturating_sub(median.cpu_wait_percent);
+                let added_percent = own_percent.saturating_sub(median_percent);
                 let has_less_time = factor_percent >= min_factor_percent
                     && u32::from(added_percent) >= MIN_ADDED_WAIT_PERCENT / divisor;
                 let has_long_stops =
@@ -70,8 +72,8 @@ pub(super) fn find_slowness(
 }
 
 /// Returns the share of time in which the node can run, at least 1.
-fn get_cpu_percent(speed: &NodeSpeed) -> u32 {
-    100_u32.saturating_sub(speed.cpu_wait_percent.into()).max(1)
+fn get_cpu_percent(lost_percent: u8) -> u32 {
+    100_u32.saturating_sub(lost_percent.into()).max(1)
 }
 
 #[cfg(test)]
@@ -118,10 +120,12 @@ mod tests {
     }
 
     #[test]
-    fn among_slow_nodes_only_one_with_long_stops_is_slower() {
+    fn among_slow_nodes_only_one_with_long_or_frequent_stops_is_slower() {
         let speed = build_speed(80, [30, 200, 200]);
         assert_eq!(find_factor(build_speed(84, [40, 400, 400]), speed, None), None);
         assert_eq!(find_factor(build_speed(90, [33, 200, 200]), speed, None), None);
+        let often_stopped = NodeSpeed { stop_percent: 60, ..speed };
+        assert_eq!(find_factor(often_stopped, speed, None), Some((SlowResource::Cpu, 250)));
         let stopped = build_speed(80, [90, 200, 200]);
         assert_eq!(find_factor(stopped, speed, None), Some((SlowResource::Cpu, 150)));
     }

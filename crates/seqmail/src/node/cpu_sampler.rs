@@ -73,13 +73,24 @@ fn measure_period(earlier: &KernelTimes, core_count: usize) -> (CpuSample, Kerne
     let (late_share, wake_delay) = measure_wake_delays();
     let later = KernelTimes::read();
     let duration = later.read_at - earlier.read_at;
-    let share = late_share
-        .max(later.sum_threads(earlier).compute_wait_share(duration, core_count))
-        .max(later.machine.subtract(earlier.machine).compute_wait_share(duration, usize::MAX));
+    let stolen_share =
+        later.machine.subtract(earlier.machine).compute_wait_share(duration, usize::MAX);
+    let stop_time = duration.mul_f64(late_share.max(stolen_share));
+    let queued_share = later.sum_threads(earlier).compute_wait_share(duration, core_count);
     let [segment_count, retransmission_count] = [0, 1]
         .map(|index| later.segment_counts[index].saturating_sub(earlier.segment_counts[index]));
-    let wait_time = duration.mul_f64(share);
-    (CpuSample { duration, wait_time, wake_delay, segment_count, retransmission_count }, later)
+    let wait_time = duration.mul_f64(queued_share).max(stop_time);
+    (
+        CpuSample {
+            duration,
+            wait_time,
+            stop_time,
+            wake_delay,
+            segment_count,
+            retransmission_count,
+        },
+        later,
+    )
 }
 
 /// Sleeps for about one period. Returns the share of late wake-ups, and the mean delay.
