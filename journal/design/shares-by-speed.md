@@ -68,3 +68,11 @@ A change of that size took 50 to 60 ms to reach half of the nodes, against 12 ms
 **What stands in the way of 50 ms there:** two rounds of Raft and two spreads of the table are inside the pause, on machines whose threads answer in 10 to 20 ms during a step.
 Not built: opening lanes to the new primary before its pair is recorded, which would overlap the repeated step with the second round, and a handover that the table only prepares.
 The offline model bounds the gain of free moves at 7%.
+
+## One slow machine of twelve
+
+`lock-step` on local processes, all verified and without a refusal. The rate was back at 85% within 4 s for a slow CPU, periodic stops and a slow link, and within 3 s for a slow disk, once each.
+With 20% of loss it took 3 and 4 s where each node has its own network namespace. The benchmark's own fault shares one, and took from 6 s to over 8 s in four runs.
+Counting retransmissions for each connection would cover that, and is not built.
+
+Replayed noise on 20 nodes and 12 cores gave 0.39 and 0.47 of the reference with the first version. All cores were busy there, so the cost of a vote limits it.
