@@ -15,6 +15,7 @@ from seqmail import Address, Batch, Context, Run, Timer
 app = seqmail.App("step-control")
 KEYS, MODULUS, REDUCTION_DELAY = range(6), 2**61 - 1, 2
 FIRST_PAUSE_STEP, SECOND_PAUSE_STEP = 20, 60
+LAST_FRAME_COUNT = 20
 
 
 @dataclasses.dataclass
@@ -155,7 +156,10 @@ def supply_input(run: Run) -> None:
         send_frames_until_blocked(run, SECOND_PAUSE_STEP)
     if parameters.mistake != "no release":
         run.release_steps()
-    send_frames(run, SECOND_PAUSE_STEP, parameters.step_count)
+    send_frames(run, SECOND_PAUSE_STEP, parameters.step_count - LAST_FRAME_COUNT)
+    while Path("hold-last-frames").exists():
+        time.sleep(0.05)
+    send_frames(run, parameters.step_count - LAST_FRAME_COUNT, parameters.step_count)
 
 
 @app.on_fork("gain")

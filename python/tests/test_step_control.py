@@ -15,6 +15,7 @@ from process_support import kill_children, list_children, wait_until
 from step_control_application import (
     FIRST_PAUSE_STEP,
     KEYS,
+    LAST_FRAME_COUNT,
     REDUCTION_DELAY,
     SECOND_PAUSE_STEP,
     Cell,
@@ -153,8 +154,8 @@ def test_changed_parameter_that_no_hook_sends_is_refused(tmp_path: Path, base: P
 
 
 def test_pause_of_a_client_outlasts_the_driver_and_the_nodes(tmp_path: Path) -> None:
-    workspace, step_count = create_workspace(tmp_path, second="terminate"), 3000
-    arguments = [f"--set=step_count={step_count}", "--snapshot-every=1000"]
+    workspace, step_count = create_workspace(tmp_path, second="terminate"), 600
+    arguments = [f"--set=step_count={step_count}", "--snapshot-every=200"]
     workspace.launch_run("run", 75, *arguments)
 
     def run_command(*arguments: str, expected_status: int = 0) -> str:
@@ -163,6 +164,8 @@ def test_pause_of_a_client_outlasts_the_driver_and_the_nodes(tmp_path: Path) -> 
         return output
 
     (tmp_path / "hold").touch()
+    # The steps cannot end before the pause.
+    (tmp_path / "hold-last-frames").touch()
     command = [*workspace.command, *build_launch_arguments("run"), *arguments]
     with (tmp_path / "launcher.log").open("w") as log:
         launcher = subprocess.Popen(command, cwd=tmp_path, stdout=log, stderr=log)
@@ -170,7 +173,8 @@ def test_pause_of_a_client_outlasts_the_driver_and_the_nodes(tmp_path: Path) -> 
         wait_until(lambda: "launch-2" in str((tmp_path / "run/cluster.toml").readlink()))
         with seqmail.Client(tmp_path / "run/cluster.toml", app) as client:
             step = client.pause_steps()
-            assert step < step_count - 20
+            assert step <= step_count - LAST_FRAME_COUNT
+            (tmp_path / "hold-last-frames").unlink()
             kill_children(launcher)
             assert f"paused at step {step + 1}," in run_command("advance")
             os.kill(list_children(launcher, "node")[0], signal.SIGKILL)
