@@ -18,7 +18,7 @@ use crate::format::tag::ShortTag;
 use crate::id::{ActorId, GroupId, ShardId};
 use crate::time::Instant;
 
-/// A pair takes about 65 bytes here and 32 at its receiver.
+/// A pair takes about 65 bytes here and 40 at its receiver.
 const MAX_PAIR_COUNT: usize = 1 << 20;
 /// A new route lists each pair twice. It replaces one whose differences have cost twice as much.
 const MAX_DIFFERENCE_FACTOR: usize = 4;

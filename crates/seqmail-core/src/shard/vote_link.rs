@@ -4,23 +4,26 @@
 //! sender's next number, with the next step, while the planes have not been spilled. Such a vote is the
 //! pair's next, unless another lane has brought it already, and then its position is not vacant.
 
-use crate::id::{ActorId, SequenceNumber, StepNumber};
+use crate::id::{ActorId, GroupId, SequenceNumber, StepNumber};
 
 /// Counts the openings of one actor's planes, from 1.
 pub(super) type PlaneGeneration = u32;
 
-/// It has the low bits of each number. The planes check the whole step.
+/// It names its whole sender, because a later run can put another pair's target at a delivery's index.
+/// Of each number it has the low bits. The planes check the whole step, which no two votes of a pair share.
 #[derive(Clone, Copy)]
 pub(super) struct VoteLink {
+    sender_key: u64,
+    sender_group: GroupId,
     generation: PlaneGeneration,
-    sender_hash: u32,
     next_sequence: u32,
     /// From a vote's sequence number to its step.
     step_offset: u32,
 }
 
 impl VoteLink {
-    pub const NONE: Self = Self { generation: 0, sender_hash: 0, next_sequence: 0, step_offset: 0 };
+    pub const NONE: Self =
+        Self { generation: 0, sender_key: 0, sender_group: 0, next_sequence: 0, step_offset: 0 };
 
     /// The other arguments are those of a vote that the planes of `generation` have just taken.
     pub fn new(
@@ -31,7 +34,8 @@ impl VoteLink {
     ) -> Self {
         Self {
             generation,
-            sender_hash: hash_sender(sender),
+            sender_key: sender.key,
+            sender_group: sender.group,
             next_sequence: (sequence.0 as u32).wrapping_add(1),
             step_offset: step.0.wrapping_sub(sequence.0) as u32,
         }
@@ -56,7 +60,7 @@ impl VoteLink {
         sequence: SequenceNumber,
         step: StepNumber,
     ) -> Option<PlaneGeneration> {
-        let is_expected = self.sender_hash == hash_sender(sender)
+        let is_expected = (self.sender_key, self.sender_group) == (sender.key, sender.group)
             && (self.next_sequence == sequence.0 as u32
                 || planted_bug!(LinkedVoteOvertakesDeferred))
             && (self.get_low_step(sequence) == step.0 as u32 || planted_bug!(LinkTakesAnyStep));
@@ -70,26 +74,24 @@ impl VoteLink {
     }
 }
 
-/// The target decides the pair. This only notices a target that has moved within its lane meanwhile.
-#[inline(always)]
-fn hash_sender(sender: ActorId) -> u32 {
-    ((sender.key ^ u64::from(sender.group) << 48).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
     fn link_expects_only_its_senders_next_number_with_the_next_step() {
-        let [sender, other] = [1, 2].map(|key| ActorId { group: 1, key });
+        let sender = ActorId { group: 1, key: 1 };
+        // The last two had the first's 32-bit hash, which once stood for the sender.
+        let others = [(1, 2), (2, 1), (1, 1 << 32 | 1), (0, 1 << 48 | 1), (1, 2_971_215_074)];
         let mut link = VoteLink::new(7, sender, SequenceNumber(u32::MAX.into()), StepNumber(4));
         for (sequence, step) in [(1 << 32, 5), ((1 << 32) + 1, 6)] {
             let find = |sender, sequence, step| {
                 link.find_generation(sender, SequenceNumber(sequence), StepNumber(step))
             };
             assert_eq!(find(sender, sequence, step), Some(7));
-            assert_eq!(find(other, sequence, step), None);
+            for (group, key) in others {
+                assert_eq!(find(ActorId { group, key }, sequence, step), None);
+            }
             assert_eq!(find(sender, sequence + 1, step + 1), None);
             assert_eq!(find(sender, sequence, step + 1), None);
             link.advance();
