@@ -51,6 +51,10 @@ NaN + NaN depends on the position in NumPy's SIMD loop. `**`, `clip`, `fmax`, co
 | A canonical NaN | Kept, for different CPUs. Alone it leaves the other operations. |
 | **Call the function for each row, with the encoded event, on aligned memory** | Chosen. One function makes the event's call and the replay's, so the three kinds of samples are gone. |
 
+A call for each row costs 6.4 µs for 4 KB, where its share of one call was 1.6 µs, and `apply` takes 11 µs with its checks. At 64 KB both take 21 µs, and at 1 MB the rows are
+faster, 115 against 177 µs. The search for NaN takes 35 µs for 1 MB. With 2,000 modules of 4 KB, a development build then used 42.5 and 47.0 µs with events, and 41.4 and 44.1 µs with bytes,
+which wrote four times as much to disk. The figures of the later sections precede this change.
+
 The same test found that events ran with the actor's `set_flush_denormal`, and replays without it. Recording the actor's settings in each event was not built, because some cannot be
 saved. Both now run with the script's settings and the default floating-point environment, which also holds in a client.
 
