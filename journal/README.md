@@ -71,7 +71,8 @@ describe today's system.
 | [compiled-routes](design/compiled-routes.md) | Routes that are compiled once for a repeated list of recipients | superseded by [link-routes](design/link-routes.md) |
 | [link-routes](design/link-routes.md) | One route for each source shard and peer, matched pair by pair, and one ack for each peer | current |
 | [wake-ups](design/wake-ups.md) | Fewer wake-ups, frames and journal writes in a tick | partly superseded by [direct-journal-writes](design/direct-journal-writes.md) and [memory-reserve](design/memory-reserve.md) |
-| [input-table](design/input-table.md) | Received messages in their recipients' rows, and votes in planes | current |
+| [input-table](design/input-table.md) | Received messages in their recipients' rows, and votes in planes | superseded by [linked-votes](design/linked-votes.md) |
+| [linked-votes](design/linked-votes.md) | A route names each vote's position, a step reads its plane in place, and a link repeats its runs | current |
 | [commit-schedule](design/commit-schedule.md) | One commit schedule for timers and cohorts of step actors | partly superseded by [rounds](design/rounds.md) |
 | [rounds](design/rounds.md) | Each stage of a round starts when its input is complete; why noise caused a collapse | partly superseded by [pipelined-steps](design/pipelined-steps.md) and [step-latency](design/step-latency.md) |
 | [pipelined-steps](design/pipelined-steps.md) | A step stays one round under jitter, and a node that is behind merges steps | current |
