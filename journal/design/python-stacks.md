@@ -67,6 +67,8 @@ Three alternated runs of the release build. All digests equal MPI's.
 | 1,500 of 64 KB | 96-105 | 39-41 | 2.4-2.7 | 2 |
 | 200 of 1 MB | 787-889 | 386-413 | 2.0-2.2 | 2 |
 
+An event function has since been called once for each row. Two further runs then gave ratios of 8.8-8.9, 2.5-2.8 and 2.1-2.4 for the last three rows.
+
 The first row is met. On this host the previous code took 95 to 114, where the same script now takes 82 to 84. The others are missed.
 
 **What stands in the way.** The targets were set where MPI took 10 to 15 µs at 4 KB. Here it takes 5.5, which leaves 8 µs for 28 inputs, a commit and three
