@@ -79,3 +79,39 @@ The sending row is omitted: that commit booked waits as output, which also misle
 ## After incremental plans
 
 The question: do incremental plans and parallel turns remove that regression and the pauses, and what is the ratio to the reference without the trace's own cost?
+
+Set 4, at `29ac74d5`, in the order shown. Every run was verified. These hosts were the noisiest: they took 22 to 42% of a core from the median machine, against 6 to 20% in sets 2 and 3.
+
+| Run | Steps a second | p50, p99 in ms | CPU ns a vote | Table changes | Refused |
+|-|-:|-|-:|-:|-:|
+| Reference | 3.40 | 270, 811 | 468 | | |
+| Default, without the trace | 4.33 (1.28) | 211, 557 | 1,739 | 187 | 0 |
+| Default | 4.14 (1.22) | 225, 459 | 1,804 | 126 | 0 |
+| `--vote-delay 2` | 4.00 | 186, 1,065 | 1,799 | 134 | 0 |
+| `random --exact`, one machine cut off for 8 s | | 162, 6,750 | 1,473 | 239 | 38 |
+
+The reference ran once, first, so the ratios include any drift of the hosts. The traced run took **240 ms a step, 4.8 times the limit.**
+
+| Phase | Half done | 90% | Last | Time up to the 90% | Time of the last machine | Steps in which it is the cause |
+|-|-:|-:|-:|-:|-:|-:|
+| Waiting for votes, and receiving them | 28 | 46 | 90 | 28 | 51 | 9% |
+| Turns | 37 | 62 | 147 | 11 | 58 | 26% |
+| Own disk | 42 | 71 | 170 | 6 | 31 | 13% |
+| Waiting for the backups | 64 | 111 | 202 | 23 | 45 | 22% |
+| Waiting for the witness | 74 | 124 | 221 | 10 | 28 | 9% |
+| Sending | 90 | 144 | 261 | 15 | 47 | 21% |
+| Done, and waiting for others | | | | 52 | | |
+
+Up to the 90%, a machine computes for 8% of the time, is on disk for 4%, sends for 10% and waits for 78%. Its own turns and disk fell from 29 ms to 17.
+
+## What stands in the way
+
+- **The tail is still 117 ms of 261,** and it is now slow machines again, not moves. The last machine is slower in every phase. Of the eight that were last most often, seven lost 49 to 144% of a
+  core, and the eighth had the most work. The planner sheds a slow machine's shards in part, and 37 different machines were last.
+- **The commit takes 32 ms of waiting for other machines** on the median one, where its hardware needs 6. A node waits for the slowest of its eight backups.
+  Replaying set 2 with those waits capped at 10 ms gained only 4%, because the tail hid them.
+- **A vote costs 3.7 times the reference's CPU,** as before these changes. A third of a node's samples are in the kernel, mostly wake-ups, and no function of the program has 4%.
+- **A vote delay gained nothing here,** against 36 and 46% in sets 1 and 3. The cause is not traced; that run had no trace. Merging two steps has had no comparison on separate machines.
+- **`random` still falls behind on some machines.** Its p99 was 3 to 5 s before the cut, and actors stalled for 3 s after it. Shares are sized for a step's path, and an open loop needs spare capacity.
+
+Wrong guesses: that a slow backup was a third of the tail, and that fewer nanoseconds for each vote on eight nodes would show on 200 machines.
