@@ -42,6 +42,9 @@ A layer is late in every step in which it has no rank, and in no other. So a tim
 recurring timeout is jitter and lengthens the timeout. An independent actor that gets one step ahead is in another cohort, and never waits again. A machine that slows down gradually
 causes no timeout, so in one step of 64 every node's first round has the least timeout. When all of its rounds had, a probe during a batch of moves took six.
 
+That rule missed reducers. With a reduction delay of `d`, the combiners run up to `d` steps ahead after a timeout, so it recurs every `d` steps and never at the ranks' expiry (0.5 timeouts a step at 2).
+A reducer's key gives its layer, so each layer is now a cohort of its own. Slack in the rule was not built: it would also prolong the splits from jitter. An application's own layers with a delay may still time out so.
+
 ## Two steps in one round
 
 A round that ends while the next step is ready takes that too, so both share their records and frames. A node's own votes wait for its commit, which limits a round to `d` steps. Once

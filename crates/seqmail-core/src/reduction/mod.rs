@@ -130,6 +130,15 @@ impl ReductionGroups {
     }
 }
 
+/// Returns 0 if reducer `key` is a combiner, 1 for the root and 2 for a distributor.
+pub(crate) fn get_reducer_layer(key: u64) -> u8 {
+    match key {
+        ROOT_KEY => 1,
+        _ if key.is_multiple_of(2) => 0,
+        _ => 2,
+    }
+}
+
 /// Returns the sorted, distinct keys of each reducer.
 fn collect_blocks(
     keys: impl IntoIterator<Item = u64>,
@@ -156,6 +165,19 @@ mod tests {
             assert!(fan_outs.clone().sum::<u64>() <= count + count / 4);
             assert!(fan_outs.max() <= Some(BLOCK_LENGTH.max(count.div_ceil(BLOCK_LENGTH))));
             assert_eq!(reducers[0].0.key == ROOT_KEY, has_root);
+        }
+    }
+
+    #[test]
+    fn reducer_votes_only_for_reducers_of_higher_layers() {
+        for count in [1000, 300_000] {
+            for (reducer, setup) in GROUPS.plan_reducers(0..count, 0..count, 2).unwrap() {
+                let is_higher =
+                    |key: &u64| get_reducer_layer(*key) > get_reducer_layer(reducer.key);
+                if setup.recipient_group == GROUPS.reducers {
+                    assert!(setup.recipient_keys.iter().all(is_higher), "{reducer}");
+                }
+            }
         }
     }
 

@@ -1,5 +1,5 @@
 //! Holds each step actor that has all its votes until its *cohort* is complete: the node's actors of
-//! the same group and step. The node decides when one runs (`node/schedule/steps.rs`).
+//! the same group, layer and step. The node decides when one runs (`node/schedule/steps.rs`).
 //!
 //! An actor waits only for the members of its own or a lower *rank*. Those that miss the timeout get a
 //! higher rank, so a slow actor, or a layer that needs another's votes of the same step, costs one
@@ -22,6 +22,8 @@ pub(crate) type Rank = u64;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct CohortId {
     pub group: GroupId,
+    /// A reducer's layer, and otherwise 0. No reducer waits for one that needs its vote of that step.
+    pub layer: u8,
     /// Like `StepProgress::step_period`.
     pub period: u64,
     pub step: StepNumber,
@@ -73,7 +75,7 @@ struct Cohort {
 }
 
 impl CohortId {
-    pub const MIN: Self = Self { group: 0, period: 0, step: StepNumber::FIRST };
+    pub const MIN: Self = Self { group: 0, layer: 0, period: 0, step: StepNumber::FIRST };
 
     pub fn get_next(self) -> Self {
         Self { step: self.step.add_count(1_u32), ..self }
@@ -268,7 +270,7 @@ impl ShardHost {
     #[inline]
     pub(super) fn update_cohort(&mut self, slot: Slot, has_run_step: bool, log: &ShardLog) {
         let Some(step) = &self.runtimes[slot].step else { return };
-        let id = find_cohort(log.image.get_actor(slot));
+        let id = find_cohort(log.image.get_actor(slot), step.layer);
         self.cohorts.update_member(slot, id, has_run_step);
         if let Some((id, until)) = id.zip(step.deferred_until).filter(|_| has_run_step) {
             self.cohorts.defer_cohort(id, until);
@@ -311,17 +313,17 @@ impl ShardHost {
 }
 
 #[inline]
-fn find_cohort(actor: &ActorImage) -> Option<CohortId> {
+fn find_cohort(actor: &ActorImage, layer: u8) -> Option<CohortId> {
     let progress = actor.get_step_progress().filter(|_| !actor.voters.is_empty())?;
     let step = StepNumber(progress.next_step);
-    Some(CohortId { group: actor.id.group, period: progress.step_period, step })
+    Some(CohortId { group: actor.id.group, layer, period: progress.step_period, step })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    const FIRST: CohortId = CohortId { group: 1, period: 0, step: StepNumber(1) };
+    const FIRST: CohortId = CohortId { group: 1, layer: 0, period: 0, step: StepNumber(1) };
 
     fn build_three_members() -> Cohorts {
         let mut cohorts = Cohorts::default();

@@ -380,7 +380,7 @@ impl ShardHost {
         let slot = Slot::from_index(self.runtimes.len());
         let group =
             self.application.groups.get(&id.group).filter(|group| !group.voter_groups.is_empty());
-        let step = group.map(|group| Box::new(StepState::new(group)));
+        let step = group.map(|group| Box::new(StepState::new(group, id.key)));
         self.recipients.add_actor(id.group, step.is_some());
         self.runtimes.push(ActorRuntime {
             schedule: Schedule::new(id),

@@ -19,6 +19,7 @@ use crate::config::PAIR_ALLOWANCE;
 use crate::id::{ActorId, GroupId, SequenceNumber};
 use crate::image::{ActorImage, ActorMut};
 use crate::prefetch::prefetch;
+use crate::reduction::get_reducer_layer;
 use crate::time::{Instant, WallTime};
 use crate::turn::{Group, Vote, VoteStep};
 
@@ -44,6 +45,8 @@ pub(super) struct StepState {
     present_count: usize,
     /// Of the votes that have arrived. At least 1.
     max_vote_delay: u16,
+    /// Like `CohortId::layer`.
+    pub layer: u8,
     pub scan: VoteScan,
     /// The next step has all its votes, and no room for its sends.
     pub is_waiting_for_room: bool,
@@ -65,8 +68,9 @@ pub(super) struct StepState {
 }
 
 impl StepState {
-    pub fn new(group: &Group) -> Self {
+    pub fn new(group: &Group, key: u64) -> Self {
         Self {
+            layer: if group.is_reduction { get_reducer_layer(key) } else { 0 },
             voter_groups: group.voter_groups[..].into(),
             typed_voter_groups: group.typed_voter_groups[..].into(),
             ordinary_count: 0,

@@ -38,7 +38,7 @@ pub(super) fn combine_values(values: impl IntoIterator<Item = u64>) -> Option<u6
 
 impl StepGraph {
     /// Returns the combiner and the distributor, if the graph has a reduction.
-    pub(crate) fn get_reducers(&self) -> Option<[ActorId; 2]> {
+    pub fn get_reducers(&self) -> Option<[ActorId; 2]> {
         let key = self.reduction_delay.and(self.iter_step_keys().next())?;
         let keys = [get_combiner_key(key), get_distributor_key(key)];
         Some(keys.map(|key| ActorId { group: REDUCER_GROUP, key }))

@@ -81,6 +81,37 @@ fn jitter_adds_no_round_and_no_frame_to_a_step() {
 }
 
 #[test]
+fn layers_of_a_reduction_on_one_node_cause_no_step_timeout() {
+    let build_config = |machine_count, delay| {
+        let mut config = build_mesh(0, 1, 30);
+        config.node_counts = vec![1; machine_count];
+        config.workload.step_graph.reduction_delay = Some(delay);
+        config
+    };
+    let has_reducers_on_one_node = |machine_count: &usize| {
+        let mut world = World::new(build_config(*machine_count, 1));
+        world.create_cluster().unwrap();
+        let reducers = world.get_config().workload.step_graph.get_reducers().unwrap();
+        world.get_primary(reducers[0]) == world.get_primary(reducers[1])
+    };
+    let machine_count = (2..=16).find(has_reducers_on_one_node).expect("a node has both reducers");
+    for delay in 1..=6 {
+        assert_passes(build_config(machine_count, delay), |world| {
+            world.create_cluster()?;
+            world.start_steps();
+            let mut count_timeouts = |step_count| {
+                world.run_until("the steps have run", |it| count_steps(it, 0) >= step_count)?;
+                let statuses = (0..machine_count).map(|node| world.get_status(node).unwrap());
+                let counts = statuses.map(|status| status.metrics.work_counts[Work::StepTimeout]);
+                Outcome::Ok(counts.sum::<u64>())
+            };
+            assert_eq!(count_timeouts(8)?, count_timeouts(22)?, "reduction_delay is {delay}");
+            world.check_convergence()
+        });
+    }
+}
+
+#[test]
 fn steps_that_are_slow_from_the_start_do_not_stay_split() {
     for seed in 0..SEED_COUNT {
         assert_passes(build_mesh(seed, 1, 32), |world| {

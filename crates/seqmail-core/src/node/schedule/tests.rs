@@ -7,7 +7,7 @@ use crate::id::StepNumber;
 use crate::node::turn_summary::TimerSummary;
 use crate::turn::TurnOwner;
 
-const COHORT: CohortId = CohortId { group: 1, period: 0, step: StepNumber(1) };
+const COHORT: CohortId = CohortId { group: 1, layer: 0, period: 0, step: StepNumber(1) };
 const COMPLETE: CohortState = CohortState { held_rank: 0, ..CohortState::EMPTY };
 const INCOMPLETE: CohortState = CohortState { missing_rank: 0, ..COMPLETE };
 const SHARD: ShardId = ShardId(0);
