@@ -77,7 +77,7 @@ pub struct LaunchArguments {
     fork_step: Option<u64>,
     #[command(flatten)]
     config: ConfigPath,
-    /// Replace a key of the [application] section. With --from and without --config, the other
+    /// Replace a key of the `application` section. With --from and without --config, the other
     /// keys are that run's
     #[arg(long = "set", value_name = "KEY=VALUE")]
     overrides: Vec<String>,
