@@ -70,6 +70,9 @@ An independent test forked at step 0 with a new learning rate, and got the origi
 
 That does not reach a value in a variable. So a later message to a recipient of `on_fork` is refused until the hook has read the parameters again. It also refuses a
 constant, which costs one call. It misses a hook that reaches the actor through another relay than `on_fork`.
+Refusing every later message would cover that, but also refuse each frame of a hook that streams input, so the bug is open.
+
+A fork of a continued run can interrupt the hook of an earlier run. That hook kept its own parameters and undid the fork, so it now gets the fork's changes too.
 
 ## Three pauses that were none
 

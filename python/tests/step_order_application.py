@@ -17,6 +17,7 @@ class Parameters:
     # `on_fork` does not send it.
     first_vote: int = 0
     is_gain_cached: bool = False
+    is_last_gain_relayed: bool = False
 
 
 @app.actor(1)
@@ -63,6 +64,15 @@ class Readout:
         self.steps.append(context.step)
 
 
+@app.actor(4)
+class Relay:
+    def __init__(self, key: int) -> None:
+        pass
+
+    def handle(self, context: Context, sender: Address, gain: int) -> None:
+        context.send(Address(Cell, 0), gain)
+
+
 @app.on_start
 def supply_input(run: Run) -> None:
     gain = run.parse_original_parameters(Parameters).gain
@@ -71,8 +81,14 @@ def supply_input(run: Run) -> None:
     for epoch in (1, 2):
         if not run.parse_parameters(Parameters).is_gain_cached:
             gain = run.parse_original_parameters(Parameters).gain
-        run.send(Address(Cell, 0), gain * epoch)
+        is_relayed = epoch == 2 and run.parse_parameters(Parameters).is_last_gain_relayed
+        run.send(Address(Relay, 0) if is_relayed else Address(Cell, 0), gain * epoch)
         run.run_to_step(epoch * EPOCH_STEP_COUNT)
+
+
+@app.on_continue
+def continue_run(run: Run) -> None:
+    """Its presence gives `on_start` the first run's parameters."""
 
 
 @app.on_fork("gain")

@@ -49,6 +49,22 @@ def test_message_with_outdated_parameters_is_refused(tmp_path: Path, base: Path)
     assert status == 1 and "message to actor Cell/0 follows that of on_fork" in output, output
 
 
+def test_unfinished_hook_of_an_earlier_run_has_the_parameters_of_the_fork(tmp_path: Path) -> None:
+    workspace = create_workspace(tmp_path)
+    workspace.launch_run("first", 0, "--stop-at-step=2")
+    workspace.launch_run("continued", 0, "--from=first", "--stop-at-step=4")
+    workspace.launch_run("fork", 0, "--from=continued", "--from-step=4", "--set=gain=5")
+    expected = [1] * 4 + [5] * 6 + [10] * 10
+    assert json.loads((tmp_path / "fork/results/gains.json").read_text()) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="relays are not checked")
+def test_relayed_message_with_outdated_parameters_is_refused(tmp_path: Path, base: Path) -> None:
+    options = ["--set=gain=5", "--set=is_gain_cached=true", "--set=is_last_gain_relayed=true"]
+    status, output = run_fork(tmp_path, base, 4, *options)
+    assert status == 1 and "follows that of on_fork" in output, output
+
+
 def test_changed_parameter_that_on_fork_does_not_name_is_refused(
     tmp_path: Path, base: Path
 ) -> None:
@@ -154,3 +170,50 @@ def test_pause_waits_for_the_timer_of_a_voter_at_the_limit(should_vote: bool) ->
                 simulation.run_to_step(1)
             simulation.run_to_step({Cell: 1, Readout: 0})
         assert simulation.read(Address(Readout, 0)).step_count == should_vote
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the voter's timers count")
+def test_pause_waits_for_the_timer_of_a_third_actor() -> None:
+    app = seqmail.App("third-timer")
+
+    @app.actor(1)
+    class Cell:
+        def __init__(self, key: int) -> None:
+            pass
+
+        def handle_start(self, context: Context, start: Start) -> int:
+            return 0
+
+        def handle_step(self, context: Context, votes: Batch) -> None:
+            context.send(Address(Delay, 0), None)
+
+        def handle(self, context: Context, sender: Address, message: None) -> None:
+            context.send_vote(Readout, [0], 0, step=0)
+
+    @app.actor(2, voter_groups=[1])
+    class Readout:
+        def __init__(self, key: int) -> None:
+            self.step_count = 0
+
+        def handle(self, context: Context, sender: Address, message: None) -> None:
+            context.set_voters({Cell: [0]})
+
+        def handle_step(self, context: Context, votes: Batch) -> None:
+            self.step_count += 1
+
+    @app.actor(3)
+    class Delay:
+        def __init__(self, key: int) -> None:
+            pass
+
+        def handle(self, context: Context, sender: Address, message: None) -> None:
+            context.set_timer(0, 2)
+
+        def handle_timer(self, context: Context, timer: Timer) -> None:
+            context.send(Address(Cell, 0), None)
+
+    with Simulation(app) as simulation:
+        simulation.start_model(Cell, [(0, 0)])
+        simulation.send(Address(Readout, 0), None)
+        simulation.run_to_step(1)
+        assert simulation.read(Address(Readout, 0)).step_count == 1

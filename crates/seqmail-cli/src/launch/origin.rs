@@ -181,29 +181,42 @@ fn read_configs(run_directory: &Path, config: &Config) -> Result<(Vec<Config>, V
 
 /// Returns `configs[index]` as it was before each fork and after the last: without the changes that
 /// `on_fork` sends later in its hook. Any other change stays, so that it shows in the hook's input
-/// and is never ignored.
+/// and is never ignored. A fork of a later run may interrupt this hook too, so its changes are added.
 fn revert_forks(
     program: &Program,
     configs: &[Config],
     forks: &[Fork],
     index: usize,
 ) -> Result<Vec<Config>> {
+    let parse_fork_configs = |fork_index: usize| {
+        let fork = &forks[fork_index];
+        let next = forks.get(fork_index + 1).filter(|it| it.config_index == fork.config_index);
+        let next = next.map(|next| Config::parse(&next.previous_config)).transpose()?;
+        let changed = next.unwrap_or_else(|| configs[fork.config_index].clone());
+        anyhow::Ok((Config::parse(&fork.previous_config)?, changed))
+    };
+    let earlier_count = forks.partition_point(|fork| fork.config_index <= index);
     let mut config = configs[index].clone();
     let mut versions = vec![config.clone()];
-    for (fork_index, fork) in forks.iter().enumerate().rev() {
+    for (fork_index, fork) in forks[..earlier_count].iter().enumerate().rev() {
         // Without `on_continue`, the whole history has one hook.
-        let is_own = fork.config_index == index || program.continuation_hook.is_none();
-        if is_own && fork.config_index <= index {
-            let next = forks.get(fork_index + 1).filter(|it| it.config_index == fork.config_index);
-            let next = next.map(|next| Config::parse(&next.previous_config)).transpose()?;
-            let changed = next.as_ref().unwrap_or(&configs[fork.config_index]);
-            config = config.revert_changes(
-                &program.fork_keys,
-                &Config::parse(&fork.previous_config)?,
-                changed,
-            )?;
+        if fork.config_index == index || program.continuation_hook.is_none() {
+            let (previous, changed) = parse_fork_configs(fork_index)?;
+            config = config.revert_changes(&program.fork_keys, &previous, &changed)?;
         }
         versions.insert(0, config.clone());
+    }
+    config = configs[index].clone();
+    for fork_index in earlier_count..forks.len() {
+        let (previous, changed) = parse_fork_configs(fork_index)?;
+        let mut changed_keys = program.fork_keys.to_vec();
+        changed_keys.retain(|key| {
+            let format_value = |it: &Config| Some(it.get_parameter_table().get(key)?.to_string());
+            format_value(&previous) != format_value(&changed)
+        });
+        // Every key matches `config` itself, so each gets its value of `changed`.
+        config = config.revert_changes(&changed_keys, &changed, &config)?;
+        versions.push(config.clone());
     }
     Ok(versions)
 }
