@@ -5,7 +5,8 @@ use crate::config::MAX_TURN_SEND_BYTES;
 use crate::id::{GroupId, Slot};
 use crate::turn::Turn;
 
-/// Once a batch has added this much to the open record, its other turns are undone and run later.
+/// Once a batch has added this much to the open record, its other turns are undone and run later,
+/// except save-only turns.
 pub(super) const MAX_RECORDED_BYTES: usize = MAX_TURN_SEND_BYTES;
 /// A batch is closed once its actors' last turns had this much output.
 const MAX_EXPECTED_BYTES: usize = MAX_RECORDED_BYTES / 4;

@@ -137,7 +137,11 @@ impl ShardHost {
                 let runtime = &mut self.runtimes[turn.owner.slot];
                 runtime.failures.get_or_insert_default().confirm_blocker(turn);
                 self.discard_turn(turn);
-            } else if log.get_open_bytes() > max_open_bytes && turn.error.is_none() {
+            } else if log.get_open_bytes() > max_open_bytes
+                && turn.error.is_none()
+                // A save-only turn may hold the only copy of a value whose events fail to replay.
+                && turn.get_kind().is_some()
+            {
                 self.discard_turn(turn);
             } else {
                 visit(turn, self);
@@ -462,5 +466,35 @@ fn find_patch_error(turn: &Turn, log: &ShardLog) -> Option<String> {
         Ok(_) if reader.is_empty() => None,
         Ok(_) => Some("the saved patches are followed by other bytes".into()),
         Err(error) => Some(format!("the state was not saved: {error}")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::id::{ActorId, Epoch, ShardId};
+    use crate::placement::ShardMap;
+    use crate::turn::Application;
+
+    #[test]
+    fn save_only_turns_are_recorded_beyond_the_byte_budget_of_a_batch() {
+        let application = Application { version: String::new(), groups: Default::default() };
+        let (log, batch) = (&mut ShardLog::default(), &mut TurnBatch::default());
+        let mut host = ShardHost::new(ShardId(0), Epoch(1), 0, application.into(), Instant(0), log);
+        let shard_map = ShardMap { shard_count: 1, graphs: Default::default() };
+        let (groups, run_limits, limits) = Default::default();
+        let admission =
+            Arc::new(Admission { version: 0, shard_map, groups, backlogs: None, run_limits });
+        for (key, length) in [(0, batch_budget::MAX_RECORDED_BYTES + 1), (1, 1)] {
+            let slot = host.find_or_create_actor(ActorId { group: 1, key }, log);
+            host.runtimes[slot].schedule.is_save_due = true;
+            let (turn, buffers) = batch.add_turn();
+            turn.owner = TurnOwner { shard: host.shard, primary_epoch: host.primary_epoch, slot };
+            host.start_turn(0, &admission, &limits, log, turn, buffers);
+            (turn.state, turn.save_format) = (vec![1; length], SaveFormat::Whole);
+        }
+        host.finish_turns(Now::default(), &limits, log, batch, |_, _| {});
+        assert!(log.get_open_bytes() > batch_budget::MAX_RECORDED_BYTES);
+        assert!(log.image.iter_actors().all(|actor| actor.state.is_some()));
     }
 }
