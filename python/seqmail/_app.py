@@ -31,6 +31,7 @@ from seqmail._process import (
 from seqmail._reduction import Reduction
 from seqmail._stacks import StackDeclaration, declare_stack
 from seqmail._startup_files import StartupFiles
+from seqmail._turn_settings import capture_script_context
 from seqmail._user_code import application_packages
 
 ActorClass = TypeVar("ActorClass", bound=type)
@@ -331,6 +332,7 @@ class App:
                     name = actor_type.actor_class.__name__
                     raise ValueError(f"voter_groups of {name} has unregistered {unknown_groups}")
             rename_main_definitions()
+            capture_script_context()
             self._application = _native.Application(
                 self._name, self._version, self._seed, self._types, self._reductions
             )

@@ -101,6 +101,22 @@ _script_values: dict[str, Values] = {}
 # The libraries whose values a copy of `_context` does not provide
 _explicit_names: set[str] = set()
 _context = contextvars.Context()
+# Replaces `_context` for the event functions of a process that is not a node.
+_script_context = contextvars.Context()
+
+
+def capture_script_context() -> None:
+    global _script_context
+    context, decimal = contextvars.Context(), sys.modules.get("decimal")
+    for variable, value in contextvars.copy_context().items():
+        # That of `decimal` is mutable, so a handler's changes would reach the events.
+        if not isinstance(value, getattr(decimal, "Context", ())):
+            context.run(variable.set, value)
+    _script_context = context
+
+
+def get_script_context() -> contextvars.Context:
+    return _script_context
 
 
 def capture_script_settings() -> None:

@@ -1,5 +1,6 @@
 """What the saves of an `EventSourced` value record, load and refuse."""
 
+import contextvars
 import copy
 import ctypes
 import functools
@@ -25,6 +26,7 @@ VALUE_BYTES = 4 * SHAPE[0] * SHAPE[1]
 WARMUP_SAVE_COUNT = 5
 CALL_COUNTER = itertools.count()
 RETAINED_VIEWS: list[NDArray[Any]] = []
+SCALE = contextvars.ContextVar("SCALE", default=1)
 
 app = seqmail.App("event-sourced")
 
@@ -86,6 +88,10 @@ def assign_elements(value: NDArray[Any], elements: NDArray[Any]) -> None:
 
 def add_error_mode(value: NDArray[Any]) -> None:
     value += len(np.geterr()["over"])
+
+
+def add_scale(value: NDArray[Any]) -> None:
+    value += SCALE.get()
 
 
 def retain_view(value: NDArray[Any]) -> None:
@@ -191,6 +197,18 @@ def test_the_settings_of_the_caller_reach_neither_an_event_nor_its_replay() -> N
         assert np.geterr()["over"] == "ignore"
     with np.errstate(over="raise"):
         assert_same_after_reload(recorder)
+
+
+def test_events_and_replays_get_the_context_variables_of_the_script() -> None:
+    script_app, script_context = seqmail.App("script-context"), contextvars.Context()
+    script_app.actor(1)(Holder)
+    script_context.run(SCALE.set, 3)
+    recorder = script_context.run(StateRecorder, script_app, Holder(0))
+    recorder.actor.weights = EventSourced(np.zeros(SHAPE, np.float32), add_scale)
+    recorder.actor.weights.apply()
+    assert recorder.actor.weights.value[0, 0] == 3
+    record_event(recorder)
+    assert_same_after_reload(recorder)
 
 
 def test_a_write_through_a_view_that_the_function_has_retained_fails_the_save() -> None:

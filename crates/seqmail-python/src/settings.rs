@@ -13,7 +13,6 @@ use crate::interpreter::import_cached;
 
 // These are public since Python 3.7, but not in the stable ABI.
 unsafe extern "C" {
-    fn PyContext_New() -> *mut ffi::PyObject;
     fn PyContext_Copy(context: *mut ffi::PyObject) -> *mut ffi::PyObject;
     fn PyContext_Enter(context: *mut ffi::PyObject) -> c_int;
     fn PyContext_Exit(context: *mut ffi::PyObject) -> c_int;
@@ -62,16 +61,17 @@ pub fn run_with_settings<R>(
     result
 }
 
-/// Suspends the settings of the running actor, if any. Only a node has captured the script's, so
-/// elsewhere `run` gets an empty `contextvars.Context`.
+/// Suspends the settings of the running actor, if any. Outside a node, `run` gets only the
+/// script's context variables.
 pub fn run_with_script_settings<R>(
     py: Python<'_>,
     run: impl FnOnce() -> PyResult<R>,
 ) -> PyResult<R> {
     let (template, needs_hooks) = match get_template(py) {
         Some(template) => template,
-        // SAFETY: the thread is attached, and the call returns a new reference.
-        None => (unsafe { Bound::from_owned_ptr_or_err(py, PyContext_New()) }?, false),
+        None => {
+            (import_cached!(py, "seqmail._turn_settings", "get_script_context")?.call0()?, false)
+        }
     };
     let _context = EnteredContext::enter_copy(&template)?;
     if !needs_hooks {
