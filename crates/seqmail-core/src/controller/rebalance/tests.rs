@@ -154,19 +154,33 @@ fn slow_machine_loses_every_role_in_one_change_and_returns_through_probation() {
     assert_eq!(list_roles(&cluster.table), initial_roles);
 }
 
-#[test]
-fn machine_that_is_slow_only_under_load_gets_ever_fewer_tries_and_returns_within_a_minute() {
+/// Returns the second in which each try starts, and the number of seconds under load.
+fn run_machine_that_is_slow_only_under_load() -> (Vec<u64>, usize) {
     let mut cluster = Cluster::new(12, None);
-    let (mut try_seconds, mut was_loaded) = (Vec::new(), false);
+    let (mut try_seconds, mut was_loaded, mut loaded_count) = (Vec::new(), false, 0);
     for second in 0..200 {
         let is_loaded = cluster.count_roles(5)[0] > 4;
         cluster.factor_percents = is_loaded.then_some((5, 300)).into_iter().collect();
         try_seconds.extend((is_loaded && !was_loaded).then_some(second));
         was_loaded = is_loaded;
+        loaded_count += usize::from(is_loaded);
         cluster.run_for(1);
     }
+    (try_seconds, loaded_count)
+}
+
+#[test]
+fn machine_that_is_slow_only_under_load_gets_ever_fewer_tries_and_returns_within_a_minute() {
+    let (try_seconds, _) = run_machine_that_is_slow_only_under_load();
     let intervals: Vec<_> = try_seconds.windows(2).map(|pair| pair[1] - pair[0]).collect();
     assert_eq!(intervals, [22, 32, 42, 42, 42]);
+}
+
+#[test]
+#[should_panic(expected = "a try lasts over a second\n  left: 12\n right: 6")]
+fn machine_that_is_slow_only_under_load_is_relieved_within_a_second_of_each_try() {
+    let (try_seconds, loaded_count) = run_machine_that_is_slow_only_under_load();
+    assert_eq!(loaded_count, try_seconds.len(), "a try lasts over a second");
 }
 
 #[test]
@@ -188,6 +202,7 @@ fn nodes_are_relieved_only_if_the_longest_path_gets_shorter() {
             numbers.into_iter().zip(factor_percents.iter().copied()).collect();
         cluster.run_for(30);
         assert_eq!(cluster.list_relieved(), expected, "{factor_percents:?}");
+        assert_eq!(cluster.phase_count == 0, expected.is_empty(), "{factor_percents:?}");
         assert_eq!(cluster.plan_count, usize::from(!expected.is_empty()), "{factor_percents:?}");
     }
 }
@@ -219,12 +234,24 @@ fn another_slow_machine_moves_only_its_own_shards() {
 
 #[test]
 fn much_slower_machine_replaces_a_relieved_one() {
+    assert_only_much_slower_machine_replaces_relieved_one(210);
+}
+
+#[test]
+#[should_panic(expected = "relieved machines at factor_percent 250")]
+fn machine_that_is_a_quarter_slower_does_not_replace_a_relieved_one() {
+    assert_only_much_slower_machine_replaces_relieved_one(250);
+}
+
+/// The relieved machine has a factor of 200%, which `similar_percent` exceeds only slightly.
+fn assert_only_much_slower_machine_replaces_relieved_one(similar_percent: u32) {
     let mut cluster = Cluster::new(5, None);
     cluster.resource = SlowResource::Disk;
-    for (number, factor_percent, expected) in [(1, 200, 1), (2, 210, 1), (3, 900, 3)] {
+    for (number, factor_percent, expected) in [(1, 200, 1), (2, similar_percent, 1), (3, 900, 3)] {
         cluster.factor_percents.insert(number, factor_percent);
         cluster.run_for(10);
-        assert_eq!(cluster.list_relieved(), [expected]);
+        let relieved = cluster.list_relieved();
+        assert_eq!(relieved, [expected], "relieved machines at factor_percent {factor_percent}");
         assert_eq!(cluster.count_roles(expected), [0; 3]);
     }
 }
@@ -242,6 +269,41 @@ fn shard_that_fills_every_link_moves_ever_less_often() {
         move_seconds.extend((get_primary(&cluster) != primary).then_some(second));
     }
     assert_eq!(move_seconds, [1, 11, 21, 41, 61, 91, 121, 151, 181]);
+}
+
+#[test]
+#[should_panic(expected = "the shard had the primaries [0, 4, 1]")]
+fn shard_that_fills_every_link_does_not_circle() {
+    let mut cluster = Cluster::new(6, None);
+    cluster.resource = SlowResource::Network;
+    let mut primaries = Vec::new();
+    for second in 0..9 {
+        let primary = cluster.table.assignments[7].primary.unwrap().0 - 1;
+        primaries.push(primary);
+        // Its queue keeps growing.
+        cluster.factor_percents = [(primary, 200 << second)].into();
+        cluster.run_for(1);
+    }
+    primaries.dedup();
+    assert_eq!(primaries.len(), 2, "the shard had the primaries {primaries:?}");
+}
+
+#[test]
+fn short_network_verdicts_stop_rotating_reliefs_and_a_long_one_still_counts() {
+    let mut cluster = Cluster::new(6, None);
+    cluster.resource = SlowResource::Network;
+    let mut relieved = Vec::new();
+    for number in 0..6 {
+        cluster.factor_percents = [(number, 300)].into();
+        cluster.run_for(3);
+        relieved.extend(cluster.list_relieved());
+        cluster.factor_percents.clear();
+        cluster.run_for(20);
+    }
+    cluster.factor_percents = [(5, 300)].into();
+    cluster.run_for(11);
+    assert_eq!(cluster.list_relieved(), [5]);
+    assert!(relieved.len() <= 3, "short verdicts relieved the machines {relieved:?}");
 }
 
 #[test]

@@ -77,6 +77,7 @@ mod tests {
         assert_eq!(short_rounds.map(get_start), [2048, 0, 0]);
         let large_rounds = [(900, Some(1_000_000)), (900, Some(100_000)), (900, Some(13_000))];
         assert_eq!(large_rounds.map(get_start), [32_768, 32_768, 4096]);
+        assert_eq!([(900, Some(2_500)), (900, None)].map(get_start), [0, 0]);
     }
 
     #[test]
