@@ -5,7 +5,11 @@ A sampled call is repeated on copies of some of its rows. Those repetitions have
 
 import contextlib
 import copy
+import functools
+import io
+import pickle
 import sys
+from collections import defaultdict
 from collections.abc import Iterator
 from typing import Any
 
@@ -20,6 +24,8 @@ _RELATIVE_TOLERANCE = 1e-3
 # A nondeterministic output with few possible values can repeat itself by chance.
 _REPETITION_COUNT = 20
 _COMPARED_ROW_COUNT = 5
+# Every other member of `Context`, except `random`, is a method with an effect.
+_READ_NAMES = frozenset({"address", "get_result", "get_votes", "key", "step"})
 
 # The state and the sent values of one call, by their descriptions
 Outputs = dict[str, NDArray[Any] | list[NDArray[Any]]]
@@ -85,7 +91,7 @@ class _CheckedCall:
     def run(self, state: Any, votes: StackedVotes) -> object:
         context = _RecordingContext(self._context, self._old_generators)
         result = self._declaration.handler(context, state, votes)
-        self._outputs = self._detach_state(state) | context.outputs
+        self._outputs = self._detach_state(state) | context.collect_outputs()
         return result
 
     def compare_row(self, row: int, copy_count: int, tolerance: float) -> str | None:
@@ -120,7 +126,7 @@ class _CheckedCall:
         except Exception:
             # The handler may refuse repeated keys, and a real call reports any other error.
             return {}
-        return self._detach_state(state) | context.outputs
+        return self._detach_state(state) | context.collect_outputs()
 
     def _detach_state(self, state: Any) -> Outputs:
         """Replaces the arrays with copies, since the handler may reuse them in its next call."""
@@ -134,32 +140,81 @@ class _CheckedCall:
         return outputs
 
 
+class _CallLog(pickle.Pickler):
+    """The calls with an effect of one row. Floats are kept apart, since they may be rounded."""
+
+    def __init__(self) -> None:
+        self.buffer = io.BytesIO()
+        self.floats: list[NDArray[Any]] = []
+        super().__init__(self.buffer)
+        # Without the memo, equal values give equal bytes, whichever of them are one object.
+        self.fast = True
+
+    def record_call(self, method: str, *arguments: Any, **options: Any) -> None:
+        for value in (method, *arguments, *options.items()):
+            # A generator of keys cannot be pickled. The real call reports an invalid argument.
+            with contextlib.suppress(Exception):
+                self.dump(value)
+
+    def persistent_id(self, value: Any) -> Any:
+        if isinstance(value, type):
+            return value.__qualname__
+        if not (isinstance(value, float | complex) or hasattr(value, "__array__")):
+            return None
+        # The pickle of a row can depend on the strides or the storage of its whole stack.
+        array = np.asarray(value)
+        if array.dtype.names:
+            return [array[name] for name in array.dtype.names]
+        if array.dtype.kind in "fc":
+            self.floats.append(array.flatten())
+            return array.dtype.str, array.shape
+        return array.shape, array.tolist() if array.dtype.hasobject else array.tobytes()
+
+
 class _ContextProxy:
     """Forwards to the real context, and records the arrays that the handler sends."""
 
     def __init__(self, context: StackContext, generators: dict[int, Any]) -> None:
         self._context, self._generators = context, generators
-        self.outputs: Outputs = {}
+        self._outputs: Outputs = {}
+        self._call_logs: defaultdict[int, _CallLog] = defaultdict(_CallLog)
+
+    def __len__(self) -> int:
+        return len(self._context)
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._context, name)
+
+    def collect_outputs(self) -> Outputs:
+        logs = [self._call_logs[row] for row in range(len(self))]
+        calls = [np.array(log.buffer.getvalue()) for log in logs]
+        floats = [np.concatenate(log.floats or [np.empty(0)]) for log in logs]
+        return self._outputs | {
+            "a call of a context method": calls,
+            "a float argument of a context method": floats,
+        }
 
     def _record(self, description: str, values: Any, is_empty: Any = None) -> None:
         """`values` has an element for each row. Those of the empty rows are arbitrary."""
         if not isinstance(values, str):
             mask = [False] * len(values) if is_empty is None else is_empty
             rows = [_convert_row(None if it else row) for row, it in zip(values, mask, strict=True)]
-            self.outputs[f"{description} (argument {len(self.outputs) + 1})"] = rows
+            self._outputs[f"{description} (argument {len(self._outputs) + 1})"] = rows
 
     def send_vote(self, actor_type: Any, keys: Any, votes: Any, **options: Any) -> None:
         keys = _list_key_rows(keys)
         self._forward("send_vote", actor_type, keys, votes, **options)
         self._record("the value for context.send_vote", votes, options.get("is_empty"))
         self._record("the keys for context.send_vote", keys)
+        for row in range(len(self)):
+            if isinstance(keys, str) or len(keys[row]):
+                self._call_logs[row].record_call("send_vote", actor_type, options.get("step"))
 
     def contribute(self, reduction: Any, values: Any, **options: Any) -> None:
         self._forward("contribute", reduction, values, **options)
         self._record("the value for context.contribute", values, options.get("is_empty"))
+        for row in range(len(self)):
+            self._call_logs[row].record_call("contribute")
 
     def set_voters(self, voters: Any, **options: Any) -> None:
         voters = {actor_type: _list_key_rows(keys) for actor_type, keys in voters.items()}
@@ -172,11 +227,9 @@ class _ContextProxy:
 
 
 class _RecordingContext(_ContextProxy):
-    def __len__(self) -> int:
-        return len(self._context)
-
     def __getitem__(self, index: int) -> Any:
-        return _RecordingActorContext(self._context[index], self._generators)
+        context, log = self._context[index], self._call_logs[range(len(self))[index]]
+        return _RecordingActorContext(context, self._generators, log)
 
     def _forward(self, method: str, *arguments: Any, **options: Any) -> None:
         getattr(self._context, method)(*arguments, **options)
@@ -194,8 +247,8 @@ class _RepeatingContext(_ContextProxy):
     def __getitem__(self, index: int) -> Any:
         index = range(len(self))[index]
         if index not in self._actor_contexts:
-            context = self._context[self._rows[index]]
-            self._actor_contexts[index] = _RepeatingActorContext(context, self._generators)
+            context, log = self._context[self._rows[index]], self._call_logs[index]
+            self._actor_contexts[index] = _RepeatingActorContext(context, self._generators, log)
         return self._actor_contexts[index]
 
     def update_edges(self, reduction: Any, name: str) -> None:
@@ -206,23 +259,32 @@ class _RepeatingContext(_ContextProxy):
 
 
 class _RecordingActorContext:
-    def __init__(self, context: Context, generators: dict[int, Any]) -> None:
-        self._context, self._generators = context, generators
+    def __init__(self, context: Context, generators: dict[int, Any], log: _CallLog) -> None:
+        self._context, self._generators, self._log = context, generators, log
 
     def __getattr__(self, name: str) -> Any:
         if name == "random" and self._context.key not in self._generators:
             self._generators[self._context.key] = copy.deepcopy(self._context.random)
-        return getattr(self._context, name)
+        member = getattr(self._context, name)
+        if name == "random" or name in _READ_NAMES:
+            return member
+
+        def record_and_call(*arguments: Any, **options: Any) -> Any:
+            self._log.record_call(name, *arguments, **options)
+            return member(*arguments, **options)
+
+        return record_and_call
 
 
 class _RepeatingActorContext:
-    _READ_NAMES = frozenset({"address", "get_result", "get_votes", "key", "step"})
-
-    def __init__(self, context: Context, generators: dict[int, Any]) -> None:
+    def __init__(self, context: Context, generators: dict[int, Any], log: _CallLog) -> None:
+        self._log = log
         self._context, self.random = context, copy.deepcopy(generators.get(context.key))
 
     def __getattr__(self, name: str) -> Any:
-        return getattr(self._context, name) if name in self._READ_NAMES else lambda *_, **__: None
+        if name in _READ_NAMES:
+            return getattr(self._context, name)
+        return functools.partial(self._log.record_call, name)
 
 
 def _list_key_rows(keys: Any) -> Any:

@@ -116,7 +116,8 @@ class Stacked(Module):
         next_votes = np.sin(state.weights[:, :, 0])
         context.send_vote(cls, "recipients", next_votes, is_empty=(keys + step) % 4 == 0)
         if len(context) > 1:
-            context[-1].emit("observer", len(context))
+            # This output depends on the stack, so it goes to the context that the row check wraps.
+            getattr(context, "_context", context)[-1].emit("observer", len(context))
 
 
 @app.actor(11, pad_votes=True, **STACKED)

@@ -356,7 +356,7 @@ impl<'py> Turn<'_, 'py> {
         static SHOULD_RECORD: LazyLock<bool> =
             LazyLock::new(|| std::env::var_os("SEQMAIL_CALL_RECORDING").is_some());
         if let Some(stack) = &self.actor_type.stack {
-            (self.replaced_arrays.borrow_mut().copy_attributes(self.object, stack))
+            (self.replaced_arrays.borrow_mut().prepare_handler_call(self.object, stack))
                 .map_err(|error| Failure::new("stacking its state", error))?;
         }
         let result = call_in_parent(name.py(), || match *SHOULD_RECORD {

@@ -188,6 +188,12 @@ impl Collector {
         Ok(Contents { types: self.types.drain().collect(), sets: std::mem::take(&mut self.sets) })
     }
 
+    /// Returns the memory of each array, `bytes` object and `EventSourced` that the pickler has found.
+    pub fn list_extents(&self, py: Python<'_>) -> Vec<Range<usize>> {
+        let extents = self.objects.iter().map(|object| get_extent(object.bind(py)).0);
+        extents.chain(self.event_sourced.iter().map(|value| value.get().get_extent())).collect()
+    }
+
     fn add_set(&mut self, set: &Bound<'_, PyAny>) -> PyResult<()> {
         if set.len()? > 1 && !self.shared_ids.contains_key(&set.as_ptr().addr()) {
             self.sets.push(set.clone().unbind());

@@ -1,6 +1,7 @@
 //! A `pickle.Pickler` that each thread reuses, because creating one costs more than a small save.
 
 use std::cell::Cell;
+use std::ops::Range;
 
 use pyo3::intern;
 use pyo3::prelude::*;
@@ -65,6 +66,15 @@ impl Pickler {
         let contents = self.collector.borrow_mut(py).update_snapshot(py, snapshot)?;
         self.clear_memo.call0(py)?;
         Ok((snapshot.pickle.len(), contents))
+    }
+
+    /// Returns the memory that a save of `actor` would record, and changes no snapshot.
+    pub fn list_extents(actor: &Bound<'_, PyAny>) -> PyResult<Vec<Range<usize>>> {
+        let py = actor.py();
+        let pickler = Self::new(py)?;
+        pickler.collector.borrow_mut(py).roots[0] = actor.as_ptr().addr();
+        pickler.dump.call1(py, (actor.call_method0(intern!(py, "__getstate__"))?,))?;
+        Ok(pickler.collector.borrow(py).list_extents(py))
     }
 
     fn new(py: Python<'_>) -> PyResult<Self> {

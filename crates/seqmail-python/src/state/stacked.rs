@@ -13,6 +13,7 @@ use seqmail_core::turn::prefetch_range;
 use smallvec::SmallVec;
 
 use super::event_sourced::ValueSlot;
+use super::pickler::Pickler;
 use super::{ActorState, EventSourced, EventSourcedStack};
 use crate::application::ActorType;
 use crate::array::{self, Array};
@@ -29,8 +30,8 @@ pub struct StackedValues {
     has_lent_generator: bool,
 }
 
-/// The arrays that copies have replaced since the last save, with their attributes' indexes. The save
-/// fails if the state still refers to their memory.
+/// The arrays that copies have replaced since the last check, with their attributes' indexes. The next
+/// handler call or save fails if the state still refers to their memory.
 #[derive(Default)]
 pub struct ReplacedArrays(Vec<(usize, Py<PyUntypedArray>)>);
 
@@ -275,10 +276,31 @@ impl ActorState {
 }
 
 impl ReplacedArrays {
+    /// Copies and checks the attributes as a save does, so that no handler sees whether one has
+    /// preceded it. The handler could otherwise update a view of a replaced array and delete it.
+    pub fn prepare_handler_call(
+        &mut self,
+        actor: &Bound<'_, PyAny>,
+        stack: &StackDeclaration,
+    ) -> PyResult<()> {
+        self.copy_attributes(actor, stack)?;
+        if self.0.is_empty() {
+            return Ok(());
+        }
+        // The save reports a state that cannot be pickled, and names the attribute.
+        let Ok(extents) = Pickler::list_extents(actor) else { return Ok(()) };
+        for (index, replaced) in std::mem::take(&mut self.0) {
+            let extent = array::get_extent(replaced.bind(actor.py()));
+            if extents.iter().any(|other| overlaps(other, &extent)) {
+                return Err(build_sharing_error(stack, index));
+            }
+        }
+        Ok(())
+    }
+
     /// Gives each stacked attribute an array of its own. A step could otherwise change another
-    /// attribute, another actor or a global. Call it before each handler too, so that no handler sees
-    /// whether a save has preceded it.
-    pub fn copy_attributes(
+    /// attribute, another actor or a global.
+    fn copy_attributes(
         &mut self,
         actor: &Bound<'_, PyAny>,
         stack: &StackDeclaration,

@@ -1,0 +1,107 @@
+"""The row check covers calls with an effect, and the sharing check runs between messages."""
+
+from typing import Any
+
+import numpy as np
+import pytest
+
+import seqmail
+from seqmail import Address, Context, StackContext, StackedVotes
+from seqmail.testing import Simulation
+
+app = seqmail.App("stack-checks")
+VOTE = seqmail.Array(np.float64, ())
+SHARED_WEIGHTS = np.ones((2, 2))
+
+CALLS: dict[str, Any] = {
+    "send": lambda context, value: context.send(Address(Relay, context.key), (None, [value])),
+    "emit": lambda context, value: context.emit("observer", {"value": np.full(2, value)}),
+    "integer": lambda context, value: context.emit("observer", int(value)),
+    "multicast": lambda context, value: context.multicast(Relay, [int(value)], (None, [])),
+    "timer": lambda context, value: context.set_timer(0, delay=1000 + float(value)),
+}
+
+
+@app.actor(1, vote=VOTE, stacked=["value", "call_index", "is_mixing"])
+class Caller:
+    def __init__(self, key: int) -> None:
+        self.value = float(key)
+
+    def handle_start(self, context: Context, start: seqmail.Start) -> float:
+        self.call_index, self.is_mixing = start.parameters
+        return 0.0
+
+    @staticmethod
+    def handle_steps(context: StackContext, state: Any, votes: StackedVotes) -> None:
+        values = np.where(state.is_mixing, state.value.sum(), state.value)
+        for row, value in enumerate(values):
+            list(CALLS.values())[state.call_index[row]](context[row], value)
+        context.send_vote(Caller, context.keys[:, None], state.value)
+
+
+@app.actor(2)
+class Relay:
+    def __init__(self, key: int) -> None:
+        pass
+
+    def handle(self, context: Context, sender: Address, request: Any) -> None:
+        recipient, messages = request
+        for message in messages if recipient else []:
+            context.send(recipient, message)
+
+
+@app.actor(3, vote=VOTE, stacked=["weights"])
+class Viewer:
+    def __init__(self, key: int) -> None:
+        self.weights = np.zeros((2, 2))
+
+    def handle(self, context: Context, sender: Address, message: str) -> None:
+        if message == "select":
+            self.selected = self.weights[0]
+        elif message == "update":
+            self.selected += 1
+            del self.selected
+        elif message == "reset":
+            self.weights = SHARED_WEIGHTS
+        else:
+            self.weights += 1
+
+    @staticmethod
+    def handle_steps(context: StackContext, state: Any, votes: StackedVotes) -> None:
+        pass
+
+
+def run_callers(call_name: str, is_mixing: bool) -> None:
+    edges = [(key, key) for key in range(300)]
+    with Simulation(app) as simulation:
+        simulation.start_model(Caller, edges, (list(CALLS).index(call_name), is_mixing))
+        simulation.run_to_step(2)
+
+
+@pytest.mark.parametrize("call_name", CALLS)
+def test_an_argument_that_mixes_rows_fails(call_name: str) -> None:
+    with pytest.raises(Exception, match="context method of one actor depends on the other actors"):
+        run_callers(call_name, is_mixing=True)
+
+
+@pytest.mark.parametrize("call_name", CALLS)
+def test_an_argument_from_one_row_passes(call_name: str, capfd: pytest.CaptureFixture[str]) -> None:
+    run_callers(call_name, is_mixing=False)
+    assert "warning" not in capfd.readouterr().err
+
+
+def send_in_one_turn(messages: list[str]) -> Any:
+    with Simulation(app) as simulation:
+        simulation.send(Address(Relay, 0), (Address(Viewer, 0), messages))
+        simulation.run_for(1)
+        return simulation.read(Address(Viewer, 0))
+
+
+def test_a_view_that_the_next_message_deletes_fails() -> None:
+    with pytest.raises(Exception, match="the stacked attribute weights shares memory"):
+        send_in_one_turn(["select", "update"])
+
+
+def test_a_reference_from_outside_the_state_passes() -> None:
+    assert send_in_one_turn(["reset", "increment"]).weights.tolist() == [[2, 2], [2, 2]]
+    assert SHARED_WEIGHTS.tolist() == [[1, 1], [1, 1]]
