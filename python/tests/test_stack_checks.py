@@ -22,21 +22,32 @@ CALLS: dict[str, Any] = {
 }
 
 
-@app.actor(1, vote=VOTE, stacked=["value", "call_index", "is_mixing"])
 class Caller:
+    call_name: str
+    is_mixing: bool
+
     def __init__(self, key: int) -> None:
         self.value = float(key)
 
     def handle_start(self, context: Context, start: seqmail.Start) -> float:
-        self.call_index, self.is_mixing = start.parameters
         return 0.0
 
-    @staticmethod
-    def handle_steps(context: StackContext, state: Any, votes: StackedVotes) -> None:
-        values = np.where(state.is_mixing, state.value.sum(), state.value)
+    @classmethod
+    def handle_steps(cls, context: StackContext, state: Any, votes: StackedVotes) -> None:
+        values = np.where(cls.is_mixing, state.value.sum(), state.value)
         for row, value in enumerate(values):
-            list(CALLS.values())[state.call_index[row]](context[row], value)
-        context.send_vote(Caller, context.keys[:, None], state.value)
+            CALLS[cls.call_name](context[row], value)
+        context.send_vote(cls, context.keys[:, None], state.value)
+
+
+# A class that has failed the row check stays suspended in its process, so each case has its own.
+CALLERS = {
+    (name, is_mixing): app.actor(10 + 2 * index + is_mixing, vote=VOTE, stacked=["value"])(
+        type(f"Caller{index}{is_mixing}", (Caller,), {"call_name": name, "is_mixing": is_mixing})
+    )
+    for index, name in enumerate(CALLS)
+    for is_mixing in (False, True)
+}
 
 
 @app.actor(2)
@@ -71,10 +82,18 @@ class Viewer:
         pass
 
 
+@app.actor(4, vote=VOTE, stacked=["value"])
+class VoterSetter(Caller):
+    @classmethod
+    def handle_steps(cls, context: StackContext, state: Any, votes: StackedVotes) -> None:
+        if state.value.max() > state.value.min():
+            context.set_voters({cls: (context.keys[:, None] + 1) % 300})
+
+
 def run_callers(call_name: str, is_mixing: bool) -> None:
     edges = [(key, key) for key in range(300)]
     with Simulation(app) as simulation:
-        simulation.start_model(Caller, edges, (list(CALLS).index(call_name), is_mixing))
+        simulation.start_model(CALLERS[call_name, is_mixing], edges)
         simulation.run_to_step(2)
 
 
@@ -88,6 +107,16 @@ def test_an_argument_that_mixes_rows_fails(call_name: str) -> None:
 def test_an_argument_from_one_row_passes(call_name: str, capfd: pytest.CaptureFixture[str]) -> None:
     run_callers(call_name, is_mixing=False)
     assert "warning" not in capfd.readouterr().err
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="a skipped set_voters is not compared"
+)
+def test_a_condition_for_set_voters_that_mixes_rows_fails() -> None:
+    with Simulation(app) as simulation:
+        simulation.start_model(VoterSetter, [(key, key) for key in range(300)])
+        with pytest.raises(RuntimeError, match="depends on the other actors"):
+            simulation.run_to_step(1)
 
 
 def send_in_one_turn(messages: list[str]) -> Any:
