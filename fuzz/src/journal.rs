@@ -9,7 +9,7 @@ use seqmail_core::journal::{BLOCK_BYTES, Journal, JournalWrite, Lsn, summarize_j
 use crate::parse_input;
 use crate::workload::build_limits;
 
-// The fields of a batch header that `docs/journal-format.md` describes.
+// The fields of a batch header that `docs/internals/journal-format.md` describes.
 const BODY_LENGTH_OFFSET: usize = 64;
 const BODY_CHECKSUM_OFFSET: usize = 68;
 const HEADER_CHECKSUM_OFFSET: usize = 72;

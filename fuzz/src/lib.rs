@@ -1,4 +1,4 @@
-//! The bodies of the fuzz targets. `docs/fuzzing.md` says what each one covers.
+//! The bodies of the fuzz targets. `docs/internals/fuzzing.md` says what each one covers.
 //!
 //! Most targets do not take the input as the bytes to decode. They take it as edits to what a
 //! running cluster really sends and stores, so they pass the outer encodings in any format version.

@@ -1,4 +1,4 @@
-"""The Python nodes and clients of `seqmail-faults --python-script`. See `docs/fault-testing.md`."""
+"""The Python nodes and clients of `seqmail-faults --python-script`. See `docs/internals/fault-testing.md`."""
 
 import functools
 import json

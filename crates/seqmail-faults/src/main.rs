@@ -1,4 +1,4 @@
-//! Fault tests that see a cluster as its users do. `docs/fault-testing.md` lists the checks.
+//! Fault tests that see a cluster as its users do. `docs/internals/fault-testing.md` lists the checks.
 
 mod cell;
 mod checker;

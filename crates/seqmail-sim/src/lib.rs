@@ -2,7 +2,7 @@
 //!
 //! It runs the production `Node` and `ClientCore` on simulated networks, disks and clocks, and
 //! checks every promise after every event. [`run_seed`] draws a cluster, a workload and faults from
-//! one number; [`World`] runs a scripted scenario. `docs/simulator.md` describes both.
+//! one number; [`World`] runs a scripted scenario. `docs/internals/simulator.md` describes both.
 
 mod checker;
 mod checkpoint_process;

@@ -4,7 +4,7 @@ pub mod codec;
 
 use serde::{Deserialize, Serialize};
 
-/// The version of the data directory. `docs/journal-format.md` has the rule for changing it.
+/// The version of the data directory. `docs/internals/journal-format.md` has the rule for changing it.
 pub const FORMAT_VERSION: u32 = 4;
 
 /// Bytes from a peer or a disk do not follow the format.

@@ -1,4 +1,4 @@
-//! The encoding of one batch, which is one write. See `docs/journal-format.md`.
+//! The encoding of one batch, which is one write. See `docs/internals/journal-format.md`.
 
 use std::fmt;
 use std::io::IoSlice;

@@ -1,4 +1,4 @@
-//! The body of a batch: a list of fragments. See `docs/journal-format.md`.
+//! The body of a batch: a list of fragments. See `docs/internals/journal-format.md`.
 //!
 //! A long fragment is *padded*. Its padding lets a direct write take most of it from the buffer
 //! that holds it, and its own checksum can be computed while that buffer is in the cache.

@@ -2,7 +2,7 @@
 //!
 //! One write is one checksummed batch, and one is outstanding at a time. A write never touches a
 //! block that recovery needs, so a crash can tear only the newest batch; any other invalid batch is
-//! damage. `docs/journal-format.md` has the layout and `journal/design/journal-format.md` the
+//! damage. `docs/internals/journal-format.md` has the layout and `journal/design/journal-format.md` the
 //! reasons.
 
 mod batch;

@@ -1,4 +1,4 @@
-//! Changes to the data directory of a stopped node. The layout is in `docs/journal-format.md`.
+//! Changes to the data directory of a stopped node. The layout is in `docs/internals/journal-format.md`.
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};

@@ -19,7 +19,7 @@ use crate::load::draw_duration;
 /// From this size, a cluster recovers by itself from a total power loss with one machine gone.
 pub const MIN_MACHINES_FOR_AUTOMATIC_RECOVERY: usize = 4;
 
-/// `docs/fault-testing.md` describes each kind.
+/// `docs/internals/fault-testing.md` describes each kind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
 pub enum FaultKind {
     Kill,

@@ -1,4 +1,4 @@
-//! A node's files: the identity file and the journal's segments. See `docs/journal-format.md`.
+//! A node's files: the identity file and the journal's segments. See `docs/internals/journal-format.md`.
 
 mod application;
 mod code;
