@@ -55,6 +55,7 @@ class Topology:
         """Takes an adjacency matrix: sparse, dense, or a data frame whose labels are the ids.
 
         Pass `rows="target"` for a weight matrix that is applied as `matrix @ activity`.
+        0, NaN or a mask means no edge. Mixing 0 and NaN, or a stored sparse zero, is an error.
         """
         return cls(convert_matrix(matrix, rows))
 

@@ -1,4 +1,4 @@
-"""The model of the step tutorial gives the same bits on any cluster, and when it is extended."""
+"""The cortex example gives the same bits on any cluster, and when it is extended."""
 
 import subprocess
 import sys

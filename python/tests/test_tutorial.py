@@ -1,4 +1,4 @@
-"""Writes the files of the tutorial and the README, and runs their commands."""
+"""Writes the files of the Python tutorials and the README, and runs their commands."""
 
 import os
 import re
@@ -7,20 +7,25 @@ import sys
 from pathlib import Path
 
 README_PATH = Path(__file__).parents[2] / "README.md"
-TUTORIAL_PATH = Path(__file__).parents[2] / "docs/tutorial-python.md"
+# The second tutorial uses the files of the first.
+TUTORIAL_PATHS = [
+    Path(__file__).parents[2] / "docs" / name
+    for name in ("tutorial-steps.md", "tutorial-python.md")
+]
 
 
-def test_tutorial_runs(tmp_path: Path) -> None:
+def test_tutorials_run(tmp_path: Path) -> None:
     commands = []
-    for language, code in re.findall(r"```(\w+)\n(.*?)```", TUTORIAL_PATH.read_text(), re.DOTALL):
+    text = "".join(path.read_text() for path in TUTORIAL_PATHS)
+    for language, code in re.findall(r"```(\w+)\n(.*?)```", text, re.DOTALL):
         if language == "sh":
             commands.append(code)
             continue
         # The first line names the file.
         with (tmp_path / code.split()[1]).open("a") as file:
             file.write(f"{code}\n\n")
-    assert len(commands) == 3
-    for command in [*commands, "python -m mypy --strict model.py test_model.py"]:
+    assert len(commands) == 4
+    for command in [*commands, "python -m mypy --strict model.py test_model.py counter.py"]:
         run_commands(command, tmp_path)
 
 

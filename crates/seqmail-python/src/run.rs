@@ -159,6 +159,10 @@ impl Run {
 
     /// Returns the `[application]` section of the configuration as an instance of the dataclass
     /// `parameter_type`. An unknown or missing key, or a value of another type, is an error.
+    ///
+    /// Fields may be TOML's types, `Path`, dataclasses, enums (given by value), `Literal`, `Any`, and
+    /// unions and containers of those. A union takes the value's own type, or else a `Literal` or an
+    /// enum that has the string, or else its first member that fits.
     fn parse_parameters<'py>(
         &self,
         parameter_type: &Bound<'py, PyAny>,

@@ -27,7 +27,8 @@ pub(super) const MIN_TRACKED_BYTES: usize = 1024;
 /// new to its actor, a clone included, is recorded whole once.
 ///
 /// Outside an actor's saved state, as in a message, it serializes like a `Vec<T>`. Inside, its
-/// elements are stored in the host's byte order.
+/// elements are stored in the host's byte order, and it encodes as a reference, so bytes from
+/// inside `State::save` can be decoded only inside the matching `load`.
 ///
 /// ```
 /// let mut weights = seqmail::TrackedBuffer::from(vec![0.0_f32; 1 << 20]);
