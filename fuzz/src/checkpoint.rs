@@ -60,7 +60,7 @@ fn restore_file(file: &[u8]) -> Option<()> {
     Some(())
 }
 
-/// Follows `docs/checkpoints.md`, and shares no code with the writer.
+/// Follows `docs/internals/checkpoint-format.md`, and shares no code with the writer.
 fn build_file(manifest: &[u8], records: &[u8]) -> Vec<u8> {
     build_blocks(manifest, (2, records), |_| {})
 }

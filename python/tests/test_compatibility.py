@@ -58,7 +58,7 @@ def test_state_and_message_of_a_later_version_are_refused_by_name(directory: Pat
 
 
 def update_checksums(checkpoint: bytes) -> bytes:
-    """Recomputes the CRC-64/NVME after each block, as `docs/checkpoints.md` describes it."""
+    """Recomputes the CRC-64/NVME after each block, as in `docs/internals/checkpoint-format.md`."""
     content, mask = bytearray(checkpoint), (1 << 64) - 1
     remainder, covered_end, block_start = mask, 0, 12
     while block_start < len(content):

@@ -63,7 +63,7 @@ pub fn run(program: impl Into<Program>) -> ExitCode {
 pub enum Command {
     /// Run the application from its start to its results. The command is the same on every machine
     Launch(launch::LaunchArguments),
-    /// Print how the latest launch ended, and exit with its status
+    /// Print how the latest launch ended, and exit with its status, or with 3 if it has not ended
     Outcome(launch::OutcomeArguments),
     #[command(hide = true)]
     Drive(launch::DriveArguments),
@@ -84,6 +84,9 @@ pub enum Command {
     /// Serve a live web page and Prometheus metrics, on loopback by default
     Dashboard(dashboard::DashboardArguments),
     /// Move all data off a node, so that it can stop without a failover
+    ///
+    /// It is refused unless two machines remain, or three if the node is one of at least three
+    /// controller members.
     Drain(administration::DrainArguments),
     /// Stop waiting for machines that are gone for good
     ///

@@ -1,4 +1,4 @@
-//! The files of one launch. `docs/launching.md` shows the layout.
+//! The files of one launch. `docs/internals/launch.md` shows the layout.
 
 use std::path::{Path, PathBuf};
 

@@ -1,7 +1,7 @@
 //! Checkpoints: a consistent cut of a cluster, as records that do not depend on its shards.
 //!
-//! `journal/design/checkpoints.md` argues why the cut is consistent, and `docs/checkpoints.md`
-//! specifies the file.
+//! `journal/design/checkpoints.md` argues why the cut is consistent, and
+//! `docs/internals/checkpoint-format.md` specifies the file.
 
 mod audit;
 mod backlog;

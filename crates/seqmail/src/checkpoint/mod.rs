@@ -1,4 +1,4 @@
-//! Checkpoint files in a directory. `docs/checkpoints.md` has their format.
+//! Checkpoint files in a directory. `docs/internals/checkpoint-format.md` has their format.
 
 mod directory;
 mod error;

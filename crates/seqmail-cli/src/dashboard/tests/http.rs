@@ -40,10 +40,10 @@ fn metrics_are_valid_and_name_no_actor() {
     ];
     assert_contains(&text, &expected);
     assert!(!text.contains("987"), "an actor's key is in the metrics");
-    let manual = include_str!("../../../../../docs/monitoring.md");
+    let manual = include_str!("../../../../../docs/internals/metrics.md");
     for name in text.lines().filter_map(|line| line.strip_prefix("# TYPE seqmail_")) {
         let name = name.split_once(' ').unwrap().0;
-        assert!(manual.contains(&format!("`{name}")), "docs/monitoring.md lacks {name}");
+        assert!(manual.contains(&format!("`{name}")), "docs/internals/metrics.md lacks {name}");
     }
 }
 
