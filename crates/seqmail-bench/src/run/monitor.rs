@@ -119,6 +119,9 @@ impl Monitor {
         let request_time = read_clock();
         let status = client.get_status().ok();
         let summary = status.as_ref().map(summarize_status).unwrap_or_default();
+        let table_bytes = status.as_ref().map_or(0, |status| {
+            postcard::to_stdvec(&status.table).expect("a decoded table can be encoded").len() as u64
+        });
         let mut metrics = self.lock_metrics();
         for node in status.iter().flat_map(|status| &status.nodes) {
             if let Some(usage) = node.usage {
@@ -127,7 +130,8 @@ impl Monitor {
                 metrics.usage.add_sample(&node.address, request_time, sample, window);
             }
             if let Some((status, usage)) = node.status.as_ref().zip(node.usage) {
-                metrics.timeline.add_sample(request_time, Footprint::new(status, usage), window);
+                let footprint = Footprint::new(status, usage, table_bytes);
+                metrics.timeline.add_sample(request_time, footprint, window);
                 metrics.link_traffic.insert(status.node_id, status.link_traffic);
             }
         }

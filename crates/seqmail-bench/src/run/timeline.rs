@@ -1,4 +1,4 @@
-//! Memory, journal size and pair counters over the measured window.
+//! Memory, journal size, pair counters and table size over the measured window.
 
 use std::ops::Range;
 
@@ -26,12 +26,19 @@ pub struct Footprint {
     pub journal_bytes: u64,
     /// Of the node's primaries. A live pair has one at each end.
     pub pair_counters: u64,
+    /// The encoded size of the placement table.
+    pub table_bytes: u64,
 }
 
 impl Footprint {
-    pub fn new(status: &NodeStatus, usage: Usage) -> Self {
+    pub fn new(status: &NodeStatus, usage: Usage, table_bytes: u64) -> Self {
         let pair_counters = status.shards.iter().map(|shard| shard.pair_count).sum();
-        Self { rss_bytes: usage.rss_bytes, journal_bytes: status.journal_bytes, pair_counters }
+        Self {
+            rss_bytes: usage.rss_bytes,
+            journal_bytes: status.journal_bytes,
+            pair_counters,
+            table_bytes,
+        }
     }
 }
 
@@ -47,6 +54,7 @@ impl Timeline {
                 maxima.rss_bytes = maxima.rss_bytes.max(sample.rss_bytes);
                 maxima.journal_bytes = maxima.journal_bytes.max(sample.journal_bytes);
                 maxima.pair_counters = maxima.pair_counters.max(sample.pair_counters);
+                maxima.table_bytes = maxima.table_bytes.max(sample.table_bytes);
             }
             None => self.0.push(Interval { seconds, maxima: sample }),
         }
@@ -61,12 +69,17 @@ mod tests {
     fn long_window_keeps_the_maxima_of_few_intervals() {
         let mut timeline = Timeline::default();
         for second in 0..700 {
-            let sample =
-                Footprint { rss_bytes: second, journal_bytes: 1000 - second, pair_counters: 7 };
+            let sample = Footprint {
+                rss_bytes: second,
+                journal_bytes: 1000 - second,
+                pair_counters: 7,
+                table_bytes: 2 * second,
+            };
             timeline.add_sample(second * 1_000_000, sample, &(0..600_000_000));
         }
         assert_eq!(timeline.0.len(), 20);
-        let maxima = Footprint { rss_bytes: 599, journal_bytes: 430, pair_counters: 7 };
+        let maxima =
+            Footprint { rss_bytes: 599, journal_bytes: 430, pair_counters: 7, table_bytes: 1198 };
         assert_eq!(timeline.0[19], Interval { seconds: 600, maxima });
     }
 }
