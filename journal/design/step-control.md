@@ -20,10 +20,18 @@ A snapshot limit is always set, so "limited" could no longer mean "delays are no
 
 ## When a run is paused
 
-"No step is ready" also holds between a clock's ticks, and before a sensor's frame. "Every actor is at the limit" never holds for a slower type.
-So an actor is *held* if it is at its limit or lacks the vote of a held one, and the run is paused once every actor with voters is held. An actor that
-lacks input instead is an error after a timeout, because a message would reach it at an earlier step than the one that was promised.
-Reducers count only through their recipients: a broadcast's are far ahead.
+"No step is ready" also holds between a clock's ticks, and before a sensor's frame. "Every actor is at the limit" never holds for a slower type
+under one common limit. We first allowed for that, and each version returned early for some program:
+
+| An actor below its limit counts as paused if | Broken by |
+|-|-|
+| It lacks the vote of a held actor | A voter that votes from its timer |
+| And that voter has no timer | A third actor's timer, which makes the voter vote |
+| And no actor has a timer (not built) | Nothing known, but one unrelated periodic timer would change what a limit means |
+| **Never** | Chosen. A slower type states its own limit, and the timeout's error says so. |
+
+An actor without voters counts too if it has a vote for a step below the limit that the finish would not let stay, since a timer may still start it.
+Reducers count only through their recipients: a broadcast's are far ahead. The cost is that actors of one type with different rates cannot pause.
 
 Only a cut shows this, and a cut of 300,000 actors takes seconds. So a wait polls the nodes' status, and takes a cut once some actor is at the limit
 and the step counters stand still.
@@ -54,25 +62,22 @@ to be accepted: the step would depend on timing.
 
 Which parameters does the continuing `on_start` get? With the origin's, `--set step_count=2000` hangs and `--set noise=0.5` is silently ignored. With the new ones,
 a start message that carries the learning rate differs, which is an error with a remedy. We chose the error.
-The first `parse_original_parameters` returned the first run's whole section, so a plain `--from --set learning_rate=0.5` exited with 0 and changed nothing. It now reverts
-only the keys that `on_fork` names. Reverting every changed key hid one that `on_fork` did not send.
+Only the keys that `on_fork` names are reverted for earlier messages. Reverting every changed key hid one that `on_fork` did not send.
 
 ### A hook that undoes the fork
 
-An independent test forked at step 0 with a new learning rate, and got the origin's result: `on_start` sent the original rate after `on_fork`. A schedule does the same at any step.
+The hook must repeat the old messages and then send new ones. It first got the old values from `parse_original_parameters`, and independent tests then got the origin's result from a fork three times.
 
 | Option | Outcome |
 |-|-|
-| Refuse step 0 | Leaves the schedule, and the first snapshot of a continued run |
-| Refuse a message whose bytes the hook has sent before | Misses a halved rate |
-| Make `parse_original_parameters` a recorded call | Right values, but a call that is added to fix a hook needs a new origin |
-| It returns the new values once the snapshot's input is repeated | Chosen. The counts of that input are stored once for each fork. |
+| That call returns the new values once the snapshot's input is repeated | Misses a value in a variable |
+| Refuse a later message to a recipient of `on_fork` until the hook calls it again | Misses a relay, and a call that is made for another key |
+| Do not compare the messages that a hook marks | Not built. A second changed key in such a message is ignored, and adding a mark needs a new origin. |
+| Run the hook twice, with the old values to compare and the new ones to send | Not built. It needs two processes, since a global can keep a value, and a way to abort the first. |
+| **The hook has only the new values. The old ones reach only a function that builds one message.** | Chosen. A stale variable cannot exist, and a plain send of a changed value fails the comparison. |
 
-That does not reach a value in a variable. So a later message to a recipient of `on_fork` is refused until the hook has read the parameters again. It also refuses a
-constant, which costs one call. It misses a hook that reaches the actor through another relay than `on_fork`.
-Refusing every later message would cover that, but also refuse each frame of a hook that streams input, so the bug is open.
-
-A fork of a continued run can interrupt the hook of an earlier run. That hook kept its own parameters and undid the fork, so it now gets the fork's changes too.
+`send_with_parameters` needs a pause. Otherwise a snapshot could hold its message in a queue, behind streamed input, and the old value would arrive after `on_fork`.
+A fork of a continued run can interrupt the hook of an earlier run, so that hook gets the fork's changes too.
 
 ## Three pauses that were none
 
@@ -82,7 +87,7 @@ The same test found three paths that promised an order and did not wait for it.
 |-|-|-|
 | A snapshot waited only for steps | An actor whose start message was in flight got a fork's change 5 steps early | It waits for messages too. Those of clients to actors without steps do not count, or a slow sensor's whole queue would. |
 | Only `run_to_step` recorded a pause | After `set_step_limit(20)`, a relayed change landed on step 26 | Raising a limit takes a cut, and waits for messages if an actor is at the old one |
-| An actor at its limit held its waiters | Its timer still owed a vote, and the next layer stayed at step 0 | It holds them only without a timer. With a periodic one, slower types need their own limit, which the error says. |
+| An actor at its limit held its waiters | Its timer still owed a vote, and the next layer stayed at step 0 | [Every actor must be at its limit](#when-a-run-is-paused) |
 
 ## Measurements
 

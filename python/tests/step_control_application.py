@@ -100,14 +100,14 @@ def inject_fault(point: str) -> None:
     signal.pause()
 
 
-def send_gain(run: Run, gain: int, point: str) -> None:
-    # States that the gain may replace that of a fork.
-    run.parse_original_parameters(Parameters)
+def send_gain(run: Run, gain: int | None, point: str) -> None:
+    """Without `gain`, it sends the parameter."""
     for key in KEYS:
         if key == len(KEYS) // 2:
             run.wait_until(lambda: True)
             inject_fault(point)
-        run.send(Address(Dispatcher if key % 2 else Cell, key), gain)
+        address = Address(Dispatcher if key % 2 else Cell, key)
+        run.send_with_parameters(address, Parameters, lambda it: gain or it.gain)
 
 
 def send_frames(run: Run, start: int, end: int) -> None:
@@ -134,7 +134,7 @@ def supply_input(run: Run) -> None:
     parameters = run.parse_parameters(Parameters)
     run.pause_steps()
     run.start_reduction(TOTAL, KEYS, delay=REDUCTION_DELAY)
-    send_gain(run, run.parse_original_parameters(Parameters).gain, "start")
+    send_gain(run, None, "start")
     run.set_step_limit(FIRST_PAUSE_STEP)
     if parameters.mistake != "missing input":
         # How much of a burst the queues take depends on timing, so this input has no end.

@@ -16,7 +16,8 @@ class Parameters:
     gain: int = 1
     # `on_fork` does not send it.
     first_vote: int = 0
-    is_gain_cached: bool = False
+    # The messages of the epochs from this one on have a gain that the hook has read at its start.
+    first_cached_epoch: int = 3
     is_last_gain_relayed: bool = False
 
 
@@ -73,16 +74,21 @@ class Relay:
         context.send(Address(Cell, 0), gain)
 
 
+def send_scaled_gain(run: Run, address: Address, factor: int) -> None:
+    run.send_with_parameters(address, Parameters, lambda it: it.gain * factor)
+
+
 @app.on_start
 def supply_input(run: Run) -> None:
-    gain = run.parse_original_parameters(Parameters).gain
+    parameters = run.parse_parameters(Parameters)
     run.pause_steps()
-    run.start_model(Cell, [(0, 0)], run.parse_original_parameters(Parameters).first_vote)
+    run.start_model(Cell, [(0, 0)], parameters.first_vote)
     for epoch in (1, 2):
-        if not run.parse_parameters(Parameters).is_gain_cached:
-            gain = run.parse_original_parameters(Parameters).gain
-        is_relayed = epoch == 2 and run.parse_parameters(Parameters).is_last_gain_relayed
-        run.send(Address(Relay, 0) if is_relayed else Address(Cell, 0), gain * epoch)
+        address = Address(Relay if epoch == 2 and parameters.is_last_gain_relayed else Cell, 0)
+        if epoch >= parameters.first_cached_epoch:
+            run.send(address, parameters.gain * epoch)
+        else:
+            send_scaled_gain(run, address, epoch)
         run.run_to_step(epoch * EPOCH_STEP_COUNT)
 
 
@@ -93,7 +99,7 @@ def continue_run(run: Run) -> None:
 
 @app.on_fork("gain")
 def send_gain(run: Run) -> None:
-    run.send(Address(Cell, 0), run.parse_parameters(Parameters).gain)
+    send_scaled_gain(run, Address(Cell, 0), 1)
 
 
 @app.finish_when(stop_steps=True)

@@ -34,35 +34,56 @@ def base(tmp_path_factory: pytest.TempPathFactory) -> Path:
     return workspace.directory / "run"
 
 
-@pytest.mark.parametrize("step", [0, 4])
+@pytest.mark.parametrize(
+    ("step", "settings"),
+    [
+        (0, []),
+        (4, []),
+        (0, ["first_cached_epoch=1"]),
+        (4, ["first_cached_epoch=2"]),
+        (4, ["first_cached_epoch=2", "is_last_gain_relayed=true"]),
+    ],
+)
 def test_later_messages_of_the_hook_have_the_parameters_of_the_fork(
-    tmp_path: Path, base: Path, step: int
+    tmp_path: Path, base: Path, step: int, settings: list[str]
 ) -> None:
-    status, output = run_fork(tmp_path, base, step, "--set=gain=5")
+    options = [f"--set={setting}" for setting in ["gain=5", *settings]]
+    status, output = run_fork(tmp_path, base, step, *options)
     assert status == 0, output
     expected = [1] * step + [5] * (10 - step) + [10] * 10
     assert json.loads((tmp_path / "run/results/gains.json").read_text()) == expected
 
 
-def test_message_with_outdated_parameters_is_refused(tmp_path: Path, base: Path) -> None:
-    status, output = run_fork(tmp_path, base, 4, "--set=gain=5", "--set=is_gain_cached=true")
-    assert status == 1 and "message to actor Cell/0 follows that of on_fork" in output, output
+def test_plain_send_of_a_changed_parameter_before_the_snapshot_is_refused(
+    tmp_path: Path, base: Path
+) -> None:
+    status, output = run_fork(tmp_path, base, 4, "--set=gain=5", "--set=first_cached_epoch=1")
+    assert status == 1 and "with run.send_with_parameters" in output, output
 
 
-def test_unfinished_hook_of_an_earlier_run_has_the_parameters_of_the_fork(tmp_path: Path) -> None:
+def test_send_with_parameters_outside_a_pause_is_refused() -> None:
+    app = seqmail.App("no-pause")
+    cell_type = app.actor(1)(step_order_application.Cell)
+
+    @app.on_start
+    def supply_input(run: Run) -> None:
+        run.set_step_limit(1)
+        step_order_application.send_scaled_gain(run, Address(cell_type, 0), 1)
+
+    with pytest.raises(Exception, match="needs a pause"):
+        Simulation(app)
+
+
+@pytest.mark.parametrize("first_cached_epoch", [2, 3])
+def test_unfinished_hook_of_an_earlier_run_has_the_parameters_of_the_fork(
+    tmp_path: Path, first_cached_epoch: int
+) -> None:
     workspace = create_workspace(tmp_path)
-    workspace.launch_run("first", 0, "--stop-at-step=2")
+    workspace.launch_run("first", 0, "--stop-at-step=2", f"--set={first_cached_epoch=}")
     workspace.launch_run("continued", 0, "--from=first", "--stop-at-step=4")
     workspace.launch_run("fork", 0, "--from=continued", "--from-step=4", "--set=gain=5")
     expected = [1] * 4 + [5] * 6 + [10] * 10
     assert json.loads((tmp_path / "fork/results/gains.json").read_text()) == expected
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="relays are not checked")
-def test_relayed_message_with_outdated_parameters_is_refused(tmp_path: Path, base: Path) -> None:
-    options = ["--set=gain=5", "--set=is_gain_cached=true", "--set=is_last_gain_relayed=true"]
-    status, output = run_fork(tmp_path, base, 4, *options)
-    assert status == 1 and "follows that of on_fork" in output, output
 
 
 def test_changed_parameter_that_on_fork_does_not_name_is_refused(
@@ -166,14 +187,14 @@ def test_pause_waits_for_the_timer_of_a_voter_at_the_limit(should_vote: bool) ->
         if should_vote:
             simulation.run_to_step(1)
         else:
-            with pytest.raises(Exception, match="Cell/0, whose steps are held and whose timer"):
+            with pytest.raises(Exception, match="Cell/0, which is at its limit"):
                 simulation.run_to_step(1)
             simulation.run_to_step({Cell: 1, Readout: 0})
         assert simulation.read(Address(Readout, 0)).step_count == should_vote
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the voter's timers count")
-def test_pause_waits_for_the_timer_of_a_third_actor() -> None:
+@pytest.mark.parametrize("is_start_delayed", [False, True])
+def test_pause_waits_for_the_timer_of_a_third_actor(is_start_delayed: bool) -> None:
     app = seqmail.App("third-timer")
 
     @app.actor(1)
@@ -186,6 +207,8 @@ def test_pause_waits_for_the_timer_of_a_third_actor() -> None:
 
         def handle_step(self, context: Context, votes: Batch) -> None:
             context.send(Address(Delay, 0), None)
+            if is_start_delayed:
+                context.send_vote(Readout, [0], 0, step=0)
 
         def handle(self, context: Context, sender: Address, message: None) -> None:
             context.send_vote(Readout, [0], 0, step=0)
@@ -210,10 +233,11 @@ def test_pause_waits_for_the_timer_of_a_third_actor() -> None:
             context.set_timer(0, 2)
 
         def handle_timer(self, context: Context, timer: Timer) -> None:
-            context.send(Address(Cell, 0), None)
+            context.send(Address(Readout if is_start_delayed else Cell, 0), None)
 
     with Simulation(app) as simulation:
         simulation.start_model(Cell, [(0, 0)])
-        simulation.send(Address(Readout, 0), None)
+        if not is_start_delayed:
+            simulation.send(Address(Readout, 0), None)
         simulation.run_to_step(1)
         assert simulation.read(Address(Readout, 0)).step_count == 1

@@ -69,7 +69,7 @@ impl Program {
 
     /// Sets the hook that sends the changed parameters of a run that `launch --from-step` has
     /// started. Its messages are handled before that step. The input hook then continues, with the
-    /// new configuration: see [`Run::get_original_config`]. `keys` are those of `[application]` whose
+    /// new configuration: see [`Run::send_with_config`]. `keys` are those of `[application]` whose
     /// changes the hook sends.
     #[must_use]
     pub fn on_fork(

@@ -170,15 +170,6 @@ impl Run {
         parse_parameters(self.run.get_config(), parameter_type)
     }
 
-    /// Like `parse_parameters`, for the hook's next message: while it repeats the input of the snapshot
-    /// of `--from-step`, without the changes that `on_fork` has sent. Call it again for later messages.
-    fn parse_original_parameters<'py>(
-        &self,
-        parameter_type: &Bound<'py, PyAny>,
-    ) -> PyResult<Bound<'py, PyAny>> {
-        parse_parameters(self.run.get_original_config(), parameter_type)
-    }
-
     /// For `on_continue` and `on_fork`: like `parse_parameters`, for the run that this one starts from.
     fn parse_previous_parameters<'py>(
         &self,
@@ -216,6 +207,19 @@ impl Run {
         };
         run_blocking(py, || self.run.send_with_fingerprint(recipient, &payload[..], fingerprint))?
             .map_err(convert_error)
+    }
+
+    /// Sends `build_message(parameters)`, for a message that depends on a key of `on_fork`. The hook
+    /// must have paused the run. If the snapshot of `--from-step` has the message already,
+    /// `parameters` has the values that those keys had then, so use it for nothing else.
+    fn send_with_parameters(
+        &self,
+        recipient: Address,
+        parameter_type: &Bound<'_, PyAny>,
+        build_message: &Bound<'_, PyAny>,
+    ) -> PyResult<()> {
+        let config = self.run.get_message_config(recipient.0).map_err(convert_error)?;
+        self.send(recipient, &build_message.call1((parse_parameters(config, parameter_type)?,))?)
     }
 
     /// Like `Client.start_model`, as input.

@@ -119,6 +119,10 @@ fn start_model(client: &Client, tick_count: u64) {
     client.send(CLOCK, &tick_count).unwrap();
 }
 
+fn build_limit(fast_count: u64, slow_count: u64) -> StepLimit {
+    StepLimit::for_type::<Fast>(fast_count).and_type::<Slow>(slow_count)
+}
+
 fn check_step_counts(client: &Client, fast_count: u64, slow_count: u64) -> Vec<Fast> {
     let states = client.read_many(&FAST_KEYS.map(Address::<Fast>::new)).unwrap();
     let states: Vec<_> = states.into_iter().map(Option::unwrap).collect();
@@ -138,18 +142,18 @@ fn messages_of_each_pause_precede_its_step_through_crashes() {
     cluster.run_with_crashes(1, || {
         assert_eq!(control.pause_steps().unwrap(), 0);
         start_model(&client, u64::MAX);
-        control.run_to_step(12).unwrap();
+        control.run_to_step(build_limit(12, 2)).unwrap();
         check_step_counts(&client, 12, 2);
         send_to_fast_actors(&client);
-        control.run_to_step(StepLimit::for_type::<Fast>(30).and_type::<Slow>(4)).unwrap();
+        control.run_to_step(build_limit(30, 4)).unwrap();
         check_step_counts(&client, 30, 4);
         assert_eq!(control.advance_steps(1).unwrap(), 31);
         check_step_counts(&client, 31, 5);
         send_to_fast_actors(&client);
         control.release_steps().unwrap();
-        let step = control.pause_steps().unwrap();
+        let step = control.pause_each_type().unwrap();
         send_to_fast_actors(&client);
-        control.advance_steps(2).unwrap();
+        control.run_to_step(build_limit(step + 2, (step + 2) / RATE_RATIO)).unwrap();
         for state in check_step_counts(&client, step + 2, (step + 2) / RATE_RATIO) {
             assert_eq!(state.message_steps, [0, 12, 31, step]);
         }
@@ -163,7 +167,7 @@ fn invalid_limit_names_its_cause_and_changes_nothing() {
     let control = client.control_steps(&app);
     assert!(matches!(control.advance_steps(1), Err(StepError::NotLimited)));
     start_model(&client, 20);
-    control.run_to_step(20).unwrap();
+    control.run_to_step(build_limit(20, 4)).unwrap();
     for (text, expected) in [
         ("19", "cannot limit Fast to 19 steps, because it has run 20"),
         ("fast=20, slow=3", "cannot limit Slow to 3 steps, because it has run 4"),
@@ -183,6 +187,9 @@ fn invalid_limit_names_its_cause_and_changes_nothing() {
         panic!("expected a timeout");
     };
     assert_eq!(cause, "actor Fast/0 has not run step 20: it lacks the vote of Clock/0");
+    let message = control.run_to_step(20).unwrap_err().to_string();
+    let expected = "Slow/0 has not run step 4: it lacks the vote of Fast/0, which is at its limit";
+    assert!(message.contains(expected), "{message}");
     client.set_timeout(Client::DEFAULT_TIMEOUT);
     assert_eq!(control.pause_each_type().unwrap(), 20);
     let limits = control.get_step_limits().unwrap().unwrap();

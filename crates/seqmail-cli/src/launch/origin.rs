@@ -137,14 +137,19 @@ pub fn supply_input(launch: &LaunchDirectory, program: &Program, run: &Run) -> R
     run.load_fork_points(launch, forks.len())?;
     // Without `on_continue`, `on_start` gets the last one.
     let first_index = if program.continuation_hook.is_some() { 0 } else { configs.len() - 1 };
-    for (index, config) in configs[first_index..].iter().enumerate() {
+    for index in 0..configs.len() - first_index {
         let hook = if index == 0 { &program.input_hook } else { &program.continuation_hook };
         if index > 0 {
             run.start_held_part(index, index + 1 == configs.len())?;
         }
         if let Some(hook) = hook {
-            let original_configs = revert_forks(program, &configs, &forks, first_index + index)?;
-            let run = run.with_configs(config, configs[..index].last(), original_configs);
+            let mut versions = revert_forks(program, &configs, &forks, first_index + index)?;
+            let config = versions.pop().expect("it has the newest version");
+            // A key that the continuation has not changed stays equal in both.
+            let original = versions.first().unwrap_or(&config);
+            let previous = (configs[..index].last())
+                .map(|previous| previous.revert_changes(&program.fork_keys, &config, original));
+            let run = run.with_configs(config, previous.transpose()?, versions);
             hook(&run).context("the input hook failed")?;
         }
         run.end_held_part()?;
@@ -162,9 +167,9 @@ pub fn supply_fork_input(
     let (configs, forks) = read_configs(run_directory, config)?;
     let Some(fork) = forks.last() else { return Ok(()) };
     let run = connect(forks.len())?.with_configs(
-        &configs[fork.config_index],
-        Some(&Config::parse(&fork.previous_config)?),
-        revert_forks(program, &configs, &forks, fork.config_index)?,
+        configs[fork.config_index].clone(),
+        Some(Config::parse(&fork.previous_config)?),
+        Vec::new(),
     );
     run.supply_fork_input(|| {
         program.fork_hook.iter().try_for_each(|hook| hook(&run)).context("on_fork failed")

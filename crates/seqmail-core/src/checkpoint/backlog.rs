@@ -43,12 +43,12 @@ pub struct Backlog {
     pub lagging_actor: Option<LaggingActor>,
 }
 
-/// A step actor that is below its limit, and does not wait for a step beyond a limit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A step actor that is below its limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LaggingActor {
+    pub cause: LagCause,
     pub actor: ActorId,
     pub step: u64,
-    pub cause: LagCause,
 }
 
 /// A later variant is more likely to be an effect of another actor's lag.
@@ -60,8 +60,10 @@ pub enum LagCause {
     Starting,
     /// The step lacks the vote of this actor, which has no voters.
     Input(ActorId),
-    /// The step lacks the vote of this actor, which can run no step, but may vote from a timer.
-    Timer(ActorId),
+    /// The actor has no voters, and this actor's vote for a step below the limit.
+    NoVoters(ActorId),
+    /// The step lacks the vote of this actor, which is at its limit.
+    Limit(ActorId),
     /// The step lacks the vote of this actor, which lags too.
     Vote(ActorId),
 }

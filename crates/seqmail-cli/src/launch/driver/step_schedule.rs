@@ -184,11 +184,8 @@ impl Driver {
                         && (wait.has_lacked_input(timeout)?
                             || self.has_crossing_limits(limits, other_owners)?))
             {
-                return Ok(Some(format!(
-                    "for launch.client_timeout ({timeout:?}), {}. Types with different step rates \
-                     each need their own number, as in Fast=1000,Slow=100",
-                    wait.describe_obstacle()
-                )));
+                let obstacle = wait.describe_obstacle();
+                return Ok(Some(format!("for launch.client_timeout ({timeout:?}), {obstacle}")));
             }
         }
         Ok(None)

@@ -116,9 +116,9 @@ impl Replay {
              accepted. Restore the input files, or pass another --run-dir. The hook must seed its \
              random numbers, take any other varying value from run.record, and send no type whose \
              encoding varies, such as a HashMap. After --from, send changed parameters from \
-             on_continue. After --from-step, name them in on_fork and send them there, and take \
-             those of the earlier messages from run.parse_original_parameters (in Rust, \
-             run.get_original_config())"
+             on_continue. After --from-step, name them in on_fork and send them there, and send \
+             each other message that depends on them with run.send_with_parameters (in Rust, \
+             run.send_with_config)"
         );
         self.hook_thread_recipient_count -= usize::from(count == input.hook_thread_count);
         match input.accepted_count - count {

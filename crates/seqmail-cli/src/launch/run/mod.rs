@@ -24,7 +24,7 @@ use serde::de::DeserializeOwned;
 
 pub use self::calls::{RecordFunction, RecordedCall};
 use self::failure::decode_failure;
-use self::fork_points::{ForkPoint, format_fork_name};
+use self::fork_points::ForkPoint;
 use self::held_steps::HeldSteps;
 pub(super) use self::held_steps::{SendWait, StepGate};
 use self::inbox::Inbox;
@@ -46,8 +46,8 @@ pub struct Run {
     shared: Arc<Shared>,
     config: Arc<Config>,
     previous_config: Option<Arc<Config>>,
-    /// The configuration before each fork of the run's history, and after the last.
-    original_configs: Arc<[Config]>,
+    /// The configuration before each fork of the run's history.
+    earlier_configs: Arc<[Config]>,
 }
 
 /// A request that has been supplied as input. It keeps its reply for a wait that is repeated.
@@ -88,7 +88,7 @@ impl Run {
         launch: &LaunchDirectory,
         activity: Arc<HookActivity>,
     ) -> Result<Self> {
-        let name = format_fork_name(fork_number);
+        let name = format!("launch-fork-{fork_number}");
         let run = Self::connect_with_name(cluster, app, config.clone(), results_directory, &name)?;
         run.record_fork_point(launch, fork_number)?;
         let directory = launch.get_input_directory().join(name);
@@ -133,8 +133,12 @@ impl Run {
             held_steps: Mutex::default(),
             fork_points: Mutex::default(),
         });
-        let original_configs = Arc::from([config.clone()]);
-        Ok(Self { shared, original_configs, config: Arc::new(config), previous_config: None })
+        Ok(Self {
+            shared,
+            earlier_configs: Arc::default(),
+            config: Arc::new(config),
+            previous_config: None,
+        })
     }
 
     /// Returns a client for `place_graph`, reads, queries and outputs. It refuses sends, which would
@@ -212,7 +216,7 @@ impl Run {
     ) -> Result<()> {
         check_not_skippable()?;
         self.wait_for_stored_calls(recipient)?;
-        self.advance_fork_points(recipient)?;
+        self.advance_fork_points(recipient);
         message.encode_with(|payload| {
             self.lock_input().send_payload(recipient, MessageContent { payload, fingerprint })
         })?
@@ -350,18 +354,15 @@ impl Run {
 
     pub(super) fn with_configs(
         &self,
-        config: &Config,
-        previous_config: Option<&Config>,
-        original_configs: Vec<Config>,
+        config: Config,
+        previous_config: Option<Config>,
+        earlier_configs: Vec<Config>,
     ) -> Self {
-        self.clear_outdated_keys();
-        let (shared, previous_config) =
-            (self.shared.clone(), previous_config.cloned().map(Arc::new));
         Self {
-            shared,
-            config: Arc::new(config.clone()),
-            previous_config,
-            original_configs: original_configs.into(),
+            shared: self.shared.clone(),
+            config: Arc::new(config),
+            previous_config: previous_config.map(Arc::new),
+            earlier_configs: earlier_configs.into(),
         }
     }
 

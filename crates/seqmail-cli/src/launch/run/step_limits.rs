@@ -38,6 +38,8 @@ struct LimitState {
     limits: Option<StepCounts>,
     /// What waited for the steps at the start of the pause, if the hook has waited for one.
     pause: Option<BlockedWork>,
+    /// Also true while the hook repeats an earlier pause.
+    is_paused: bool,
     marker_count: u64,
 }
 
@@ -90,6 +92,10 @@ impl Run {
         self.end_held_part()
     }
 
+    pub(super) fn is_paused(&self) -> bool {
+        self.shared.lock_limit().is_paused
+    }
+
     /// Call before the hooks. A restore freezes the steps, since they may have had a limit.
     pub(in crate::launch) fn end_initial_freeze(&self) -> Result<()> {
         if self.count_skipped_markers() == 0 {
@@ -106,6 +112,7 @@ impl Run {
             let work = self.end_limit_call(call, || self.wait_for_goal(WaitGoal::Messages))?;
             // Any number serves the search for a deadlock.
             self.shared.lock_limit().limits = StepLimit::from(0).resolve(&self.shared.app).ok();
+            self.shared.lock_limit().is_paused = true;
             self.start_send_watch()?;
             hook()?;
             self.lock_input().check_input_repeated()?;
@@ -137,8 +144,12 @@ impl Run {
         self.send_marker()?;
         // It fails if accepted input has followed another limit.
         let call = self.start_limit_call(&(&limits, should_wait))?;
-        *self.shared.lock_limit() =
-            LimitState { limits: limits.clone(), pause: None, marker_count };
+        *self.shared.lock_limit() = LimitState {
+            limits: limits.clone(),
+            pause: None,
+            is_paused: should_wait,
+            marker_count,
+        };
         if marker_count == 1 {
             self.start_send_watch()?;
         }
@@ -226,8 +237,7 @@ impl Run {
             {
                 return Err(self.shared.fail_launch(format!(
                     "the hook has waited for its step limit for launch.client_timeout \
-                     ({timeout:?}), and {}. Send the input of those steps first. Types with \
-                     different step rates each need their own limit",
+                     ({timeout:?}), and {}. All input of those steps must precede the wait",
                     wait.describe_obstacle()
                 )));
             }
@@ -291,7 +301,9 @@ impl Run {
             return Ok(());
         }
         let shared = Arc::downgrade(&self.shared);
-        thread::Builder::new().name("step-limit".to_owned()).spawn(|| watch_sends(shared))?;
+        let timeout = self.config.get_launch_settings().client_timeout.0;
+        let builder = thread::Builder::new().name("step-limit".to_owned());
+        builder.spawn(move || watch_sends(&shared, timeout))?;
         Ok(())
     }
 
@@ -331,7 +343,7 @@ impl Shared {
     }
 
     /// Fails the launch if a send waits for room, and the steps that would make it are at the limit.
-    fn check_send_wait(&self) -> Result<()> {
+    fn check_send_wait(&self, timeout: Duration) -> Result<()> {
         let limits = self.lock_limit().limits.clone();
         let Some(limits) = limits else { return Ok(()) };
         let mut wait = self.control_steps().start_wait(WaitGoal::Steps(limits));
@@ -348,6 +360,12 @@ impl Shared {
                      later steps, and send none from on_fork",
                     self.app.format_address(recipient)
                 )));
+            } else if wait.has_overdue_work(timeout) && self.send_wait.has_lasted(timeout) {
+                return Err(self.fail_launch(format!(
+                    "the hook's input has waited for room under its step limit for \
+                     launch.client_timeout ({timeout:?}), and {}",
+                    wait.describe_obstacle()
+                )));
             }
         }
         Ok(())
@@ -358,8 +376,8 @@ impl Shared {
     }
 }
 
-fn watch_sends(shared: Weak<Shared>) {
-    while let Some(result) = shared.upgrade().map(|shared| shared.check_send_wait()) {
+fn watch_sends(shared: &Weak<Shared>, timeout: Duration) {
+    while let Some(result) = shared.upgrade().map(|shared| shared.check_send_wait(timeout)) {
         if let Err(error) = result {
             tracing::warn!("{error:#}");
         }

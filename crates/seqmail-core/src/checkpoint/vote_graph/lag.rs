@@ -18,59 +18,55 @@ impl VoteGraph {
         counts
     }
 
-    /// Returns the likeliest cause among the actors that can still run a step under `limits`. A
-    /// reducer counts only through its recipients.
+    /// Returns `None` if every actor with voters, or with votes for a step below its limit, is at
+    /// `limits`. Otherwise it returns the likeliest cause. A reducer counts only through its recipients.
     pub fn find_lagging_actor(
         &self,
         application: &Application,
         limits: &StepCounts,
     ) -> Option<LaggingActor> {
-        let is_below_limit = |vertex: &Vertex| {
-            limits.get(&vertex.id.group).is_some_and(|limit| vertex.progress.next_step < *limit)
-        };
-        let missing_votes = self.list_missing_votes(is_below_limit);
-        let mut is_held: Vec<_> =
-            (self.vertices.iter()).map(|it| !it.voters.is_empty() && !is_below_limit(it)).collect();
-        let mut stack: Vec<_> =
-            (0..is_held.len() as u32).filter(|it| is_held[*it as usize]).collect();
-        while let Some(voter) = stack.pop() {
-            if self.vertices[voter as usize].has_timers {
-                continue;
-            }
-            let start = missing_votes.partition_point(|pair| pair.0 < voter);
-            for (_, waiter) in missing_votes[start..].iter().take_while(|pair| pair.0 == voter) {
-                if !std::mem::replace(&mut is_held[*waiter as usize], true) {
-                    stack.push(*waiter);
-                }
-            }
-        }
-        let waits = missing_votes.iter().map(|&(voter, waiter)| {
-            let Vertex { id, voters, .. } = &self.vertices[voter as usize];
-            let cause = match voters.is_empty() {
-                true => LagCause::Input(*id),
-                false if is_held[voter as usize] => LagCause::Timer(*id),
-                false => LagCause::Vote(*id),
+        let is_below =
+            |vertex: &Vertex, step| limits.get(&vertex.id.group).is_some_and(|limit| step < *limit);
+        let is_below_limit = |vertex: &Vertex| is_below(vertex, vertex.progress.next_step);
+        let get_vertex = |index: u32| &self.vertices[index as usize];
+        let waits = self.list_missing_votes(is_below_limit).into_iter().map(|(voter, waiter)| {
+            let voter = get_vertex(voter);
+            let cause = match voter.voters.is_empty() {
+                true => LagCause::Input(voter.id),
+                false if is_below_limit(voter) => LagCause::Vote(voter.id),
+                false => LagCause::Limit(voter.id),
             };
-            (waiter as usize, cause)
+            (get_vertex(waiter), cause)
         });
-        let others = self.vertices.iter().enumerate().filter_map(|(index, vertex)| {
+        let unused_votes = self.queues.iter().filter_map(|queue| {
+            let (voter, recipient) = (get_vertex(queue.voter), get_vertex(queue.recipient));
+            (recipient.voters.is_empty()
+                && is_below(recipient, queue.steps.start)
+                && !recipient.may_keep_any_vote(voter, application))
+            .then_some((recipient, LagCause::NoVoters(voter.id)))
+        });
+        let others = self.vertices.iter().filter_map(|vertex| {
             let cause = match vertex.voters.len() {
                 0 if vertex.has_timers && !vertex.summary.has_set_voters => LagCause::Starting,
                 count if count > 0 && count == vertex.present_count => LagCause::Ready,
                 _ => return None,
             };
-            is_below_limit(vertex).then_some((index, cause))
+            is_below_limit(vertex).then_some((vertex, cause))
         });
-        let candidates = waits.chain(others).filter(|(index, _)| !is_held[*index]);
-        let candidates = candidates.map(|(index, cause)| {
-            let Vertex { id, progress, .. } = &self.vertices[index];
-            LaggingActor { actor: *id, step: progress.next_step, cause }
-        });
-        (candidates.filter(|it| !application.is_reduction(it.actor.group)))
-            .min_by_key(|it| (it.cause, it.actor))
+        let mut first_causes = [None; 2];
+        for (vertex, cause) in waits.chain(unused_votes).chain(others) {
+            let actor = LaggingActor { cause, actor: vertex.id, step: vertex.progress.next_step };
+            let first = &mut first_causes[usize::from(application.is_reduction(vertex.id.group))];
+            *first = Some(first.map_or(actor, |it| actor.min(it)));
+        }
+        let [actor, reducer] = first_causes;
+        actor.map(|actor| match actor.cause {
+            LagCause::Vote(_) => reducer.map_or(actor, |it| actor.min(it)),
+            _ => actor,
+        })
     }
 
-    /// Returns the sorted indexes of the voter and the waiter, for the actors that `is_selected`.
+    /// Returns the indexes of the voter and the waiter, for the actors that `is_selected`.
     fn list_missing_votes(&self, is_selected: impl Fn(&Vertex) -> bool) -> Vec<(u32, u32)> {
         let queues = self.queues.iter();
         let queued_pairs: FxHashSet<_> = queues
@@ -78,11 +74,9 @@ impl VoteGraph {
             .map(|queue| (queue.voter, queue.recipient))
             .collect();
         let waiters = (0..).zip(&self.vertices).filter(|(_, vertex)| is_selected(vertex));
-        let mut pairs: Vec<_> = waiters
+        waiters
             .flat_map(|(waiter, vertex)| vertex.voters.iter().map(move |voter| (*voter, waiter)))
             .filter(|pair| !queued_pairs.contains(pair))
-            .collect();
-        pairs.sort_unstable();
-        pairs
+            .collect()
     }
 }

@@ -18,7 +18,7 @@ use crate::{App, RunLimits, Table};
 
 /// Limits, pauses and advances the steps of a cluster. See [`Client::control_steps`].
 ///
-/// A run is *paused at step n* when its actors have run the steps before `n`, its messages are
+/// A run is *paused at step n* when all its step actors have run the steps before `n`, its messages are
 /// handled and its timers are held. Messages that are sent then are handled before step `n`.
 #[derive(Clone, Copy)]
 pub struct StepControl<'a> {

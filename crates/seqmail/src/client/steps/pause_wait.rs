@@ -22,7 +22,7 @@ const MIN_STALL_TIME: Duration = Duration::from_secs(1);
 #[doc(hidden)]
 #[derive(Clone)]
 pub enum WaitGoal {
-    /// No actor can run a step below these limits, now or after further input.
+    /// Every step actor is at these limits.
     Steps(StepCounts),
     /// Every message is handled or waits for the steps. It holds the timers.
     Messages,
@@ -143,11 +143,11 @@ impl<'a> PauseWait<'a> {
         Ok(lacks_input && self.get_stall_time() >= timeout && self.is_blocked()?)
     }
 
-    /// Whether no step has run for `timeout`, and the goal waits for what may never end: a voter's
-    /// timer or, for a snapshot, a chain of messages.
+    /// Whether no step has run for `timeout`, and the goal waits for what may never end: a message
+    /// or a timer that replaces a held step or, for a snapshot, a chain of messages.
     pub fn has_overdue_work(&self, timeout: Duration) -> bool {
         let has_work = |backlog: &Backlog| match backlog.lagging_actor {
-            Some(actor) => matches!(actor.cause, LagCause::Timer(_)),
+            Some(actor) => matches!(actor.cause, LagCause::Limit(_) | LagCause::NoVoters(_)),
             None => matches!(self.goal, WaitGoal::Snapshot(_)) && self.is_limit_reached(),
         };
         self.backlog.as_ref().is_some_and(has_work)
@@ -173,8 +173,14 @@ impl<'a> PauseWait<'a> {
             let cause = match cause {
                 LagCause::Ready => "it is slow, lacks room or is held by another limit".to_owned(),
                 LagCause::Starting => "it has a timer and has never set voters".to_owned(),
-                LagCause::Timer(voter) => format!(
-                    "it lacks the vote of {}, whose steps are held and whose timer may still vote",
+                LagCause::NoVoters(voter) => format!(
+                    "it has votes of {} for steps before the limit, and no voters. Start it, or \
+                     call skip_to_step with its first step",
+                    format_address(voter)
+                ),
+                LagCause::Limit(voter) => format!(
+                    "it lacks the vote of {}, which is at its limit. Types with different step \
+                     rates each need their own limit, as in Fast=1000,Slow=100",
                     format_address(voter)
                 ),
                 LagCause::Input(voter) | LagCause::Vote(voter) => {
