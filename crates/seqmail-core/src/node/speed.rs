@@ -30,11 +30,12 @@ impl Node {
         };
         let Self { now, links, .. } = self;
         if self.speed.is_period_over(*now) {
-            let has_uncommitted_record = (self.shards.iter_present())
-                .any(|local| local.replica.get_uncommitted_since().is_some());
+            // An epoch's empty first record is no work, or each move could cause another in an idle cluster.
+            let has_uncommitted_change =
+                self.shards.iter_present().any(|local| local.replica.get_uncommitted_bytes() > 0);
             let input = PeriodInput {
                 turn_count: self.meter.counters.turn_count,
-                has_pending_work: has_uncommitted_record
+                has_pending_work: has_uncommitted_change
                     || self.outbox.iter_awaited_peers().next().is_some(),
                 has_replica: self.shards.iter_ids().next().is_some(),
                 round_totals: RoundTotals {

@@ -83,7 +83,7 @@ pub(crate) struct SpeedMonitor {
 /// The node's state at the end of a period.
 pub(crate) struct PeriodInput {
     pub turn_count: u64,
-    /// Whether a record is uncommitted, or a message is unacknowledged.
+    /// Whether a change is uncommitted, or a message is unacknowledged.
     pub has_pending_work: bool,
     pub has_replica: bool,
     pub round_totals: RoundTotals,

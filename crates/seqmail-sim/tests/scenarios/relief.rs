@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use seqmail_core::id::NodeId;
 use seqmail_core::placement::ShardHealth;
-use seqmail_sim::{Fault, Reaction, Slowdown, World, WorldConfig, run_scenario};
+use seqmail_sim::{Fault, Reaction, Slowdown, World, WorldConfig, assert_scenario, run_scenario};
 
 use super::support::*;
 
@@ -105,6 +105,27 @@ fn nothing_moves_if_all_machines_are_equally_slow_or_none_is() {
         assert_eq!(world.get_table().version, version);
         Ok(())
     });
+}
+
+/// Otherwise the copies of each move could make a node slow, and so cause the next move forever.
+#[test]
+fn moves_in_an_idle_cluster_relieve_no_node() {
+    assert_scenario(
+        |seed| WorldConfig::new(seed, 6),
+        |world| {
+            world.create_cluster()?;
+            world.run_for(seconds(5))?;
+            world.inject(Fault::SlowMachine(0, Slowdown::Disk(millis(300))))?;
+            let has_relief =
+                |world: &World| world.get_table().members.values().any(|it| it.relief.is_some());
+            world.inject(Fault::Drain(1))?;
+            assert!(!world.run_for_at_most(seconds(10), has_relief)?);
+            assert!(!has_role(world, 1));
+            world.lift(&Fault::Drain(1))?;
+            assert!(!world.run_for_at_most(seconds(10), has_relief)?);
+            world.check_convergence()
+        },
+    );
 }
 
 #[test]
