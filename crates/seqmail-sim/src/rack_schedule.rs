@@ -1,5 +1,7 @@
 //! Seeds in which a rack, or a fifth of the machines by name, fails at once and no operator helps.
 
+use std::collections::BTreeSet;
+
 use crate::checker::Violation;
 use crate::config::WorldConfig;
 use crate::fault_schedule::run_random_faults;
@@ -94,23 +96,52 @@ fn draw_domain(world: &World, rng: &mut Rng) -> Vec<usize> {
     let nodes: Vec<_> = world.iter_surviving_nodes().collect();
     let node = world.find_leader().filter(|_| rng.bool());
     let target = world.get_machine(node.unwrap_or_else(|| nodes[rng.usize(..nodes.len())]));
-    let mut machines: Vec<_> = nodes.iter().map(|node| world.get_machine(*node)).collect();
-    machines.sort();
-    machines.dedup();
+    let machines: BTreeSet<_> = nodes.iter().map(|node| world.get_machine(*node)).collect();
     let config = world.get_config();
     if config.racks.is_empty() {
-        // Destroyed machines keep their names, and so are part of a fifth, until they exceed one.
         let all_machines = (0..world.get_node_count()).map(|node| world.get_machine(node));
-        let machine_count = all_machines.max().map_or(0, |last| last + 1);
-        if machine_count - machines.len() <= machine_count.div_ceil(5) {
-            machines = (0..machine_count).collect();
-        }
-        let size = machines.len().div_ceil(5);
-        let windows: Vec<_> = machines.windows(size).filter(|it| it.contains(&target)).collect();
-        let mut window = windows[rng.usize(..windows.len())].to_vec();
-        window.retain(|machine| nodes.iter().any(|node| world.get_machine(*node) == *machine));
-        return window;
+        let mut fifths = list_fifths(&all_machines.collect(), &machines);
+        fifths.retain(|fifth| fifth.contains(&target));
+        return fifths.swap_remove(rng.usize(..fifths.len()));
     }
-    machines.retain(|machine| config.get_rack(*machine) == config.get_rack(target));
-    machines
+    machines.into_iter().filter(|it| config.get_rack(*it) == config.get_rack(target)).collect()
+}
+
+/// Returns the surviving machines of each adjacent fifth, rounded up.
+///
+/// Destroyed machines keep their names, and so are part of a fifth, until they exceed one. The
+/// rounding never takes half of the survivors: whichever of those are controller members, one half has
+/// no majority.
+fn list_fifths(all_machines: &BTreeSet<usize>, survivors: &BTreeSet<usize>) -> Vec<Vec<usize>> {
+    let destroyed_count = all_machines.len() - survivors.len();
+    let are_destroyed_counted = destroyed_count <= all_machines.len().div_ceil(5);
+    let machines = Vec::from_iter(if are_destroyed_counted { all_machines } else { survivors });
+    let size = machines.len().div_ceil(5).min((survivors.len() - 1) / 2).max(1);
+    let list_survivors = |window: &[&usize]| {
+        window.iter().map(|machine| **machine).filter(|it| survivors.contains(it)).collect()
+    };
+    machines.windows(size).map(list_survivors).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn find_max_size(all_machines: &[usize], destroyed: &[usize]) -> usize {
+        let all_machines = BTreeSet::from_iter(all_machines.iter().copied());
+        let survivors = all_machines.iter().copied().filter(|it| !destroyed.contains(it)).collect();
+        list_fifths(&all_machines, &survivors).iter().map(Vec::len).max().unwrap()
+    }
+
+    #[test]
+    fn unused_machine_indexes_do_not_enlarge_a_fifth() {
+        assert_eq!(find_max_size(&[0, 1, 2, 3, 4, 5, 6, 9, 10], &[]), 2);
+    }
+
+    #[test]
+    fn fifth_counts_destroyed_machines_and_is_a_minority_of_the_survivors() {
+        assert_eq!(find_max_size(&[0, 1, 2, 3, 4, 5], &[0]), 2);
+        assert_eq!(find_max_size(&[0, 1, 2, 3, 4, 5], &[0, 3]), 1);
+        assert_eq!(find_max_size(&Vec::from_iter(0..11), &[0, 3, 6]), 3);
+    }
 }
