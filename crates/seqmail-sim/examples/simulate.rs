@@ -15,6 +15,9 @@ use seqmail_sim::{
 };
 use tracing::Level;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const WATCHDOG_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Parser)]
