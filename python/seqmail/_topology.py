@@ -82,6 +82,9 @@ class Topology:
         The file may be compressed. One that has two readings raises `ValueError`, which names the
         option that selects one. An option that does not apply to the format raises `TypeError`.
 
+        A Parquet directory has the columns of all its files. If it is partitioned, `columns` and
+        `weight` take only names.
+
         Args:
             path: The file or directory.
             columns: The names or indexes of the source and the target. In an edge list, a row index

@@ -98,6 +98,9 @@ pub enum Command {
     /// The sends that only that generation has accepted are lost. Its journals stay on disk.
     DiscardGeneration(administration::DiscardGenerationArguments),
     /// Let suspended actors run again
+    ///
+    /// Each starts with the input on which it failed. If a listed actor is not suspended, none is
+    /// resumed.
     Resume(administration::ResumeArguments),
     /// Write a consistent checkpoint of the running cluster
     Checkpoint(checkpoint::CheckpointArguments),

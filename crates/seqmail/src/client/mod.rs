@@ -73,7 +73,7 @@ impl Client {
     /// See [`Client::set_backpressure_timeout`].
     pub const DEFAULT_BACKPRESSURE_TIMEOUT: Duration = Duration::from_secs(5);
 
-    /// Connects under the durable `name`, and fences any earlier client of that name.
+    /// Connects under the durable `name`, of 1 to 255 bytes, and fences any earlier client of it.
     pub fn connect(cluster: &ClusterFile, app: &App, name: &str) -> Result<Self, ClientError> {
         Self::connect_with_timeout(cluster, app, name, Self::DEFAULT_TIMEOUT)
     }

@@ -49,6 +49,8 @@ impl Client {
     ///
     /// Once a send is refused, so is every later one of this thread to that recipient, until `wait`
     /// has returned one of those refusals. A thread's messages therefore have no unnoticed gap.
+    /// A refusal that `send` or `request` returns meanwhile does not count while the first refused
+    /// `PendingSend` exists, unless the thread then calls [`Client::get_accepted_count`].
     ///
     /// # Panics
     ///
