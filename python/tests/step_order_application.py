@@ -2,7 +2,10 @@
 
 import dataclasses
 import json
+import os
+import signal
 import time
+from pathlib import Path
 
 import seqmail
 from seqmail import Address, Batch, Context, Run, Start
@@ -74,6 +77,14 @@ class Relay:
         context.send(Address(Cell, 0), gain)
 
 
+def terminate_if_requested() -> bool:
+    if Path("terminate").exists():
+        Path("terminate").unlink()
+        os.kill(os.getppid(), signal.SIGTERM)
+        signal.pause()
+    return True
+
+
 def send_scaled_gain(run: Run, address: Address, factor: int) -> None:
     run.send_with_parameters(address, Parameters, lambda it: it.gain * factor)
 
@@ -89,6 +100,8 @@ def supply_input(run: Run) -> None:
             run.send(address, parameters.gain * epoch)
         else:
             send_scaled_gain(run, address, epoch)
+        if epoch == 2:
+            run.wait_until(terminate_if_requested)
         run.run_to_step(epoch * EPOCH_STEP_COUNT)
 
 

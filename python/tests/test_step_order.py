@@ -61,6 +61,15 @@ def test_plain_send_of_a_changed_parameter_before_the_snapshot_is_refused(
     assert status == 1 and "with run.send_with_parameters" in output, output
 
 
+def test_fork_from_a_snapshot_within_a_pause_is_refused(tmp_path: Path) -> None:
+    workspace = create_workspace(tmp_path)
+    (tmp_path / "terminate").touch()
+    workspace.launch_run("first", 75)
+    workspace.launch_run("first", 0, "--stop-at-step=10")
+    output = workspace.launch_run("fork", 1, "--from=first", "--from-step=10", "--set=gain=5")
+    assert "snapshot of step 10 has messages of the hook's pause" in output, output
+
+
 def test_send_with_parameters_outside_a_pause_is_refused() -> None:
     app = seqmail.App("no-pause")
     cell_type = app.actor(1)(step_order_application.Cell)

@@ -10,22 +10,26 @@ use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::{MutexGuard, PoisonError};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use seqmail::{Actor, ActorId, Address};
 use serde::{Deserialize, Serialize};
 
 use super::Run;
 use crate::Config;
+use crate::launch::origin::read_origin;
+use crate::launch::parameters::find_changed_parameter;
 use crate::launch::records::LaunchDirectory;
 use crate::launch::shared_file::{create_directory, read_record};
 
 pub(super) struct ForkPoint {
+    step: u64,
     /// By recipient, the snapshot's messages that the hook has not repeated yet. Never 0.
     remaining_counts: HashMap<ActorId, u64>,
 }
 
 #[derive(Serialize, Deserialize)]
 struct SnapshotInput {
+    step: u64,
     accepted_counts: Vec<(ActorId, u64)>,
 }
 
@@ -46,15 +50,24 @@ impl Run {
     #[doc(hidden)]
     pub fn get_message_config(&self, recipient: ActorId) -> Result<&Config> {
         // Otherwise a snapshot could have it queued, and it would follow the messages of `on_fork`.
-        ensure!(
-            self.is_paused(),
+        let pause_step = self.get_pause_step().context(
             "run.send_with_parameters (in Rust, run.send_with_config) needs a pause, so that its \
-             message takes effect at a known step. Call run.pause_steps or run.run_to_step first"
-        );
+             message takes effect at a known step. Call run.pause_steps or run.run_to_step first",
+        )?;
         let points = self.lock_fork_points();
-        let passed_points =
-            points.iter().take_while(|it| !it.remaining_counts.contains_key(&recipient));
-        Ok(self.earlier_configs.get(passed_points.count()).unwrap_or(&self.config))
+        let index = points.iter().position(|it| it.remaining_counts.contains_key(&recipient));
+        let Some(index) = index else { return Ok(&self.config) };
+        let get_config = |index| self.earlier_configs.get(index).unwrap_or(&*self.config);
+        if pause_step >= points[index].step
+            && let Some(key) = find_changed_parameter(get_config(index), get_config(index + 1))
+        {
+            return Err(self.shared.fail_launch(format!(
+                "the snapshot of step {} has messages of the hook's pause at that step, with the \
+                 old value of {key}, because its run was resumed there. Fork from another step",
+                points[index].step
+            )));
+        }
+        Ok(get_config(index))
     }
 
     /// Call before `on_fork`. Only the first driver's record is kept, which precedes any new input.
@@ -62,7 +75,9 @@ impl Run {
         let sender = ActorId::for_client(Self::INPUT_NAME);
         let mut accepted_counts = self.shared.live_client.get_pair_counts(sender)?.accepted;
         accepted_counts.retain(|(_, count)| *count > 0);
-        let input = SnapshotInput { accepted_counts };
+        // A run that continues a fork has its record.
+        let step = read_origin(&launch.run_directory)?.and_then(|it| it.fork_step).unwrap_or(0);
+        let input = SnapshotInput { step, accepted_counts };
         create_directory(&launch.get_input_directory().join(DIRECTORY_NAME))?;
         launch.writer.publish_record(&build_record_path(launch, number), &input).map(drop)
     }
@@ -78,7 +93,7 @@ impl Run {
             let input: SnapshotInput =
                 read_record(&path)?.with_context(|| format!("{} is missing", path.display()))?;
             let remaining_counts = input.accepted_counts.into_iter().collect();
-            self.lock_fork_points().push(ForkPoint { remaining_counts });
+            self.lock_fork_points().push(ForkPoint { step: input.step, remaining_counts });
         }
         Ok(())
     }

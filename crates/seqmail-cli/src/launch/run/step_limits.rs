@@ -92,8 +92,10 @@ impl Run {
         self.end_held_part()
     }
 
-    pub(super) fn is_paused(&self) -> bool {
-        self.shared.lock_limit().is_paused
+    /// Returns the highest step of the hook's pause, if it is in one.
+    pub(super) fn get_pause_step(&self) -> Option<u64> {
+        let state = self.shared.lock_limit();
+        state.limits.as_ref().filter(|_| state.is_paused)?.values().copied().max()
     }
 
     /// Call before the hooks. A restore freezes the steps, since they may have had a limit.
@@ -111,8 +113,9 @@ impl Run {
             let call = self.start_limit_call(&"start of a fork")?;
             let work = self.end_limit_call(call, || self.wait_for_goal(WaitGoal::Messages))?;
             // Any number serves the search for a deadlock.
-            self.shared.lock_limit().limits = StepLimit::from(0).resolve(&self.shared.app).ok();
-            self.shared.lock_limit().is_paused = true;
+            let limits = StepLimit::from(0).resolve(&self.shared.app).ok();
+            *self.shared.lock_limit() =
+                LimitState { limits, is_paused: true, ..LimitState::default() };
             self.start_send_watch()?;
             hook()?;
             self.lock_input().check_input_repeated()?;
