@@ -58,7 +58,11 @@ which wrote four times as much to disk. The figures of the later sections preced
 The same test found that events ran with the actor's `set_flush_denormal`, and replays without it. Recording the actor's settings in each event was not built, because some cannot be
 saved. Both now run with the script's settings and the default floating-point environment, which also holds in a client.
 
-After a failed sample or a failed load for a checkpoint, the node saves its live actors with bytes, and the client takes the cut again. A final checkpoint cannot do that: its pause allows no turn.
+After a failed sample or a failed load for a checkpoint, the node saves its live actors with bytes, and the client takes the cut again.
+A final checkpoint cannot do that: its pause allows no turn, and drops the object of each turn that it interrupts. So the client first has every node save its live values as bytes,
+and keep doing so for 30 s. A live cut before the final one was not built: it doubles the time for every application, and misses an event between the two.
+
+`torch.autocast` in the handler also reached an event and not its replay. Events now run with it disabled. Outside a node they get the script's settings too, which a `Simulation` lacked for `decimal`.
 
 ## Changes outside an event
 

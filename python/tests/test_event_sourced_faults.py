@@ -330,6 +330,18 @@ def test_a_checkpoint_recovers_live_actors_whose_events_do_not_reproduce(
         assert [client.request(Address(cls, key), None) for key in keys] == expected
 
 
+@pytest.mark.parametrize("cls", [InputAccumulator, StackedInputAccumulator])
+def test_a_final_checkpoint_has_the_live_values(cls: type, tmp_path: Path) -> None:
+    (path := tmp_path / "increment").write_text("1")
+    with LocalCluster(app) as cluster:
+        client, keys = cluster.connect(), range(4)
+        expected = [apply_until_logged(cluster, client, cls, key, str(path)) for key in keys]
+        path.write_text("2")
+        checkpoint = client.write_checkpoint(tmp_path / "checkpoints", stop=True)
+    actors: dict[int, Any] = seqmail.Checkpoint(checkpoint, app).read_all(cls)
+    assert [actor.total.value[0] for actor in actors.values()] == expected
+
+
 def test_a_failed_sample_replaces_the_events_of_idle_actors() -> None:
     with LocalCluster(app) as cluster:
         client, address = cluster.connect(), Address(InputAccumulator, 0)

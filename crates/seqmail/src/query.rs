@@ -52,6 +52,9 @@ pub(crate) enum Query {
     CheckExtents(SharedFile, Vec<Extent>),
     /// Answered by the result of loading the sample, as `postcard`.
     CheckReplay(SampleQuery),
+    /// Has the live actors save their event-sourced values as bytes, now and for a limited time.
+    /// Answered by the number of those that have yet to, as `postcard`.
+    ReplaceEvents,
 }
 
 /// A saved state of `group` with events of the function.

@@ -15,7 +15,7 @@ use crate::format::client::{
     HOLD_TIMEOUT, RequestId, Response, SnapshotContent, SnapshotReply, SnapshotRequest,
 };
 use crate::id::{ConnectionId, Epoch, GroupId, ShardId};
-use crate::image::ShardSnapshot;
+use crate::image::{ActorMut, ShardSnapshot};
 use crate::status::summarize_error;
 use crate::time::Instant;
 use crate::turn::Application;
@@ -89,10 +89,25 @@ impl Node {
 
     /// Has each actor of `group` that is in this node's memory save its state again.
     pub fn save_live_actors(&mut self, group: GroupId) {
-        self.pending_inputs.needs_full_flush = true;
-        for (host, _) in self.shards.iter_mut().filter_map(LocalShard::get_host) {
-            host.save_live_actors(group);
+        self.save_selected_actors(|actor| actor.id.group == group);
+    }
+
+    /// Like [`Node::save_live_actors`], for those whose recorded state the [`StateFilter`] selects.
+    /// Returns their number, which is 0 while no turn can run.
+    pub fn save_filtered_actors(&mut self) -> usize {
+        if !self.run.is_running() {
+            return 0;
         }
+        let (application, filter) = (self.application.clone(), self.state_filter);
+        self.save_selected_actors(|mut actor| {
+            !application.is_reduction(actor.id.group) && actor.load_state().is_some_and(filter)
+        })
+    }
+
+    fn save_selected_actors(&mut self, is_selected: impl Fn(ActorMut<'_>) -> bool) -> usize {
+        self.pending_inputs.needs_full_flush = true;
+        let hosts = self.shards.iter_mut().filter_map(LocalShard::get_host);
+        hosts.map(|(host, log)| host.save_live_actors(log, &is_selected)).sum()
     }
 
     /// If a state does not load but its actor is live, the client takes the cut again after the

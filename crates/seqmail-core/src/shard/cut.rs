@@ -9,8 +9,8 @@ use std::mem;
 use super::scheduler::TurnState;
 use super::{ActorRuntime, ShardHost};
 use crate::format::client::{RequestId, Response, SnapshotReply};
-use crate::id::{ActorId, ConnectionId, GroupId, RecordIndex, Slot};
-use crate::image::ShardLog;
+use crate::id::{ActorId, ConnectionId, RecordIndex, Slot};
+use crate::image::{ActorMut, ShardLog};
 use crate::time::Instant;
 use crate::turn::Turn;
 
@@ -93,14 +93,21 @@ impl ShardHost {
         self.slots.get(&actor).is_some_and(|slot| self.runtimes[*slot].is_live())
     }
 
-    /// Gives each live actor of `group` a turn that saves it.
-    pub fn save_live_actors(&mut self, group: GroupId) {
+    /// Gives each live actor that `is_selected` a turn that saves it, and returns their number.
+    pub(crate) fn save_live_actors(
+        &mut self,
+        log: &mut ShardLog,
+        is_selected: impl Fn(ActorMut<'_>) -> bool,
+    ) -> usize {
+        let mut count = 0;
         for (slot, runtime) in Slot::enumerate(&mut self.runtimes) {
-            if runtime.schedule.id.group == group && runtime.is_live() {
+            if runtime.is_live() && is_selected(log.image.get_actor_mut(slot)) {
                 runtime.schedule.is_save_due = true;
                 self.scheduler.wake_actor(slot, &mut runtime.schedule);
+                count += 1;
             }
         }
+        count
     }
 
     /// Returns the actor to its last record, because the turn ended during a pause.

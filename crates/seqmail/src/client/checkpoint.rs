@@ -16,6 +16,7 @@ use super::driver::{Deadline, Operation};
 use super::status::{POLL_INTERVAL, QUERIED_NODE_TIMEOUT};
 use super::{Client, ClientError};
 use crate::checkpoint::{PendingCheckpoint, prepare_directory};
+use crate::clock::{get_instant, measure_elapsed};
 use crate::context::to_wall_time;
 use crate::query::Query;
 use crate::{Checkpoint, CheckpointError, RunPhase};
@@ -24,6 +25,8 @@ use crate::{Checkpoint, CheckpointError, RunPhase};
 const MIN_ATTEMPTS: u32 = 5;
 /// A pause that cannot be ended within this time expires by itself.
 const UNPAUSE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A hung turn must not prevent a final checkpoint.
+const SAVE_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const STARTED_FIRST: &str = "a cut starts before its other steps";
 
 /// One snapshot operation. Dropping it frees the nodes' copies.
@@ -145,6 +148,26 @@ impl Client {
         }
     }
 
+    /// Waits until no live actor has recorded events, whose replay could differ from its values. The
+    /// pause of a final checkpoint allows no save, and drops the actors whose turns it interrupts.
+    fn replace_events(&self) -> Result<(), ClientError> {
+        let (mut min_count, mut progress_time) = (usize::MAX, get_instant());
+        while measure_elapsed(progress_time) < SAVE_STALL_TIMEOUT {
+            let (_, answers) =
+                self.ask_nodes(|_| Some(Query::ReplaceEvents), QUERIED_NODE_TIMEOUT)?;
+            let answers = answers.iter().filter(|answer| answer.get_node_id().is_some());
+            let counts = answers.map(|answer| decode_value::<usize>(answer.body.as_ref()?).ok());
+            let count = counts.map(|count| count.unwrap_or(1)).sum();
+            if count == 0 {
+                break;
+            } else if count < min_count {
+                (min_count, progress_time) = (count, get_instant());
+            }
+            self.sleep(POLL_INTERVAL)?;
+        }
+        Ok(())
+    }
+
     fn start_snapshot(
         &self,
         name: &'static str,
@@ -170,7 +193,9 @@ impl Client {
         // A live checkpoint takes its number before its cut, and a final one while the run is paused.
         // So no older cut outranks a final one, however long either writer is delayed.
         let (mut pending, mut published) = (None, None);
-        if kind != SnapshotKind::Final {
+        if kind == SnapshotKind::Final {
+            self.replace_events()?;
+        } else {
             pending = Some(PendingCheckpoint::create(directory)?);
         }
         let mut reader =

@@ -209,6 +209,7 @@ fn answer_query(app: &App, body: &[u8]) -> Bytes {
         Ok(Query::Usage) => encode_value(&Usage::default()),
         Ok(Query::Application(body)) => handler.map(|answer| answer(&body)).unwrap_or_default(),
         Ok(Query::ProcessCheck) => encode_value(&Ok::<(), String>(())),
+        Ok(Query::ReplaceEvents) => encode_value(&0_usize),
         Ok(Query::CheckExtents(..)) => encode_value(&false),
         _ => Vec::new(),
     };

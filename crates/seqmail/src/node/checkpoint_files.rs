@@ -7,6 +7,7 @@ use std::io::{self, BufWriter, Read, Seek, SeekFrom, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
+use std::time::{Duration, Instant};
 
 use rustix::fs::{Advice, fadvise};
 use seqmail_core::checkpoint::{Extent, SharedFile, read_extent};
@@ -21,6 +22,8 @@ use crate::query::SampleQuery;
 
 /// Joins small states into one write.
 const WRITE_BUFFER_BYTES: usize = 256 << 10;
+/// It outlasts the time from the last `Query::ReplaceEvents` to the pause of a final checkpoint.
+const EVENT_SUSPENSION_TIME: Duration = Duration::from_secs(30);
 
 pub(super) enum FileWork {
     Job(Box<FileJob>),
@@ -35,6 +38,10 @@ pub(super) enum FileWork {
         connection: ConnectionId,
         request_id: RequestId,
         sample: SampleQuery,
+    },
+    ReplaceEvents {
+        connection: ConnectionId,
+        request_id: RequestId,
     },
 }
 
@@ -72,6 +79,13 @@ pub(super) fn serve_files(
             FileWork::CheckReplay { connection, request_id, sample } => {
                 let answer = encode_value(&replayer.load_sample(runtime, &sample));
                 let mut state = runtime.lock_state()?;
+                state.core.answer_query(connection, request_id, answer.into());
+                state
+            }
+            FileWork::ReplaceEvents { connection, request_id } => {
+                replayer.checks.suspend_events(Instant::now() + EVENT_SUSPENSION_TIME);
+                let mut state = runtime.lock_state()?;
+                let answer = encode_value(&state.core.save_filtered_actors());
                 state.core.answer_query(connection, request_id, answer.into());
                 state
             }

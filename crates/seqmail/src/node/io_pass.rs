@@ -265,6 +265,9 @@ impl Io {
                 let check = FileWork::CheckReplay { connection, request_id, sample };
                 drop(self.queries.files.send(check));
             }
+            Ok(Query::ReplaceEvents) => {
+                drop(self.queries.files.send(FileWork::ReplaceEvents { connection, request_id }));
+            }
             Ok(Query::StorageOutage(message)) => {
                 self.storage_outage = Some((Instant::now(), message));
                 self.inputs.answers.push((connection, request_id, Bytes::new()));

@@ -249,8 +249,8 @@ impl SavedValue {
         let describe = |cause: &str| {
             CodecError::new(format!(
                 "the events of {function_name} do not reproduce the saved value: {cause}. The \
-                 snapshot and the events are intact. If the actor is not suspended, write a checkpoint \
-                 without stopping, which makes its node record the value from memory. Otherwise \
+                 snapshot and the events are intact. If the actor is not suspended, write a \
+                 checkpoint, which makes its node record the value from memory. Otherwise \
                  restore the function, the library versions and the kind of CPU that recorded them, \
                  and resume it. To change any of those, restore a checkpoint, which holds plain values"
             ))

@@ -57,6 +57,7 @@ struct Results {
     claimed_count: u32,
     passed_count: u32,
     next_sample_time: Option<Instant>,
+    suspension_end_time: Option<Instant>,
 }
 
 scoped_thread_local!(static CHECKS: ReplayChecks);
@@ -103,6 +104,14 @@ impl ReplayChecks {
         functions.rejected_groups.insert(self.group)
     }
 
+    /// Makes the saves of all groups write plain values until `end_time`.
+    pub(crate) fn suspend_events(&self, end_time: Instant) {
+        let functions = self.functions.lock().unwrap_or_else(PoisonError::into_inner);
+        for check in &functions.checks {
+            check.lock_results().suspension_end_time = Some(end_time);
+        }
+    }
+
     /// Lets `save` record events. Any other save writes plain values.
     #[inline]
     pub fn run_save<R>(checks: Option<&Self>, save: impl FnOnce() -> R) -> R {
@@ -144,9 +153,10 @@ impl ReplaySample {
 
 impl FunctionCheck {
     pub fn get_trust(&self) -> Trust {
-        let results = self.lock_results();
+        let mut results = self.lock_results();
+        results.suspension_end_time.take_if(|time| *time <= Instant::now());
         match results.passed_count >= INITIAL_SAMPLE_COUNT {
-            _ if results.has_failed => Trust::Never,
+            _ if results.has_failed || results.suspension_end_time.is_some() => Trust::Never,
             true => Trust::Verified,
             false => Trust::Unverified,
         }
