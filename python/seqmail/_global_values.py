@@ -38,7 +38,7 @@ from seqmail._library_objects import (
     is_pickled_by_name,
     read_file_position,
 )
-from seqmail._native import ChangeDetector
+from seqmail._native import ChangeDetector, EventSourced
 from seqmail._object_graph import (
     ATOM_TYPES,
     CONTAINER_TYPES,
@@ -232,6 +232,8 @@ def _describe_memory(value: Any) -> Description | None:
         if value.dtype == object:
             items = iterate_items(np.asarray(value).ravel().tolist())
             children = ((f".flat{label}", item) for label, item in items)
+    elif type(value) is EventSourced:
+        read = _hash_event_sourced
     elif type(value) is np.random.SeedSequence:
         read = operator.attrgetter("n_children_spawned")
     elif type(value) is threading.local:
@@ -309,6 +311,10 @@ def _list_table_parts(table: Any) -> list[Any]:
         values = block.values
         parts += values, getattr(values, "_ndarray", None), *_list_attribute_values(values)
     return parts
+
+
+def _hash_event_sourced(value: EventSourced) -> Any:
+    return hash_array(value.value)
 
 
 def _hash_tensor(tensor: Any) -> Any:

@@ -26,6 +26,7 @@ _REPETITION_COUNT = 20
 _COMPARED_ROW_COUNT = 5
 # Every other member of `Context`, except `random`, is a method with an effect.
 _READ_NAMES = frozenset({"address", "get_result", "get_votes", "key", "step"})
+_EXCEPTION_NAME = "the absence of an exception"
 
 # The state and the sent values of one call, by their descriptions
 Outputs = dict[str, NDArray[Any] | list[NDArray[Any]]]
@@ -45,16 +46,16 @@ def call_and_check_rows(
     # Rounding can cross a threshold in one row, but hardly in several at once. A maximum over all
     # rows, or the use of row 0, leaves one row as it would be alone.
     min_count = 2 if row_count <= 3 else 3
-    if len(rows) < (min_count if declaration.allows_rounding else 1):
+    has_raised = _EXCEPTION_NAME in names.values()
+    if len(rows) < (min_count if declaration.allows_rounding else 1) and not has_raised:
         return result, None, False
     handler_name = getattr(declaration.handler, "__qualname__", "handle_steps")
-    # With as many rows, a library rounds in the same way.
-    mixed_names = [
-        name for row in rows if (name := call.compare_row(row, row_count, _RELATIVE_TOLERANCE))
-    ]
-    is_mixed = len(mixed_names) >= min_count
-    name = mixed_names[-1] if is_mixed else str(names[rows[-1]])
-    if not call.is_repeatable(name):
+    # With as many rows, a library rounds in the same way. The handler may refuse repeated keys.
+    mixed_names = [call.compare_row(row, row_count, _RELATIVE_TOLERANCE) for row in rows]
+    mixed_names = [name for name in mixed_names if name not in (None, _EXCEPTION_NAME)]
+    is_mixed = len(mixed_names) >= min_count and call.is_repeatable(str(mixed_names[-1]))
+    name = str(mixed_names[-1] if is_mixed else _EXCEPTION_NAME if has_raised else names[rows[-1]])
+    if not (is_mixed or has_raised or call.is_repeatable(name)):
         return result, None, False
     if is_mixed:
         error = (
@@ -96,7 +97,9 @@ class _CheckedCall:
 
     def compare_row(self, row: int, copy_count: int, tolerance: float) -> str | None:
         """Returns the first output that differs in a call with only copies of `row`."""
-        for name, values in self._repeat_rows([row] * copy_count).items():
+        if not (outputs := self._repeat_rows([row] * copy_count)):
+            return _EXCEPTION_NAME
+        for name, values in outputs.items():
             expected = self._outputs.get(name)
             if expected is None or _count_rows(expected) != len(self._context):
                 continue
@@ -114,6 +117,7 @@ class _CheckedCall:
         return all(output is not None and _list_bytes(output) == expected for output in outputs)
 
     def _repeat_rows(self, rows: list[int]) -> Outputs:
+        """The result is empty only after an exception."""
         state = self._declaration.state_class()
         for name, values in self._old_state.items():
             stack: Any = values[rows]
@@ -124,7 +128,6 @@ class _CheckedCall:
         try:
             self._declaration.handler(context, state, self._old_votes._select_rows(rows))
         except Exception:
-            # The handler may refuse repeated keys, and a real call reports any other error.
             return {}
         return self._detach_state(state) | context.collect_outputs()
 
@@ -206,21 +209,31 @@ class _ContextProxy:
         self._forward("send_vote", actor_type, keys, votes, **options)
         self._record("the value for context.send_vote", votes, options.get("is_empty"))
         self._record("the keys for context.send_vote", keys)
+        name = keys if isinstance(keys, str) else None
         for row in range(len(self)):
-            if isinstance(keys, str) or len(keys[row]):
-                self._call_logs[row].record_call("send_vote", actor_type, options.get("step"))
+            if name or len(keys[row]):
+                self._call_logs[row].record_call("send_vote", actor_type, name, options.get("step"))
 
     def contribute(self, reduction: Any, values: Any, **options: Any) -> None:
         self._forward("contribute", reduction, values, **options)
         self._record("the value for context.contribute", values, options.get("is_empty"))
-        for row in range(len(self)):
-            self._call_logs[row].record_call("contribute")
+        self._record_call("contribute", id(reduction))
 
     def set_voters(self, voters: Any, **options: Any) -> None:
         voters = {actor_type: _list_key_rows(keys) for actor_type, keys in voters.items()}
         self._forward("set_voters", voters, **options)
         for keys in voters.values():
             self._record("the keys for context.set_voters", keys)
+        names = [(cls, keys if isinstance(keys, str) else None) for cls, keys in voters.items()]
+        self._record_call("set_voters", names, list(map(id, options.get("reductions") or ())))
+
+    def update_edges(self, reduction: Any, name: str) -> None:
+        self._forward("update_edges", reduction, name)
+        self._record_call("update_edges", id(reduction), name)
+
+    def _record_call(self, method: str, *arguments: Any) -> None:
+        for row in range(len(self)):
+            self._call_logs[row].record_call(method, *arguments)
 
     def _forward(self, method: str, *arguments: Any, **options: Any) -> None:
         """Only the real call has effects."""
@@ -250,9 +263,6 @@ class _RepeatingContext(_ContextProxy):
             context, log = self._context[self._rows[index]], self._call_logs[index]
             self._actor_contexts[index] = _RepeatingActorContext(context, self._generators, log)
         return self._actor_contexts[index]
-
-    def update_edges(self, reduction: Any, name: str) -> None:
-        pass
 
     def get_votes(self, actor_type: Any) -> StackedVotes:
         return self._context.get_votes(actor_type)._select_rows(self._rows)

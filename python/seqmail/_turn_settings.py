@@ -103,6 +103,8 @@ _explicit_names: set[str] = set()
 _context = contextvars.Context()
 # Replaces `_context` for the event functions of a process that is not a node.
 _script_context = contextvars.Context()
+# What a copy of `_script_context` does not provide
+_script_context_values: dict[str, Values] = {}
 
 
 def capture_script_context() -> None:
@@ -113,6 +115,9 @@ def capture_script_context() -> None:
         if not isinstance(value, getattr(decimal, "Context", ())):
             context.run(variable.set, value)
     _script_context = context
+    for name, library in _LIBRARIES.items():
+        if library.module_name in sys.modules and (name == "decimal" or not library.uses_context):
+            _script_context_values[name] = _read_values(name)
 
 
 def get_script_context() -> contextvars.Context:
@@ -173,14 +178,17 @@ def collect_settings() -> None:
 
 
 def enter_script_settings() -> contextlib.ExitStack:
-    """Call it in a copy of `_context`. Closing the result restores the thread's settings."""
+    """Call it in a copy of the script's context. Closing the result restores the settings."""
+    settings = {name: _script_values[name] for name in list(_explicit_names)}
     with contextlib.ExitStack() as stack:
-        for name in list(_explicit_names):
+        for name, values in (settings if _script_values else _script_context_values).items():
             library, old_values = _LIBRARIES[name], _read_values(name)
-            if _script_values[name] != old_values:
+            if values != old_values:
                 module = sys.modules[library.module_name]
                 stack.callback(library.write_values, module, old_values)
-                library.write_values(module, _script_values[name])
+                library.write_values(module, values)
+        if torch := sys.modules.get("torch._C"):
+            stack.enter_context(torch._DisableAutocast())
         return stack.pop_all()
 
 

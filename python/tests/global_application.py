@@ -117,6 +117,10 @@ def create_counter() -> Callable[[], int]:
     return increment
 
 
+def add_number(value: Any, number: float) -> None:
+    value += number
+
+
 def remember(value: int, values: list[int] = []) -> None:  # noqa: B006
     values.append(value)
 
@@ -162,6 +166,7 @@ REGISTRY: dict[str, float] = {}
 SEEN: set[int] = set()
 RECENT: collections.deque[int] = collections.deque()
 WEIGHTS, LARGE_WEIGHTS, BUFFER = np.zeros((3, 3)).T, np.zeros(100_000), bytearray(4)
+EVENT_SOURCED = seqmail.EventSourced(np.zeros(100), add_number)
 TABLE = pd.DataFrame({"score": [0.0]})
 SETTINGS, OPTIONS, SHAPE = Settings(), types.SimpleNamespace(rate=0.1), Shape()
 GENERATOR, PYTHON_GENERATOR = np.random.default_rng(0), random.Random(0)

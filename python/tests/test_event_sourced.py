@@ -3,6 +3,7 @@
 import contextvars
 import copy
 import ctypes
+import decimal
 import functools
 import itertools
 import json
@@ -91,7 +92,7 @@ def add_error_mode(value: NDArray[Any]) -> None:
 
 
 def add_scale(value: NDArray[Any]) -> None:
-    value += SCALE.get()
+    value += SCALE.get() * decimal.getcontext().prec
 
 
 def retain_view(value: NDArray[Any]) -> None:
@@ -203,10 +204,11 @@ def test_events_and_replays_get_the_context_variables_of_the_script() -> None:
     script_app, script_context = seqmail.App("script-context"), contextvars.Context()
     script_app.actor(1)(Holder)
     script_context.run(SCALE.set, 3)
+    script_context.run(decimal.setcontext, decimal.Context(prec=5))
     recorder = script_context.run(StateRecorder, script_app, Holder(0))
     recorder.actor.weights = EventSourced(np.zeros(SHAPE, np.float32), add_scale)
     recorder.actor.weights.apply()
-    assert recorder.actor.weights.value[0, 0] == 3
+    assert recorder.actor.weights.value[0, 0] == 3 * 5
     record_event(recorder)
     assert_same_after_reload(recorder)
 

@@ -25,6 +25,7 @@ CHANGES = {
     "RECENT.append(1)": "RECENT",
     "WEIGHTS[1, 2] = 1": "WEIGHTS",
     "LARGE_WEIGHTS[777] = 1": "LARGE_WEIGHTS",
+    "EVENT_SOURCED.apply(1)": "EVENT_SOURCED",
     "BUFFER[0] = 1": "BUFFER",
     "TABLE.loc[0, 'score'] = 1": "TABLE",
     "SETTINGS.rate = 0.7": "SETTINGS",

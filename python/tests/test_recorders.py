@@ -168,6 +168,37 @@ def test_stacked_and_event_sourced_attributes_are_recorded() -> None:
     np.testing.assert_equal(recording["weights"], np.stack([expected] * 2, axis=2))
 
 
+def test_changes_by_a_recorded_property_of_a_stacked_actor_are_saved() -> None:
+    app = seqmail.App("stacked-property")
+
+    @app.actor(1, vote=seqmail.Array(np.float64, ()), stacked=["total"])
+    class Cell:
+        def __init__(self, key: int) -> None:
+            self.total, self.row_count = np.zeros(()), 0
+
+        def handle_start(self, context: Context, start: Start) -> float:
+            return 0
+
+        @property
+        def interval_total(self) -> float:
+            total, self.total = float(self.total), np.zeros(())
+            self.row_count += 1
+            return total
+
+        @staticmethod
+        def handle_steps(context: StackContext, state: Any, votes: StackedVotes) -> None:
+            state.total += 1
+            context.send_vote(Cell, context.keys[:, None], state.total)
+
+    app.add_recorder("all", Cell, ["interval_total"], every=3)
+    with Simulation(app) as simulation:
+        simulation.start_model(Cell, LOOPS)
+        simulation.run_to_step(11)
+        assert simulation.read_recording("all")["interval_total"][:, 0].tolist() == [1, 3, 3, 3]
+        cell = simulation.read(seqmail.Address(Cell, 0))
+        assert (cell.total, cell.row_count) == (1, 4)
+
+
 def test_invalid_recorders_are_refused() -> None:
     app = seqmail.App("invalid")
 

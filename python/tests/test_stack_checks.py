@@ -82,12 +82,45 @@ class Viewer:
         pass
 
 
-@app.actor(4, vote=VOTE, stacked=["value"])
-class VoterSetter(Caller):
+class ConditionalCaller(Caller):
+    recipients = ()
+
     @classmethod
     def handle_steps(cls, context: StackContext, state: Any, votes: StackedVotes) -> None:
         if state.value.max() > state.value.min():
-            context.set_voters({cls: (context.keys[:, None] + 1) % 300})
+            STACK_CALLS[cls.call_name](context, cls)
+
+
+STACK_CALLS: dict[str, Any] = {
+    "set_voters": lambda context, cls: context.set_voters({cls: context.keys[:, None] + 1}),
+    "remove_voters": lambda context, cls: context.set_voters({}),
+    "update_edges": lambda context, cls: context.update_edges(COUNT, "recipients"),
+}
+CONDITIONAL_CALLERS = {
+    name: app.actor(30 + index, vote=VOTE, stacked=["value"])(
+        type(f"ConditionalCaller{index}", (ConditionalCaller,), {"call_name": name})
+    )
+    for index, name in enumerate(STACK_CALLS)
+}
+COUNT: seqmail.Reduction = app.add_reduction(
+    40, CONDITIONAL_CALLERS["update_edges"], combine=int.__add__
+)
+
+
+@app.actor(4, vote=VOTE, stacked=["value"])
+class Normalizer(Caller):
+    @classmethod
+    def handle_steps(cls, context: StackContext, state: Any, votes: StackedVotes) -> None:
+        if len(context) == 1:
+            raise ValueError("expected more than 1 value for each channel")
+        state.value -= state.value.mean()
+
+
+@app.actor(5, vote=VOTE, stacked=["value"], allow_rounding=True)
+class DistinctNormalizer(Caller):
+    @classmethod
+    def handle_steps(cls, context: StackContext, state: Any, votes: StackedVotes) -> None:
+        state.value *= 1 / float(state.value.std())
 
 
 def run_callers(call_name: str, is_mixing: bool) -> None:
@@ -109,14 +142,25 @@ def test_an_argument_from_one_row_passes(call_name: str, capfd: pytest.CaptureFi
     assert "warning" not in capfd.readouterr().err
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a skipped set_voters is not compared"
-)
-def test_a_condition_for_set_voters_that_mixes_rows_fails() -> None:
+@pytest.mark.parametrize("cls", [*CONDITIONAL_CALLERS.values(), Normalizer])
+def test_a_call_or_an_exception_that_depends_on_other_rows_fails(cls: type) -> None:
+    keys, reductions = range(300), [COUNT] if cls is CONDITIONAL_CALLERS["update_edges"] else []
     with Simulation(app) as simulation:
-        simulation.start_model(VoterSetter, [(key, key) for key in range(300)])
+        for reduction in reductions:
+            simulation.client.start_reduction(reduction, keys, delay=2, key_limit=len(keys))
+        simulation.start_model(cls, [(key, key) for key in keys], reductions=reductions)
         with pytest.raises(RuntimeError, match="depends on the other actors"):
             simulation.run_to_step(1)
+
+
+def test_a_handler_that_raises_in_each_repetition_gets_single_rows(
+    capfd: pytest.CaptureFixture[str],
+) -> None:
+    with Simulation(app) as simulation:
+        simulation.start_model(DistinctNormalizer, [(key, key) for key in range(300)])
+        with pytest.raises((RuntimeError, ZeroDivisionError)):
+            simulation.run_to_step(1)
+    assert "an exception depends on the number of actors" in capfd.readouterr().err
 
 
 def send_in_one_turn(messages: list[str]) -> Any:

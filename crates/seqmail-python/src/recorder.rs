@@ -58,16 +58,24 @@ impl AttributeRecorder {
     }
 }
 
-/// Call it after each step of `actor`.
+/// Call it after each step of `actor`. Returns whether it has read an attribute that is not stacked,
+/// which may have run code that changes the actor.
 #[inline]
 pub fn record_step(
     actor_type: &ActorType,
     actor: &Bound<'_, PyAny>,
     context: &mut seqmail::Context<'_>,
-) -> PyResult<()> {
-    actor_type.recorders.iter().map(Py::get).try_for_each(|recorder| {
-        let (py, id, mut streams) = (actor.py(), context.get_actor(), None);
+) -> PyResult<bool> {
+    let (py, id, mut has_run_code) = (actor.py(), context.get_actor(), false);
+    let stacked_names = actor_type.stack.as_ref().map_or(&[][..], |stack| &stack.names);
+    // Both kinds of names are interned.
+    let is_stacked = |parts: &[Py<PyString>]| {
+        parts.len() == 1 && stacked_names.iter().any(|it| it.is(&parts[0]))
+    };
+    for recorder in actor_type.recorders.iter().map(Py::get) {
+        let mut streams = None;
         let result = recorder.recorder.record_step(context, |row| {
+            has_run_code |= !recorder.attributes.iter().all(|(_, parts)| is_stacked(parts));
             // The actor's own streams would make its results depend on what is recorded.
             lend_streams(py, 0, id, &mut streams, || recorder.write_row(actor, row))?;
             streams.map_or(Ok(()), |streams| {
@@ -76,8 +84,9 @@ pub fn record_step(
                     .map(drop)
             })
         });
-        result.map_err(PyRuntimeError::new_err)?
-    })
+        result.map_err(PyRuntimeError::new_err)??;
+    }
+    Ok(has_run_code)
 }
 
 /// Returns false if `value` needs a conversion. `None` is a missing value.

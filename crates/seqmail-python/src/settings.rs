@@ -61,8 +61,7 @@ pub fn run_with_settings<R>(
     result
 }
 
-/// Suspends the settings of the running actor, if any. Outside a node, `run` gets only the
-/// script's context variables.
+/// Suspends the settings of the running actor, if any.
 pub fn run_with_script_settings<R>(
     py: Python<'_>,
     run: impl FnOnce() -> PyResult<R>,
@@ -70,7 +69,7 @@ pub fn run_with_script_settings<R>(
     let (template, needs_hooks) = match get_template(py) {
         Some(template) => template,
         None => {
-            (import_cached!(py, "seqmail._turn_settings", "get_script_context")?.call0()?, false)
+            (import_cached!(py, "seqmail._turn_settings", "get_script_context")?.call0()?, true)
         }
     };
     let _context = EnteredContext::enter_copy(&template)?;

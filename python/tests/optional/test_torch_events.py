@@ -60,6 +60,18 @@ def test_flushing_denormals_reaches_neither_an_event_nor_its_replay(is_load_flus
     assert recorder.actor.weights.value.all()
 
 
+def add_matrix_product(value: NDArray[Any], left: Any, right: Any) -> None:
+    torch.from_numpy(value).add_(torch.as_tensor(left) @ torch.as_tensor(right))
+
+
+def test_autocast_does_not_reach_an_event() -> None:
+    recorder = create_recorder(add_matrix_product, *draw_event())
+    with torch.autocast("cpu"):
+        record_event(recorder, *draw_event())
+        assert (torch.ones(2, 2) @ torch.ones(2, 2)).dtype == torch.bfloat16
+    assert_same_after_reload(recorder)
+
+
 def test_an_optimizer_on_a_view_fails_the_save() -> None:
     recorder = create_recorder(add_product, *draw_event())
     expected = recorder.actor.weights.value.copy()

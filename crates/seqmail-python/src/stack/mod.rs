@@ -168,10 +168,13 @@ fn run_stack(
         input: votes.getattr("values").ok().map(|values| (values.unbind(),)),
         ..Failure::new("handle_steps", error)
     })?;
-    members.iter_mut().try_for_each(|member| {
-        record_step(actor_type, member.state.object.bind(py), member.context)
-            .map_err(|error| Failure::new(RECORDING, error))
-    })
+    for member in members {
+        let result = record_step(actor_type, member.state.object.bind(py), member.context);
+        if result.map_err(|error| Failure::new(RECORDING, error))? {
+            member.state.unbind_stacked();
+        }
+    }
+    Ok(())
 }
 
 fn call_handler<'py>(

@@ -1,0 +1,12 @@
+# Four changes that the checks of stacks and events missed
+
+- **Found by** an independent tester, with PyTorch.
+
+| Symptom | Cause | Rule now |
+|-|-|-|
+| A recorded property that resets a counter gave other rows with `handle_steps`, and after a restart | A stacked step saves without a pickle, and the property ran after it | A row with any attribute that is not stacked counts as a handler call. Telling properties from plain attributes was not built: `__getattr__` and dotted names would need cases. |
+| Actors shared an `EventSourced` of a global or a cache, until a restart | The check of globals skipped all of seqmail's own types | Its value is compared |
+| `batch_norm` over a stack passed the row check | It raises for one row, and a repetition that raised counted as equal | An exception is a difference. Copies of one row then show mixing, or else each actor gets its own call. |
+| A condition over several rows could decide a call of `set_voters` or `update_edges` | Only their keys were compared, and only if both calls had them | Both are in each row's log of calls. That also refuses a conditional call that changes nothing for the other rows. |
+
+- **Tests.** `test_stack_checks.py`, `test_changes_by_a_recorded_property_of_a_stacked_actor_are_saved`, and `EVENT_SOURCED` in `test_globals.py`.
