@@ -20,7 +20,7 @@ pub struct NodeSpeed {
     /// The round trip to the faster half of the probed partners.
     #[serde(with = "microseconds")]
     pub round_trip: Duration,
-    /// The share of the machine's TCP segments that are retransmissions.
+    /// The share of the node's TCP data segments that are retransmissions after a loss.
     pub retransmission_percent: u8,
     pub slowness: Option<Slowness>,
 }

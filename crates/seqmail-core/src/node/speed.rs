@@ -5,7 +5,7 @@ use crate::format::peer::PeerMessage;
 use crate::format::speed::SpeedMessage;
 use crate::id::NodeId;
 use crate::metrics::Work;
-use crate::speed::{CpuSample, PeriodInput, RoundTotals, SlowNodes};
+use crate::speed::{CpuSample, PeriodInput, RoundTotals, SlowNodes, SlowResource};
 
 impl Node {
     /// Call about once in each [`SPEED_PERIOD`](crate::speed::SPEED_PERIOD).
@@ -47,6 +47,14 @@ impl Node {
             if self.speed.finish_period(*now, table, input) {
                 self.storage.append_sync_marker();
             }
+        }
+        // A limit on a disk's operations does not show at one write in each period.
+        let relief = table.members.get(&self.config.node_id).and_then(|member| member.relief);
+        if relief.is_some_and(|relief| relief.resource == SlowResource::Disk)
+            && self.speed.is_cluster_active(*now)
+            && self.storage.get_pending_write().is_none()
+        {
+            self.storage.append_sync_marker();
         }
         let is_connected = |peer| links.get_link(peer).is_some_and(|it| it.get_hello().is_some());
         let is_partner = |peer| links.sender.is_partner(peer);

@@ -1,4 +1,4 @@
-//! The driver's recent measurements of the time in which the node could not run, and of its machine's packet loss.
+//! The driver's recent measurements of the time in which the node could not run, and of its packet loss.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -20,7 +20,7 @@ pub struct CpuSample {
     pub stop_time: Duration,
     /// The mean delay of a wake-up that was due at an arbitrary time.
     pub wake_delay: Duration,
-    /// The TCP segments that the machine has sent for the first time, and again.
+    /// The data segments that the node's connections have sent for the first time, and again after a loss.
     pub segment_count: u64,
     pub retransmission_count: u64,
 }

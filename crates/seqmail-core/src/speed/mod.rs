@@ -3,7 +3,7 @@
 //!
 //! A node measures its own CPU, disk and network, and learns the figures of about ten partners from
 //! its probes. An outlier against their median is *slow*. A node reports to the controller only while
-//! it is slower than their lower quartile, so equal machines send no report.
+//! it loses CPU time or is slower than their lower quartile, so healthy machines send no report.
 
 mod cpu_window;
 mod path;
@@ -18,8 +18,7 @@ use std::time::Duration;
 
 pub use self::cpu_window::CpuSample;
 use self::cpu_window::CpuWindow;
-use self::path::MIN_ROUND_TIME;
-pub(crate) use self::path::PathCost;
+pub(crate) use self::path::{PathCost, is_worth_reporting};
 pub use self::reports::SlowNodes;
 use self::reports::get_report_interval;
 use self::round_trips::RoundTrips;
@@ -36,7 +35,7 @@ use crate::time::Instant;
 pub const SPEED_PERIOD: Duration = Duration::from_millis(250);
 /// Every figure covers this many periods.
 const PERIOD_COUNT: usize = 8;
-/// The path of a round is the mean of this many periods.
+/// The path of a round is that of the fastest window within this many periods.
 const ROUND_PERIOD_COUNT: usize = 40;
 /// The partners' figures are up to this much older than the node's own. If all machines slow down
 /// together, each is an outlier for that long.
@@ -99,14 +98,15 @@ pub(crate) struct RoundTotals {
 }
 
 impl SpeedMonitor {
-    /// Returns the node's recent path in a round of steps, or zero without steps.
+    /// Returns the node's recent path in a round of steps, or zero without steps. A mean would include
+    /// the pauses and the slow backups whose cost is compared with it.
     pub fn get_round_time(&self) -> Duration {
-        let ends = self.round_totals.front().zip(self.round_totals.back());
+        let window_ends = self.round_totals.iter().skip(PERIOD_COUNT);
         let compute_mean = |(first, last): (&RoundTotals, &RoundTotals)| {
             let round_count = last.step_round_count - first.step_round_count;
             (last.path_time - first.path_time).checked_div(round_count as u32)
         };
-        ends.and_then(compute_mean).unwrap_or_default()
+        self.round_totals.iter().zip(window_ends).filter_map(compute_mean).min().unwrap_or_default()
     }
 
     pub fn get_own_speed(&self) -> NodeSpeed {
@@ -267,8 +267,7 @@ impl SpeedMonitor {
         let slowness = self.own_speed.slowness;
         let report =
             Some(SpeedReport { speed: self.own_speed, baseline: self.baseline }).filter(|report| {
-                let is_slower = PathCost::from_report(report, MIN_ROUND_TIME) != PathCost::FAST;
-                slowness.is_some() || (is_slower && self.is_cluster_active(now))
+                slowness.is_some() || (is_worth_reporting(report) && self.is_cluster_active(now))
             });
         let is_changed = slowness.map(|it| it.resource) != previous.map(|it| it.resource);
         if is_changed || self.next_report_at.map_or(report.is_some(), |time| now >= time) {

@@ -3,12 +3,12 @@
 
 use std::time::Duration;
 
-use super::SlowResource;
 use super::verdict::MIN_ADDED_RETRANSMISSION_PERCENT;
+use super::{NodeSpeed, SlowResource};
 use crate::format::speed::SpeedReport;
 
 /// A shorter round counts as this long, so that the noise in short latencies moves nothing.
-pub(crate) const MIN_ROUND_TIME: Duration = Duration::from_millis(100);
+const MIN_ROUND_TIME: Duration = Duration::from_millis(100);
 /// A round waits for so many writes, and round trips or wake-ups.
 const ROUND_WRITE_COUNT: u32 = 4;
 const ROUND_HOP_COUNT: u32 = 5;
@@ -16,12 +16,21 @@ const ROUND_HOP_COUNT: u32 = 5;
 const MAX_LOAD_DELAY: Duration = Duration::from_millis(5);
 /// On 200 machines, 20% of loss on one added about 400 ms to a step.
 const DELAY_PER_LOSS_PERCENT: Duration = Duration::from_millis(20);
-/// The share of a path that does not depend on the node's shards: a frame for each peer, and the commit.
-const FIXED_SHARE: f64 = 0.45;
+/// The share of a step's path that does not depend on the node's shards: a frame for each peer, and the commit.
+const FIXED_STEP_SHARE: f64 = 0.45;
+/// Without steps nobody waits for the slowest node, so a node only has to keep up. This share of its CPU time is fixed.
+const FIXED_CPU_SHARE: f64 = 0.25;
 /// The share of a path that is the work of the backup and the witness.
 const REPLICA_SHARE: f64 = 0.25;
 /// A node whose path is longer by less counts as fast.
 const MIN_EXCESS: f64 = 0.1;
+
+/// Whether the planner needs `report`. The controller compares CPU losses across the whole cluster, since
+/// on busy hosts even the fast quarter of a node's partners can be slow.
+pub(crate) fn is_worth_reporting(report: &SpeedReport) -> bool {
+    let baseline = NodeSpeed { cpu_wait_percent: 0, stop_percent: 0, ..report.baseline };
+    PathCost::from_report(&SpeedReport { baseline, ..*report }, MIN_ROUND_TIME) != PathCost::FAST
+}
 
 /// How much slower than a fast node a node is.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -39,6 +48,7 @@ impl PathCost {
     /// `round_time` is the path of a fast node.
     pub fn from_report(report: &SpeedReport, round_time: Duration) -> Self {
         let SpeedReport { speed, baseline } = report;
+        let round_time = round_time.max(MIN_ROUND_TIME);
         // Among machines that all wait for most of the time, the ratio of what remains is noise.
         let [own_percent, fast_percent] = speed.compare_cpu_losses(baseline);
         let added_percent = own_percent.saturating_sub(fast_percent);
@@ -50,7 +60,10 @@ impl PathCost {
             (speed.round_trip, baseline.round_trip, ROUND_HOP_COUNT, SlowResource::Network),
         ]
         .map(|(own, fast, count, resource)| {
-            (own.saturating_sub(fast + MAX_LOAD_DELAY) * count, resource)
+            // A write or a probe includes waits for a core, which `cpu_factor` counts already.
+            let counted_share = if resource == SlowResource::Cpu { 0.0 } else { cpu_factor - 1.0 };
+            let delay = own.saturating_sub(fast + MAX_LOAD_DELAY) * count;
+            (delay.saturating_sub(round_time.mul_f64(counted_share)), resource)
         })
         .into_iter()
         .fold((Duration::ZERO, SlowResource::Cpu), Ord::max);
@@ -60,7 +73,7 @@ impl PathCost {
             .filter(|percent| *percent >= MIN_ADDED_RETRANSMISSION_PERCENT)
             .map_or(Duration::ZERO, |percent| DELAY_PER_LOSS_PERCENT * percent);
         let (delay, resource) = (delay, resource).max((loss_delay, SlowResource::Network));
-        let delay = delay.div_duration_f64(round_time.max(MIN_ROUND_TIME));
+        let delay = delay.div_duration_f64(round_time);
         let largest = if delay > cpu_factor - 1.0 { resource } else { SlowResource::Cpu };
         let resource = speed.slowness.map_or(largest, |slowness| slowness.resource);
         let cost = Self { cpu_factor, delay, resource };
@@ -73,9 +86,10 @@ impl PathCost {
     }
 
     /// `load` is 1 for the node's own shards.
-    pub fn predict_path(self, load: f64) -> f64 {
+    pub fn predict_path(self, load: f64, has_steps: bool) -> f64 {
+        let fixed_share = if has_steps { FIXED_STEP_SHARE } else { FIXED_CPU_SHARE };
         match load > 0.0 {
-            true => self.cpu_factor * (FIXED_SHARE + (1.0 - FIXED_SHARE) * load) + self.delay,
+            true => self.cpu_factor * (fixed_share + (1.0 - fixed_share) * load) + self.delay,
             false => 0.0,
         }
     }
@@ -83,6 +97,14 @@ impl PathCost {
     /// Returns the path of a fast node whose backup or witness this node is.
     pub fn predict_partner_path(self) -> f64 {
         1.0 + REPLICA_SHARE * (self.cpu_factor - 1.0) + self.delay
+    }
+
+    /// Returns the mean in which `other` has `weight`, with the resource of `self`.
+    pub fn blend(self, other: Self, weight: f64) -> Self {
+        let cpu_factor = self.cpu_factor + weight * (other.cpu_factor - self.cpu_factor);
+        let cost =
+            Self { cpu_factor, delay: self.delay + weight * (other.delay - self.delay), ..self };
+        if cost.get_slowdown() < 1.0 + MIN_EXCESS { other } else { cost }
     }
 
     pub fn select_slower(self, other: Self) -> Self {

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::Slowness;
+use super::{NodeSpeed, Slowness};
 use crate::format::speed::SpeedReport;
 use crate::id::NodeId;
+use crate::metrics::compute_quantile_speed;
 use crate::time::Instant;
 
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(500);
-/// At most three quarters of the nodes report, so a member gets at most 1,500 reports a second.
+/// A member gets at most 2,000 reports a second.
 const REPORT_INTERVAL_PER_NODE: Duration = Duration::from_micros(500);
 const REPORT_LIFETIME_INTERVALS: u32 = 4;
 /// A probe can carry an old verdict for as long as TCP backs off.
@@ -32,6 +33,17 @@ impl SlowNodes {
     /// Includes the nodes that are only a little slower than the fast ones.
     pub(crate) fn iter_reports(&self) -> impl Iterator<Item = (NodeId, &SpeedReport)> {
         self.reports.iter().map(|(node_id, (report, _))| (*node_id, report))
+    }
+
+    /// Iterates over the reports with one baseline for the CPU: the lower quartile of their own baselines.
+    pub(crate) fn iter_comparable_reports(&self) -> impl Iterator<Item = (NodeId, SpeedReport)> {
+        let baselines: Vec<_> = self.iter_reports().map(|(_, report)| report.baseline).collect();
+        let NodeSpeed { cpu_wait_percent, stop_percent, .. } =
+            compute_quantile_speed(&baselines, 4);
+        self.iter_reports().map(move |(node_id, report)| {
+            let baseline = NodeSpeed { cpu_wait_percent, stop_percent, ..report.baseline };
+            (node_id, SpeedReport { baseline, ..*report })
+        })
     }
 
     pub(crate) fn get_report(&self, node_id: NodeId) -> Option<&SpeedReport> {

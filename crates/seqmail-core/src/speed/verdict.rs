@@ -12,8 +12,8 @@ const MIN_LATENCY_FACTOR_PERCENT: u32 = 300;
 /// Among machines that all wait for most of the time, the ratio of what remains is noise. There a
 /// node is slow only by its wake delay.
 const MIN_ADDED_WAIT_PERCENT: u32 = 25;
-/// Healthy machines retransmit up to 1.3%. With a short retransmission timeout, loss hardly shows in the
-/// mean round trip, while a step waits for the unluckiest of all connections.
+/// With a short retransmission timeout, loss hardly shows in the mean round trip, while a step waits for
+/// the unluckiest of all connections.
 pub(super) const MIN_ADDED_RETRANSMISSION_PERCENT: u32 = 3;
 /// A stop also delays the write or the probe that it interrupts. With stops for half of the time,
 /// their length is this multiple of the mean wake delay.

@@ -43,6 +43,10 @@ fn list_roles(world: &World) -> Vec<[Option<NodeId>; 3]> {
     world.get_table().assignments.iter().map(|it| [it.primary, it.backup, it.standby]).collect()
 }
 
+fn count_primaries(world: &World, node: usize) -> usize {
+    list_roles(world).iter().filter(|it| it[0] == Some(world.get_node_id(node))).count()
+}
+
 fn has_role(world: &World, node: usize) -> bool {
     let mut holders = world
         .get_table()
@@ -90,6 +94,22 @@ fn slow_machine_loses_its_roles_within_five_seconds_and_gets_them_back() {
             Ok(())
         });
     }
+}
+
+#[test]
+fn very_slow_machines_lose_their_shards_after_a_third_of_the_others_has_lost_some() {
+    assert_under_load(|world| {
+        let slow_nodes = (0..MACHINE_COUNT).step_by(3);
+        world.inject_all(slow_nodes.map(|node| Fault::SlowMachine(node, Slowdown::Cpu(2))))?;
+        world.run_for(seconds(8))?;
+        let slower_nodes = [1, 7];
+        world.inject_all(slower_nodes.map(|node| Fault::SlowMachine(node, Slowdown::Cpu(5))))?;
+        let is_relieved = world.run_for_at_most(seconds(5), |it| {
+            slower_nodes.iter().all(|node| count_primaries(it, *node) <= 2)
+        })?;
+        assert!(is_relieved, "{:?}", slower_nodes.map(|node| count_primaries(world, node)));
+        world.lift_all()
+    });
 }
 
 #[test]
@@ -162,10 +182,7 @@ fn rolling_restart_keeps_the_primaries_balanced() {
             world.lift(&Fault::Kill(node))?;
             world.run_until("the node joins", |it| get_join_version(it, node) > join_version)?;
             world.wait_until_redundant()?;
-            let roles = list_roles(world);
-            let count_primaries =
-                |node| roles.iter().filter(|it| it[0] == Some(world.get_node_id(node))).count();
-            let counts: Vec<_> = (0..MACHINE_COUNT).map(count_primaries).collect();
+            let counts: Vec<_> = (0..MACHINE_COUNT).map(|it| count_primaries(world, it)).collect();
             assert!(counts.iter().all(|count| *count <= 14), "{counts:?}");
         }
         Ok(())

@@ -1,4 +1,4 @@
-//! Measures the share of time in which the node could not have run, and the machine's retransmissions.
+//! Measures the share of time in which the node could not have run, and its packet loss.
 //!
 //! Three sources cover different causes, and the largest share counts. A thread that sleeps until
 //! fixed times finds stops and throttling, whatever the node's load. The kernel's run queue times
@@ -15,6 +15,7 @@ use seqmail_core::speed::{CpuSample, SPEED_PERIOD};
 
 use super::runtime::{Runtime, Stopped};
 use super::spare_cores::{CoreTicks, has_spare_cores};
+use crate::transport::SegmentTotals;
 
 /// A prime does not stay in phase with a periodic stop.
 const WAKE_INTERVAL: Duration = Duration::from_micros(9_973);
@@ -37,8 +38,7 @@ struct KernelTimes {
     read_at: Instant,
     threads: BTreeMap<OsString, CpuTimes>,
     machine: CpuTimes,
-    /// The TCP segments that were sent for the first time, and again.
-    segment_counts: [u64; 2],
+    segments: SegmentTotals,
     cores: CoreTicks,
 }
 
@@ -77,8 +77,7 @@ fn measure_period(earlier: &KernelTimes, core_count: usize) -> (CpuSample, Kerne
         later.machine.subtract(earlier.machine).compute_wait_share(duration, usize::MAX);
     let stop_time = duration.mul_f64(late_share.max(stolen_share));
     let queued_share = later.sum_threads(earlier).compute_wait_share(duration, core_count);
-    let [segment_count, retransmission_count] = [0, 1]
-        .map(|index| later.segment_counts[index].saturating_sub(earlier.segment_counts[index]));
+    let [segment_count, retransmission_count] = later.segments.count_since(&earlier.segments);
     let wait_time = duration.mul_f64(queued_share).max(stop_time);
     (
         CpuSample {
@@ -119,12 +118,12 @@ impl KernelTimes {
             Some((task.file_name(), parse_thread_times(&text)?))
         });
         let threads = threads.collect();
-        let [stat, status, snmp] = ["/proc/stat", "/proc/self/status", "/proc/net/snmp"]
+        let [stat, status] = ["/proc/stat", "/proc/self/status"]
             .map(|it| fs::read_to_string(it).unwrap_or_default());
         let machine = parse_machine_times(&stat).unwrap_or_default();
         let cores = CoreTicks::parse(&stat, &status).unwrap_or_default();
-        let segment_counts = parse_segment_counts(&snmp).unwrap_or_default();
-        Self { read_at: Instant::now(), threads, machine, segment_counts, cores }
+        let segments = SegmentTotals::read();
+        Self { read_at: Instant::now(), threads, machine, segments, cores }
     }
 
     /// Returns the process's times since `earlier`.
@@ -175,14 +174,6 @@ fn parse_machine_times(text: &str) -> Option<CpuTimes> {
     Some(CpuTimes { run_time, wait_time: to_duration(steal) })
 }
 
-/// `text` is `/proc/net/snmp`, which has a line of names and a line of values for each protocol.
-fn parse_segment_counts(text: &str) -> Option<[u64; 2]> {
-    let mut lines = text.lines().filter(|line| line.starts_with("Tcp:"));
-    let fields = lines.next()?.split(' ').zip(lines.next()?.split(' '));
-    let find = |name| fields.clone().find(|field| field.0 == name)?.1.parse().ok();
-    Some([find("OutSegs")?, find("RetransSegs")?])
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -198,8 +189,6 @@ mod tests {
         let stat = "cpu  1 2 3 400 500 6 7 8 0 0\ncpu0 1 1 1 1 1 1 1 1 0 0\n";
         assert_eq!(parse_machine_times(stat), Some(build_times(190, 80)));
         assert_eq!(parse_machine_times("cpu 1 2\n"), None);
-        let snmp = "Ip: OutSegs\nIp: 1\nTcp: MaxConn OutSegs RetransSegs\nTcp: -1 500 7\n";
-        assert_eq!(parse_segment_counts(snmp), Some([500, 7]));
     }
 
     #[test]

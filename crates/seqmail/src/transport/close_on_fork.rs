@@ -56,7 +56,8 @@ thread_local! {
     static FORK_GUARD: Cell<Option<Descriptors>> = const { Cell::new(None) };
 }
 
-fn lock_descriptors() -> Descriptors {
+/// Each listed descriptor stays open while the result is held.
+pub(super) fn lock_descriptors() -> Descriptors {
     static DESCRIPTORS: Mutex<BTreeSet<RawFd>> = Mutex::new(BTreeSet::new());
     DESCRIPTORS.lock().unwrap_or_else(PoisonError::into_inner)
 }

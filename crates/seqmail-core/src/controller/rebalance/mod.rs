@@ -8,6 +8,8 @@
 mod arrivals;
 mod batch;
 mod batch_cost;
+mod heavy_shards;
+mod history;
 mod homes;
 mod primaries;
 mod regret;

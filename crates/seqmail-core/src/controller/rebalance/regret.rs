@@ -9,6 +9,8 @@ const MIN_GAIN: f64 = 0.08;
 /// which neither one stall nor the skew between the reports of equally slow nodes reaches.
 const REPAYMENT_FACTOR: f64 = 1.5;
 const MIN_REGRET_DIVISOR: u32 = 8;
+/// Noise rarely explains a plan that would save this share of the time, so it needs half of the regret.
+const LARGE_GAIN: f64 = 0.5;
 /// Each useless plan in a row doubles the regret that the next one needs.
 const MAX_DOUBLING_COUNT: u32 = 6;
 
@@ -45,7 +47,8 @@ impl Regret {
     pub fn is_repaid(&self, pause_cost: Duration, period: Duration) -> bool {
         let doubling_count = self.useless_plan_count.min(MAX_DOUBLING_COUNT);
         let min_seconds = compute_price(pause_cost, period) * f64::from(1 << doubling_count);
-        self.gain > MIN_GAIN && self.lost_seconds >= min_seconds
+        let factor = if self.gain >= LARGE_GAIN { 0.5 } else { 1.0 };
+        self.gain > MIN_GAIN && self.lost_seconds >= factor * min_seconds
     }
 
     /// Call when the table has a new plan.

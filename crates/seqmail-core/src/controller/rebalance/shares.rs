@@ -7,15 +7,17 @@ use crate::id::NodeId;
 use crate::placement::{FailureDomains, Table};
 use crate::speed::PathCost;
 
-/// From this slowdown on, a node that gives up a primary loses its other roles too.
+/// From this multiple of the median slowdown on, a node that gives up a primary loses its other roles too.
 const RELIEF_SLOWDOWN: f64 = 1.4;
-/// Below this one, a node gets its shards and roles back.
+/// Below this multiple it gets them back, and below this slowdown all of its shards.
 pub(super) const RETURN_SLOWDOWN: f64 = 1.25;
+/// A node replaces a relieved one only if it is this many times slower, since the shards of both move.
+const REPLACEMENT_FACTOR: f64 = 1.4;
 /// A shard has a primary, a backup and two witnesses.
 const MIN_UNRELIEVED_COUNT: usize = 4;
-/// The share of the mean number of primaries that a plan adds to a node. A machine can look fast and
-/// have little capacity to spare, and timers fall behind for good on one that is saturated.
-const MAX_ADDED_LOAD: f64 = 0.375;
+/// The share of the mean number of primaries that a plan adds to a node. A machine can look fast and have
+/// little capacity to spare. With too low a limit, the slowest nodes have nobody to give their shards to.
+const MAX_ADDED_LOAD: f64 = 0.625;
 /// A smaller fraction of its shards is not worth a node's frames to every peer.
 const MIN_SHARE_DIVISOR: usize = 4;
 const BISECTION_COUNT: usize = 20;
@@ -44,6 +46,9 @@ pub(super) struct Candidates {
     /// In the order of ids.
     pub nodes: Vec<Candidate>,
     shard_count: usize,
+    has_steps: bool,
+    /// Set by `select_relievable`.
+    median_slowdown: f64,
 }
 
 impl Candidate {
@@ -59,7 +64,7 @@ impl Candidate {
 
 impl Candidates {
     /// Every node is fast.
-    pub fn new(table: &Table) -> Self {
+    pub fn new(table: &Table, has_steps: bool) -> Self {
         let eligible = table.members.iter().filter(|(node_id, _)| table.is_eligible(**node_id));
         let nodes = eligible.map(|(&node_id, member)| Candidate {
             node_id,
@@ -69,7 +74,8 @@ impl Candidates {
             may_return: false,
             is_relievable: false,
         });
-        let mut candidates = Self { nodes: nodes.collect(), shard_count: 0 };
+        let mut candidates =
+            Self { nodes: nodes.collect(), shard_count: 0, has_steps, median_slowdown: 1.0 };
         for entry in &table.assignments {
             let Some(home) = candidates.find_index(entry.home) else { continue };
             candidates.shard_count += 1;
@@ -93,13 +99,20 @@ impl Candidates {
     pub fn predict_step_time(&self, costs: &[PathCost], shares: &[Share]) -> f64 {
         let paths = self.nodes.iter().zip(costs).zip(shares).map(|((node, cost), share)| {
             let partner_path = if share.is_relieved { 0.0 } else { cost.predict_partner_path() };
-            cost.predict_path(self.get_load(node, share.primary_count)).max(partner_path)
+            cost.predict_path(self.get_load(node, share.primary_count), self.has_steps)
+                .max(partner_path)
         });
         paths.fold(1.0, f64::max)
     }
 
     pub fn predict_path(&self, node: &Candidate, primary_count: usize) -> f64 {
-        node.cost.predict_path(self.get_load(node, primary_count))
+        node.cost.predict_path(self.get_load(node, primary_count), self.has_steps)
+    }
+
+    pub fn may_end_relief(&self, node: &Candidate) -> bool {
+        node.may_return
+            && !node.needs_probation()
+            && node.cost.get_slowdown() < RETURN_SLOWDOWN * self.median_slowdown
     }
 
     /// Selects the slowest nodes: any fifth, and beyond that up to half of each failure domain. Otherwise
@@ -111,13 +124,17 @@ impl Candidates {
         for node in &self.nodes {
             *room_counts.entry(domains.get_domain(node.node_id)).or_default() += 1;
         }
+        let mut slowdowns: Vec<_> = self.nodes.iter().map(|it| it.cost.get_slowdown()).collect();
+        slowdowns.sort_by(f64::total_cmp);
+        self.median_slowdown =
+            slowdowns.get(node_count.saturating_sub(1) / 2).copied().unwrap_or(1.0);
+        let min_slowdown = RELIEF_SLOWDOWN * self.median_slowdown;
         let get_priority = |node: &Candidate| {
-            let threshold =
-                if node.current.is_relieved { RETURN_SLOWDOWN } else { RELIEF_SLOWDOWN };
-            node.cost.get_slowdown() / threshold
+            node.cost.get_slowdown()
+                * if node.current.is_relieved { REPLACEMENT_FACTOR } else { 1.0 }
         };
         let mut slow: Vec<_> = (self.nodes.iter_mut())
-            .filter(|node| node.current.is_relieved || get_priority(node) >= 1.0)
+            .filter(|node| node.current.is_relieved || get_priority(node) >= min_slowdown)
             .collect();
         slow.sort_by(|left, right| get_priority(right).total_cmp(&get_priority(left)));
         let mut count = 0;

@@ -1,23 +1,22 @@
 //! Decides when the shares of the nodes change.
 //!
 //! The planner keeps the best plan for the recent speeds, and applies it once the [`Regret`] has repaid
-//! the measured cost of a batch of moves.
-//!
-//! A limit of bandwidth or CPU time is invisible without load. So a node that has lost shards counts
-//! as slow for a *hold time*, which doubles with each relapse, and then returns on probation.
-//! The hold times are multiples of the `period`, which is `Timeouts::overload`.
+//! the measured cost of a batch of moves. A `period` is `Timeouts::overload`.
 
 use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
 use super::batch_cost::BatchCost;
+use super::heavy_shards::HeavyShards;
+use super::history::NodeHistory;
 use super::regret::Regret;
 use super::shares::{Candidate, Candidates, RETURN_SLOWDOWN, Share};
 use super::substitutes::Substitution;
+use crate::format::speed::SpeedReport;
 use crate::id::NodeId;
 use crate::placement::{FailureDomains, Relief, Table};
-use crate::speed::{PathCost, SPEED_PERIOD, SlowNodes};
+use crate::speed::{NodeSpeed, PathCost, SPEED_PERIOD, SlowNodes};
 use crate::time::Instant;
 
 /// With fewer nodes, every machine is in most commit paths whatever the plan.
@@ -28,11 +27,6 @@ const RETURN_COST_FACTOR: u32 = 20;
 const RETURN_PERIOD_COUNTS: [u32; 2] = [2, 3];
 /// A node may exceed the target path by the share of a period that a pause costs, within these.
 const PATH_TOLERANCES: [f64; 2] = [0.05, 0.15];
-/// The first hold time, and the most for a hold time and the two plans of the return.
-const MIN_HOLD_PERIOD_COUNT: u32 = 2;
-const MAX_ABSENCE_PERIOD_COUNT: u32 = 10;
-/// A node that loses shards within this many periods of a return has relapsed.
-const RELAPSE_PERIOD_COUNT: u32 = 12;
 
 #[derive(Default)]
 pub(super) struct SpeedPlanner {
@@ -43,10 +37,11 @@ pub(super) struct SpeedPlanner {
     /// The best shares as of `sampled_at`, for the candidates of that time.
     best_shares: Vec<(NodeId, Share)>,
     sampled_at: Instant,
-    /// When a plan last gave anything back. Returns share a plan, because they cost another pause.
+    /// When a plan last gave anything back. Returns share a plan, because they cost steps another pause.
     returned_at: Option<Instant>,
-    /// When `NodeHistory::peaks` last rotated.
-    rotated_at: Instant,
+    /// The home and the planned primary of each shard in the last table.
+    placements: Vec<[NodeId; 2]>,
+    heavy_shards: HeavyShards,
     /// The plan for the next table.
     pub plan: Option<SpeedPlan>,
 }
@@ -65,33 +60,6 @@ pub(crate) struct SpeedInput<'a> {
     pub round_time: Duration,
 }
 
-struct NodeHistory {
-    latest: PathCost,
-    /// The slowest sample of the current period, and of the previous one.
-    peaks: [PathCost; 2],
-    /// The shards of this home that have a substitute, plus 1 if the node is relieved.
-    absent_count: usize,
-    changed_at: Option<Instant>,
-    /// The cost for which the node last lost shards, unless it has regained any since.
-    held_cost: Option<PathCost>,
-    returned_at: Option<Instant>,
-    relapse_count: u32,
-}
-
-impl Default for NodeHistory {
-    fn default() -> Self {
-        Self {
-            latest: PathCost::FAST,
-            peaks: [PathCost::FAST; 2],
-            absent_count: 0,
-            changed_at: None,
-            held_cost: None,
-            returned_at: None,
-            relapse_count: 0,
-        }
-    }
-}
-
 impl SpeedPlanner {
     pub fn handle_table(&mut self, now: Instant, table: &Table, period: Duration) {
         let mut absent_counts: BTreeMap<_, _> =
@@ -105,8 +73,16 @@ impl SpeedPlanner {
             let history = self.nodes.entry(*node_id).or_default();
             is_new_plan |= history.update_share(now, absent_counts[node_id], period);
         }
+        let placements = table.assignments.iter().map(|it| [it.home, it.get_planned_primary()]);
+        let previous_placements = mem::replace(&mut self.placements, placements.collect());
+        for ((shard, entry), [home, primary]) in table.iter_assignments().zip(previous_placements) {
+            if home == entry.home && primary != entry.get_planned_primary() {
+                self.heavy_shards.record_move(now, shard, primary);
+                is_new_plan = true;
+            }
+        }
         if is_new_plan {
-            self.regret.handle_plan(self.batch_cost.estimate_pause(self.round_time), period);
+            self.regret.handle_plan(self.estimate_pause_cost(), period);
             self.best_shares.clear();
             self.returned_at =
                 self.nodes.values().map(|it| it.returned_at).fold(self.returned_at, Ord::max);
@@ -126,36 +102,39 @@ impl SpeedPlanner {
             return;
         }
         let elapsed = (now - mem::replace(&mut self.sampled_at, now)).min(2 * SPEED_PERIOD);
-        self.record_samples(now, &input, period);
+        self.record_samples(now, elapsed, table, &input, period);
         (self.plan, self.round_time) = (None, input.round_time);
-        let has_plan = self.nodes.values().any(|history| history.absent_count > 0);
+        let has_plan = self.nodes.values().any(NodeHistory::has_lost_roles);
         if !has_plan && input.slow_nodes.iter_reports().next().is_none() {
             return (self.regret, self.best_shares) = Default::default();
         }
         let batch_cost = self.batch_cost.estimate(input.round_time);
         let [min_interval, max_interval] = RETURN_PERIOD_COUNTS.map(|it| period.saturating_mul(it));
         let return_interval = (batch_cost * RETURN_COST_FACTOR).clamp(min_interval, max_interval);
-        let mut candidates = Candidates::new(table);
+        let is_return_time = self.returned_at.is_none_or(|time| now - time >= return_interval);
+        let has_steps = !input.round_time.is_zero();
+        let mut candidates = Candidates::new(table, has_steps);
         let is_enabled = period != Duration::MAX && candidates.nodes.len() >= MIN_NODE_COUNT;
         let mut latest_costs = vec![PathCost::FAST; candidates.nodes.len()];
         for (node, latest) in candidates.nodes.iter_mut().zip(&mut latest_costs) {
             node.may_return = node.has_lost_roles();
             if let Some(history) = self.nodes.get(&node.node_id).filter(|_| is_enabled) {
                 let held_cost = history.get_held_cost(now, period, return_interval);
-                *latest = history.latest;
-                node.cost = history.get_peak().select_slower(held_cost.unwrap_or(PathCost::FAST));
+                *latest = history.latest_cost;
+                node.cost =
+                    history.expected_cost.select_slower(held_cost.unwrap_or(PathCost::FAST));
                 if node.current.primary_count == 0 {
                     *latest = node.cost;
                 }
-                node.may_return &=
-                    self.returned_at.is_none_or(|time| now - time >= return_interval)
-                        && history.changed_at.is_none_or(|time| now - time >= return_interval)
-                        && held_cost.is_none()
-                        && node.cost.get_slowdown() < RETURN_SLOWDOWN;
+                // A share of the CPU time scales with the load, so that node may regain some shards.
+                node.may_return &= (is_return_time || !has_steps)
+                    && history.changed_at.is_none_or(|time| now - time >= return_interval)
+                    && held_cost.is_none()
+                    && 1.0 + node.cost.delay < RETURN_SLOWDOWN;
             }
         }
         candidates.select_relievable(&FailureDomains::new(table));
-        let pause_cost = self.batch_cost.estimate_pause(input.round_time);
+        let pause_cost = self.estimate_pause_cost();
         let [min_tolerance, max_tolerance] = PATH_TOLERANCES;
         let tolerance = pause_cost.div_duration_f64(period).max(min_tolerance).min(max_tolerance);
         let Substitution { shares, substitutes, .. } =
@@ -167,8 +146,8 @@ impl SpeedPlanner {
         // The first plan needs a verdict, so that `status` shows why shards have moved.
         let is_repaid = self.regret.is_repaid(pause_cost, period)
             && (has_plan || input.slow_nodes.iter().next().is_some());
-        let is_return_due =
-            candidates.nodes.iter().zip(&shares).any(|(node, share)| is_return(node, *share));
+        let is_return_due = is_return_time
+            && candidates.nodes.iter().zip(&shares).any(|(node, share)| is_return(node, *share));
         if is_repaid || is_return_due {
             tracing::debug!(
                 table_version = table.version,
@@ -184,23 +163,33 @@ impl SpeedPlanner {
         }
     }
 
-    /// The copies of a batch slow other nodes down, so only those that it has changed are sampled meanwhile.
-    fn record_samples(&mut self, now: Instant, input: &SpeedInput, period: Duration) {
-        let is_new_period = now - self.rotated_at >= period;
-        if is_new_period {
-            self.rotated_at = now;
-        }
+    /// Without steps, a pause delays only the messages of the moved shards.
+    fn estimate_pause_cost(&self) -> Duration {
+        self.batch_cost.estimate_pause(self.round_time) * u32::from(!self.round_time.is_zero())
+    }
+
+    fn record_samples(
+        &mut self,
+        now: Instant,
+        elapsed: Duration,
+        table: &Table,
+        input: &SpeedInput,
+        period: Duration,
+    ) {
         let running_since = self.batch_cost.get_running_since(now, period);
+        let mut reports = input.slow_nodes.iter_comparable_reports().collect();
+        self.heavy_shards.discount_reports(now, table, &mut reports, period);
         for (node_id, history) in &mut self.nodes {
-            if running_since.is_none() || history.changed_at == running_since {
-                let report = input.slow_nodes.get_report(*node_id);
-                history.latest =
-                    report.map_or(PathCost::FAST, |it| PathCost::from_report(it, input.round_time));
+            let mut report = reports.remove(node_id);
+            // The copies of a batch lengthen the round trips of the nodes that it has not changed.
+            if let Some(SpeedReport { speed, .. }) = &mut report
+                && running_since.is_some_and(|time| history.changed_at != Some(time))
+            {
+                speed.round_trip = speed.round_trip.min(history.round_trip);
             }
-            if is_new_period {
-                history.peaks = [PathCost::FAST, history.peaks[0]];
-            }
-            history.peaks[0] = history.peaks[0].select_slower(history.latest);
+            history.round_trip = report.map_or(Duration::ZERO, |report| report.speed.round_trip);
+            let cost = report.map(|report| PathCost::from_report(&report, input.round_time));
+            history.add_sample(now, cost.unwrap_or(PathCost::FAST), elapsed, period);
         }
     }
 
@@ -223,46 +212,6 @@ impl SpeedPlanner {
             false => step_time,
         };
         self.regret.add_sample(elapsed, step_time, best_step_time);
-    }
-}
-
-impl NodeHistory {
-    /// Returns whether the share has changed.
-    fn update_share(&mut self, now: Instant, absent_count: usize, period: Duration) -> bool {
-        let previous_count = mem::replace(&mut self.absent_count, absent_count);
-        if absent_count > previous_count {
-            let memory = period.saturating_mul(RELAPSE_PERIOD_COUNT);
-            if let Some(returned_at) = self.returned_at.take() {
-                self.relapse_count =
-                    (self.relapse_count + 1) * u32::from(now - returned_at < memory);
-            }
-            self.held_cost = Some(self.get_peak());
-        } else if absent_count < previous_count {
-            (self.held_cost, self.returned_at) = (None, Some(now));
-        } else {
-            return false;
-        }
-        self.changed_at = Some(now);
-        true
-    }
-
-    fn get_peak(&self) -> PathCost {
-        self.peaks[0].select_slower(self.peaks[1])
-    }
-
-    fn get_held_cost(
-        &self,
-        now: Instant,
-        period: Duration,
-        return_interval: Duration,
-    ) -> Option<PathCost> {
-        let period_count =
-            MIN_HOLD_PERIOD_COUNT << self.relapse_count.min(MAX_ABSENCE_PERIOD_COUNT);
-        let max_time =
-            period.saturating_mul(MAX_ABSENCE_PERIOD_COUNT) - return_interval.saturating_mul(2);
-        let hold_time = period.saturating_mul(period_count).min(max_time);
-        let is_held = self.changed_at.is_some_and(|time| now - time < hold_time);
-        self.held_cost.filter(|_| is_held)
     }
 }
 
@@ -290,7 +239,7 @@ fn list_reliefs(
 }
 
 /// Lists each node as `address old>new cpu_factor+delay`, with `r` after the count of a relieved one. A
-/// report follows as `CPU wait percent/wake delay/write latency/round trip`, in microseconds.
+/// report follows as `CPU wait percent/wake delay/write latency/round trip/loss percent`, in microseconds.
 fn describe_plan(
     table: &Table,
     candidates: &Candidates,
@@ -304,7 +253,8 @@ fn describe_plan(
             let speed = report.speed;
             let [wake, write, round_trip] =
                 [speed.wake_delay, speed.write_latency, speed.round_trip].map(|it| it.as_micros());
-            format!(" {}/{wake}/{write}/{round_trip}", speed.cpu_wait_percent)
+            let NodeSpeed { cpu_wait_percent, retransmission_percent, .. } = speed;
+            format!(" {cpu_wait_percent}/{wake}/{write}/{round_trip}/{retransmission_percent}")
         });
         let (address, figures) =
             (&table.members[&node.node_id].address, figures.unwrap_or_default());

@@ -4,6 +4,8 @@ use super::shares::{Candidates, RETURN_SLOWDOWN, Share};
 use crate::id::NodeId;
 use crate::placement::{Assignment, Table};
 
+const RETURN_MARGIN: f64 = 1.1;
+
 pub(super) struct Substitution<'a> {
     table: &'a Table,
     candidates: &'a Candidates,
@@ -52,17 +54,17 @@ impl<'a> Substitution<'a> {
             let limit = if candidates.predict_path(node, share.primary_count) > max_path {
                 candidates.count_fitting_shards(node, target_path)
             } else if node.may_return {
-                let count = candidates.count_fitting_shards(node, max_path);
+                // A node that is still slow must not be the next to lose shards.
+                let has_recovered = node.cost.get_slowdown() < RETURN_SLOWDOWN;
+                let path = if has_recovered { max_path } else { target_path / RETURN_MARGIN };
+                let count = candidates.count_fitting_shards(node, path);
                 count.min(node.home_count).max(share.primary_count)
             } else {
                 share.primary_count
             };
-            let has_recovered = node.may_return
-                && !node.needs_probation()
-                && node.cost.get_slowdown() < RETURN_SLOWDOWN;
             share.is_relieved = node.is_relievable
-                && !has_recovered
-                && (share.is_relieved || limit < node.home_count.min(share.primary_count));
+                && !candidates.may_end_relief(node)
+                && (share.is_relieved || limit < node.home_count);
             self.limits.push(limit);
         }
     }

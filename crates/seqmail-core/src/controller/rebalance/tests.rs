@@ -9,7 +9,7 @@ use crate::format::speed::SpeedReport;
 use crate::id::Incarnation;
 use crate::metrics::{NodeSpeed, SlowResource, Slowness};
 use crate::placement::{Member, Separation, build_genesis_table};
-use crate::speed::{PathCost, SlowNodes};
+use crate::speed::{PathCost, SlowNodes, is_worth_reporting};
 use crate::types::NodeHello;
 
 const TICK: Duration = Duration::from_millis(250);
@@ -22,6 +22,9 @@ struct Cluster {
     resource: SlowResource,
     /// The factor of each slow node, by its machine number.
     factor_percents: BTreeMap<u64, u32>,
+    /// By machine number, for the machines without such a factor.
+    reports: BTreeMap<u64, SpeedReport>,
+    round_time: Duration,
     /// The table changes that have moved a shard.
     phase_count: usize,
     plan_count: usize,
@@ -66,10 +69,20 @@ impl Cluster {
     fn new(machine_count: u64, rack_count: Option<u64>) -> Self {
         let hellos: Vec<_> = (0..machine_count).map(|it| build_hello(it, rack_count)).collect();
         let table = build_genesis_table(&hellos).unwrap();
-        let (rebalancer, now, factor_percents, phase_count, plan_count) = Default::default();
-        let resource = SlowResource::Cpu;
-        let mut cluster =
-            Self { table, rebalancer, now, resource, factor_percents, phase_count, plan_count };
+        let (rebalancer, now, factor_percents, reports, phase_count, plan_count) =
+            Default::default();
+        let (resource, round_time) = (SlowResource::Cpu, ROUND_TIME);
+        let mut cluster = Self {
+            table,
+            rebalancer,
+            now,
+            resource,
+            factor_percents,
+            reports,
+            round_time,
+            phase_count,
+            plan_count,
+        };
         cluster.update_table(|_| {});
         cluster
     }
@@ -86,16 +99,22 @@ impl Cluster {
     }
 
     fn run_for(&mut self, seconds: u64) {
-        let end = self.now + Duration::from_secs(seconds);
-        while self.now < end {
+        self.run_ticks(4 * seconds);
+    }
+
+    fn run_ticks(&mut self, tick_count: u64) {
+        for _ in 0..tick_count {
             self.now = self.now + TICK;
             let Self { table, rebalancer, now, .. } = self;
             let mut slow_nodes = SlowNodes::default();
+            for (number, report) in &self.reports {
+                slow_nodes.record_report(*now, get_node_id(*number), Some(*report));
+            }
             for (number, factor_percent) in &self.factor_percents {
                 let report = build_report(self.resource, *factor_percent);
                 slow_nodes.record_report(*now, get_node_id(*number), Some(report));
             }
-            let input = SpeedInput { slow_nodes: &slow_nodes, round_time: ROUND_TIME };
+            let input = SpeedInput { slow_nodes: &slow_nodes, round_time: self.round_time };
             rebalancer.handle_tick(*now, table, input, &Timeouts::default());
             let moves = rebalancer.decide_moves(*now, table, &Timeouts::default());
             self.plan_count += usize::from(moves.speed_plan.is_some());
@@ -177,7 +196,6 @@ fn machine_that_is_slow_only_under_load_gets_ever_fewer_tries_and_returns_within
 }
 
 #[test]
-#[should_panic(expected = "a try lasts over a second\n  left: 12\n right: 6")]
 fn machine_that_is_slow_only_under_load_is_relieved_within_a_second_of_each_try() {
     let (try_seconds, loaded_count) = run_machine_that_is_slow_only_under_load();
     assert_eq!(loaded_count, try_seconds.len(), "a try lasts over a second");
@@ -238,7 +256,6 @@ fn much_slower_machine_replaces_a_relieved_one() {
 }
 
 #[test]
-#[should_panic(expected = "relieved machines at factor_percent 250")]
 fn machine_that_is_a_quarter_slower_does_not_replace_a_relieved_one() {
     assert_only_much_slower_machine_replaces_relieved_one(250);
 }
@@ -257,22 +274,22 @@ fn assert_only_much_slower_machine_replaces_relieved_one(similar_percent: u32) {
 }
 
 #[test]
-fn shard_that_fills_every_link_moves_ever_less_often() {
+fn shard_that_fills_every_link_moves_once_and_then_stays_at_home() {
     let mut cluster = Cluster::new(6, None);
     cluster.resource = SlowResource::Network;
-    let mut move_seconds = Vec::new();
-    for second in 0..200 {
-        let get_primary = |cluster: &Cluster| cluster.table.assignments[7].primary.unwrap().0 - 1;
-        let primary = get_primary(&cluster);
-        cluster.factor_percents = [(primary, 300)].into();
-        cluster.run_for(1);
-        move_seconds.extend((get_primary(&cluster) != primary).then_some(second));
+    let mut primaries = Vec::new();
+    for _ in 0..800 {
+        let entry = &cluster.table.assignments[7];
+        primaries.push(entry.get_planned_primary());
+        cluster.factor_percents = [(entry.primary.unwrap().0 - 1, 300)].into();
+        cluster.run_ticks(1);
     }
-    assert_eq!(move_seconds, [1, 11, 21, 41, 61, 91, 121, 151, 181]);
+    primaries.dedup();
+    let home = cluster.table.assignments[7].home;
+    assert!(primaries.len() == 3 && primaries[2] == home, "{primaries:?}");
 }
 
 #[test]
-#[should_panic(expected = "the shard had the primaries [0, 4, 1]")]
 fn shard_that_fills_every_link_does_not_circle() {
     let mut cluster = Cluster::new(6, None);
     cluster.resource = SlowResource::Network;
@@ -352,8 +369,11 @@ fn noisy_machines_get_few_plans_that_shorten_the_longest_path() {
             (0..).zip(&costs).map(|(id, it)| (id, (100.0 * it.cpu_factor) as u32)).collect();
         static_time += costs.iter().map(|cost| cost.cpu_factor).fold(0.0, f64::max);
         let loads = (0..MACHINE_COUNT).map(|number| cluster.count_roles(number)[0] as f64 / 8.0);
-        planned_time +=
-            costs.iter().zip(loads).map(|(it, load)| it.predict_path(load)).fold(0.0, f64::max);
+        planned_time += costs
+            .iter()
+            .zip(loads)
+            .map(|(it, load)| it.predict_path(load, true))
+            .fold(0.0, f64::max);
         cluster.run_for(1);
     }
     assert!(planned_time < 0.55 * static_time, "{planned_time} against {static_time}");
@@ -362,6 +382,33 @@ fn noisy_machines_get_few_plans_that_shorten_the_longest_path() {
         plan_count <= SECOND_COUNT / 8 && phase_count <= 4 * plan_count,
         "{plan_count}, {phase_count}"
     );
+}
+
+#[test]
+fn machine_whose_partners_are_all_slow_is_compared_with_the_whole_cluster() {
+    let mut cluster = Cluster::new(20, None);
+    cluster.factor_percents = (1..9).map(|number| (number, 115)).chain([(9, 300)]).collect();
+    let report = build_report(SlowResource::Cpu, 300);
+    let report = SpeedReport { baseline: report.speed, ..report };
+    assert!(is_worth_reporting(&report));
+    cluster.reports.insert(0, report);
+    cluster.run_for(5);
+    assert_eq!(cluster.list_relieved(), [0, 9]);
+}
+
+#[test]
+fn packet_loss_and_a_slow_disk_are_relieved_during_the_batch_of_another_plan() {
+    let speed = NodeSpeed { retransmission_percent: 15, ..NodeSpeed::default() };
+    let lossy = SpeedReport { speed, baseline: NodeSpeed::default() };
+    for report in [lossy, build_report(SlowResource::Disk, 400)] {
+        let mut cluster = Cluster::new(20, None);
+        cluster.factor_percents.insert(3, 300);
+        cluster.run_ticks(5);
+        assert_eq!(cluster.list_relieved(), [3]);
+        cluster.reports.insert(11, report);
+        cluster.run_ticks(6);
+        assert_eq!(cluster.count_roles(11), [0; 3], "{report:?}");
+    }
 }
 
 #[test]
