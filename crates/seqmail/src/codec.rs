@@ -4,6 +4,7 @@ use std::any::type_name;
 use std::borrow::Borrow;
 use std::cell::Cell;
 
+use seqmail_core::format::try_append_value;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -119,10 +120,8 @@ thread_local! {
 
 #[inline]
 fn append_value<T: Serialize>(value: &T, buffer: &mut Vec<u8>) -> Result<(), CodecError> {
-    match postcard::to_io(value, buffer) {
-        Ok(_) => Ok(()),
-        Err(error) => Err(describe_error("encode", type_name::<T>(), &error)),
-    }
+    try_append_value(buffer, value)
+        .map_err(|error| describe_error("encode", type_name::<T>(), &error))
 }
 
 #[inline]

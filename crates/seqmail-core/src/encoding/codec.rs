@@ -5,6 +5,7 @@ use serde::Deserialize;
 use super::DecodeError;
 use crate::id::ActorId;
 
+const CONTINUATION_FLAGS: u64 = 0x8080_8080_8080_8080;
 const TRUNCATED: DecodeError = DecodeError("truncated input");
 
 /// Appends fields to a buffer.
@@ -75,12 +76,20 @@ pub(crate) fn write_varints<const COUNT: usize>(buffer: &mut Vec<u8>, values: [u
     buffer.truncate(start + length);
 }
 
-fn write_long_varint(buffer: &mut Vec<u8>, mut value: u64) {
-    while value >= 0x80 {
-        buffer.push(value as u8 | 0x80);
-        value >>= 7;
-    }
-    buffer.push(value as u8);
+fn write_long_varint(buffer: &mut Vec<u8>, value: u64) {
+    // Gives each group of 7 bits a byte, for the low 56 bits.
+    let word = value & 0x0fff_ffff | (value & 0x00ff_ffff_f000_0000) << 4;
+    let word = word & 0x0000_3fff_0000_3fff | (word & 0x0fff_c000_0fff_c000) << 2;
+    let word = word & 0x007f_007f_007f_007f | (word & 0x3f80_3f80_3f80_3f80) << 1;
+    let length = (value | 1).ilog2() / 7 + 1;
+    let flags = CONTINUATION_FLAGS & !u64::MAX.unbounded_shl(8 * (length - 1));
+    let (start, high_bits) = (buffer.len(), (value >> 56) as u16);
+    let mut bytes = [0; 10];
+    bytes[..8].copy_from_slice(&(word | flags).to_le_bytes());
+    // The value's top bit is also the ninth byte's flag.
+    bytes[8..].copy_from_slice(&(high_bits | (high_bits & 0x80) << 1).to_le_bytes());
+    buffer.extend_from_slice(&bytes);
+    buffer.truncate(start + length as usize);
 }
 
 /// Returns the value and its length.

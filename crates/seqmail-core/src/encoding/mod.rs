@@ -1,8 +1,11 @@
 //! The value encodings that every stored and wire format is built from.
 
 pub mod codec;
+mod value_writer;
 
 use serde::{Deserialize, Serialize};
+
+pub use self::value_writer::try_append_value;
 
 /// The version of the data directory. `docs/internals/journal-format.md` has the rule for changing it.
 pub const FORMAT_VERSION: u32 = 4;
@@ -13,8 +16,9 @@ pub const FORMAT_VERSION: u32 = 4;
 pub struct DecodeError(pub &'static str);
 
 /// Appends the `postcard` encoding of `value` to `buffer`.
+#[inline]
 pub fn append_value(buffer: &mut Vec<u8>, value: &impl Serialize) {
-    postcard::to_io(value, buffer).expect("protocol types serialize into memory without error");
+    try_append_value(buffer, value).expect("protocol types serialize into memory without error");
 }
 
 pub fn encode_value(value: &impl Serialize) -> Vec<u8> {

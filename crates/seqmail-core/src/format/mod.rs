@@ -22,7 +22,7 @@ pub mod waits;
 use std::ops::RangeInclusive;
 
 pub use crate::encoding::{
-    DecodeError, FORMAT_VERSION, append_value, codec, decode_value, encode_value,
+    DecodeError, FORMAT_VERSION, append_value, codec, decode_value, encode_value, try_append_value,
 };
 
 /// The versions of the data directory that this program opens.

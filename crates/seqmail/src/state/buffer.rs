@@ -1,11 +1,11 @@
 //! An array whose save costs what changed.
 
+use std::borrow::Cow;
 use std::fmt;
 use std::ops::{Bound, Deref, Index, IndexMut, Range, RangeBounds};
 use std::sync::{Mutex, PoisonError};
 
 use bytemuck::Pod;
-use bytes::Bytes;
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -259,8 +259,8 @@ impl<'de, T: Pod + Deserialize<'de>> Deserialize<'de> for TrackedBuffer<T> {
         if !source::is_loading() {
             return Vec::deserialize(deserializer).map(Self::from);
         }
-        let (header, inline_bytes) = <(u64, Bytes)>::deserialize(deserializer)?;
-        Self::decode(header, &inline_bytes).map_err(D::Error::custom)
+        let (header, inline_bytes) = <(u64, InlineBytes<'de>)>::deserialize(deserializer)?;
+        Self::decode(header, &inline_bytes.0).map_err(D::Error::custom)
     }
 }
 
@@ -287,6 +287,11 @@ fn copy_differences(old: &mut [u8], new: &[u8], start: usize, dirty_ranges: &mut
         old.copy_from_slice(new);
     }
 }
+
+/// Reads a `ByteString`, without a copy if the format allows that.
+#[derive(Deserialize)]
+#[serde(transparent)]
+struct InlineBytes<'a>(#[serde(borrow)] Cow<'a, [u8]>);
 
 /// Serializes in one copy, where a slice would serialize element by element.
 struct ByteString<'a>(&'a [u8]);
