@@ -53,7 +53,7 @@ impl<'a> Message<'a> {
     /// Reads a message that was validated when it entered the node.
     #[inline(always)]
     pub(crate) fn read_validated(bytes: &'a [u8], offset: u32) -> Self {
-        Self::read(&mut Reader::with_offset(bytes, offset as usize))
+        Self::read(&mut Reader::new(&bytes[offset as usize..]))
             .expect("a stored message offset refers to a validated message")
     }
 

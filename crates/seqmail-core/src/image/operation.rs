@@ -362,7 +362,10 @@ fn add_pairs<T: ReceivedCount>(
     table: &mut PairCounters<T>,
     reader: &mut Reader<'_>,
 ) -> Result<(), DecodeError> {
-    for _ in 0..reader.read_varint()? {
+    let count: usize = reader.read_integer()?;
+    // Each pair takes at least 3 bytes.
+    table.reserve_pairs(count.min(reader.get_remainder().len() / 3));
+    for _ in 0..count {
         table.push_unindexed(reader.read_actor()?, SequenceNumber(reader.read_varint()?));
     }
     Ok(())

@@ -119,6 +119,12 @@ impl<T: ReceivedCount> PairCounters<T> {
         }
     }
 
+    /// Loads what `prefetch_pair` and an arrival read, apart from the entries.
+    #[inline(always)]
+    pub fn prefetch_header(&self) {
+        prefetch_line(std::ptr::from_ref(self).cast());
+    }
+
     #[inline(always)]
     pub fn prefetch_pair(&self, index: usize) {
         prefetch_line(self.entries.as_ptr().wrapping_add(index).cast());
@@ -244,6 +250,14 @@ impl<T: ReceivedCount> PairCounters<T> {
         self.entries.len() - 1
     }
 
+    /// Tables are numerous and long-lived, so they grow by a sixteenth and do not double.
+    #[inline(always)]
+    pub(super) fn reserve_pairs(&mut self, count: usize) {
+        if self.entries.len() + count > self.entries.capacity() {
+            self.entries.reserve_exact(count + self.entries.len() / 16);
+        }
+    }
+
     /// Like `push`, but searches are linear until `update_hash_index` or the next `push`.
     #[inline]
     pub(super) fn push_unindexed(&mut self, peer: ActorId, last_recorded: SequenceNumber) {
@@ -326,13 +340,10 @@ impl<T: ReceivedCount> PairCounters<T> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn push_entry(&mut self, peer: ActorId, last_recorded: SequenceNumber) {
         let index = self.entries.len();
-        if index == self.entries.capacity() {
-            // Tables are numerous and long-lived, so they grow by a sixteenth and do not double.
-            self.entries.reserve_exact(1 + index / 16);
-        }
+        self.reserve_pairs(1);
         let high_key = (peer.key >> 32) as u32;
         let wide_flag = if high_key == 0 { 0 } else { WIDE_FLAG };
         let count_and_group = last_recorded.0 << COUNT_SHIFT | wide_flag | u64::from(peer.group);

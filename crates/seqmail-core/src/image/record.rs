@@ -19,7 +19,7 @@ use super::{
 };
 use crate::format::append_value;
 use crate::format::chunk::{ChunkView, ChunkWriter};
-use crate::format::codec::{Reader, Writer};
+use crate::format::codec::Writer;
 use crate::format::message::Message;
 use crate::format::patch::PatchWriter;
 use crate::format::tag::{DeliveryKind, DeliveryTag};
@@ -290,37 +290,36 @@ impl ShardLog {
 
     /// Records the byte ranges in which `state` differs from the last appended state.
     pub fn record_state(&mut self, slot: Slot, state: &[u8]) {
-        self.record_patches(slot, |buffer, actor| {
-            let mut patches = PatchWriter::new(buffer, state.len());
-            patches.write_differences(
-                0,
-                actor.state.as_mut().map_or(&[], |old| old.get_bytes()),
-                state,
-            );
-            patches.finish();
-        });
-    }
-
-    /// Records the valid patch list that `write` appends.
-    #[inline]
-    pub fn record_patches(
-        &mut self,
-        slot: Slot,
-        write: impl FnOnce(&mut Vec<u8>, &mut ActorImage),
-    ) {
         self.request_commit();
         let range = self.image.get_index_range(self.image.get_open_index());
-        let actor = self.image.modify_actor(slot);
+        let saved = self.image.modify_actor(slot).state.get_or_insert_default();
         write_tag(&mut self.operations, STATE, slot);
         let start = self.operations.len();
-        write(&mut self.operations, actor);
-        let mut reader = Reader::with_offset(&self.operations, start);
-        actor
-            .state
-            .get_or_insert_default()
-            .patch(range, slot.0, &mut reader)
-            .expect("the patches are valid");
-        // The next turn's operations are likely as long.
+        let mut patches = PatchWriter::new(&mut self.operations, state.len());
+        patches.write_differences(0, saved.get_bytes(), state);
+        patches.finish();
+        if !saved.try_overwrite(state) {
+            saved.patch_valid(range, slot, &self.operations[start..]);
+        }
+        self.prefetch_next_operations(start);
+    }
+
+    /// `patches` is one valid patch list.
+    #[inline]
+    pub fn record_patches(&mut self, slot: Slot, patches: &[u8]) {
+        self.request_commit();
+        let range = self.image.get_index_range(self.image.get_open_index());
+        let saved = self.image.modify_actor(slot).state.get_or_insert_default();
+        write_tag(&mut self.operations, STATE, slot);
+        let start = self.operations.len();
+        self.operations.extend_from_slice(patches);
+        saved.patch_valid(range, slot, patches);
+        self.prefetch_next_operations(start);
+    }
+
+    /// The next turn's operations are likely as long as those from `start`.
+    #[inline(always)]
+    fn prefetch_next_operations(&self, start: usize) {
         prefetch_range(self.operations.as_ptr_range().end, self.operations.len() - start + 64);
     }
 
@@ -359,7 +358,7 @@ impl ShardLog {
 
     pub fn record_step_progress(&mut self, slot: Slot, progress: &StepProgress) {
         let stored = self.record_value(STEP_PROGRESS, slot, progress);
-        StepProgress::clone_from(stored.step_progress.get_or_insert_default(), progress);
+        stored.step_progress.get_or_insert_default().copy_from(progress);
     }
 
     /// Writes an operation with one value, and returns the actor to which the caller must apply it.

@@ -14,7 +14,7 @@ use super::ShardImage;
 use crate::format::DecodeError;
 use crate::format::codec::Reader;
 use crate::format::patch::{apply_patches, validate_patches};
-use crate::id::RecordIndex;
+use crate::id::{RecordIndex, Slot};
 use crate::prefetch::{prefetch, prefetch_range};
 
 /// A smaller state is patched at once, and is copied whole into a delta.
@@ -121,6 +121,22 @@ impl SavedState {
         let newer = state.entries.iter().rev().take_while(|(index, _)| *index > base_index);
         let length: usize = newer.map(|(_, length)| *length as usize).sum();
         (state.floor_index <= base_index).then(|| &state.patches[state.patches.len() - length..])
+    }
+
+    /// Replaces a small state by `state` if that has its length, which costs less than its patches.
+    #[inline]
+    pub(super) fn try_overwrite(&mut self, state: &[u8]) -> bool {
+        let Self::Small(bytes) = self else { return false };
+        let has_length = bytes.len() == state.len();
+        if has_length {
+            bytes.copy_from_slice(state);
+        }
+        has_length
+    }
+
+    #[inline]
+    pub(super) fn patch_valid(&mut self, range: IndexRange, slot: Slot, patches: &[u8]) {
+        self.patch(range, slot.0, &mut Reader::new(patches)).expect("the patches are valid");
     }
 
     /// Takes one patch list. `jitter` spreads the bulk work of similar actors over time.

@@ -86,8 +86,10 @@ impl ActorImage {
     }
 
     #[inline(always)]
-    pub fn prefetch_voters(&self) {
-        prefetch(self.voters.as_slice());
+    pub fn prefetch_step_numbers(&self, should_include_voters: bool) {
+        if should_include_voters {
+            prefetch(self.voters.as_slice());
+        }
         self.step_progress.as_deref().into_iter().for_each(prefetch);
         self.vote_history.as_deref().into_iter().for_each(prefetch);
     }
@@ -164,13 +166,16 @@ impl ShardLog {
             summary.step_origin = numbering.step_origin;
         });
         if is_numbered {
-            let mut progress = numbering.progress.clone();
+            let progress = &numbering.progress;
             if new_voters.is_some() {
-                progress.voters_step = progress.next_step;
+                let voters_step = progress.next_step;
+                self.record_step_progress(slot, &StepProgress { voters_step, ..progress.clone() });
+            } else {
+                self.record_step_progress(slot, progress);
             }
-            self.record_step_progress(slot, &progress);
             let history = self.image.actors[slot].get_vote_history();
-            if history.initial_votes != numbering.initial_votes {
+            let (old_votes, new_votes) = (&history.initial_votes, &numbering.initial_votes);
+            if !(old_votes.is_empty() && new_votes.is_empty()) && old_votes != new_votes {
                 let initial_votes = numbering.initial_votes.clone();
                 self.record_vote_history(slot, VoteHistory { initial_votes, ..history.clone() });
             }

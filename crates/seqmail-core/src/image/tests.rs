@@ -298,11 +298,11 @@ fn write_record(log: &mut ShardLog, backup: &mut ShardImage, state: &mut [u8], b
     let index = log.image.position.index as usize;
     let offset = index * 4099 % (state.len() - byte_count);
     state[offset..offset + byte_count].iter_mut().for_each(|byte| *byte = byte.wrapping_add(1));
-    log.record_patches(Slot(0), |buffer, _| {
-        let mut patches = PatchWriter::new(buffer, state.len());
-        patches.write(offset, &state[offset..offset + byte_count]);
-        patches.finish();
-    });
+    let mut buffer = Vec::new();
+    let mut patches = PatchWriter::new(&mut buffer, state.len());
+    patches.write(offset, &state[offset..offset + byte_count]);
+    patches.finish();
+    log.record_patches(Slot(0), &buffer);
     apply_in_fragments(backup, log.seal_record(Epoch(1)));
 }
 

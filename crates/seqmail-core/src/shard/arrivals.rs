@@ -94,7 +94,6 @@ impl DeliverySink for SectionSink<'_> {
         target: TargetIndex,
     ) {
         prefetch_line(self.body.as_ptr().wrapping_add(offset as usize));
-        self.host.runtimes[slot].inputs.prefetch_header();
         self.deliveries.push(Delivery { slot, offset, sequence, kind: DeliveryKind::Next, target });
     }
 }

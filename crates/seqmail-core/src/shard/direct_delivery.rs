@@ -21,8 +21,9 @@ use crate::image::ShardLog;
 use crate::metrics::Work;
 use crate::turn::Vote;
 
-/// The messages whose cache misses overlap.
-const BLOCK_LENGTH: usize = 32;
+/// How many deliveries ahead their recipients' headers are loaded, and what those point to.
+const HEADER_DISTANCE: usize = 24;
+const ENTRY_DISTANCE: usize = 12;
 
 /// One delivery of a received section.
 #[derive(Clone, Copy)]
@@ -63,23 +64,22 @@ impl ShardHost {
             taken_count = deliveries.len() - other_count;
             deliveries = &mut deliveries[..other_count];
         }
-        let result = deliveries.chunks(BLOCK_LENGTH).try_for_each(|block| {
-            for delivery in block
-                .iter()
-                .filter(|it| self.recipients.get_kind(it.slot) == RecipientKind::Ordinary)
-            {
+        let result = (0..deliveries.len()).try_for_each(|index| {
+            visit_ahead(deliveries, index, HEADER_DISTANCE, |delivery| {
+                log.image.get_actor(delivery.slot).inbound.prefetch_header();
+                self.runtimes[delivery.slot].inputs.prefetch_mailbox_header();
+            });
+            visit_ahead(deliveries, index, ENTRY_DISTANCE, |delivery| {
                 let pair_index = routes.get_pair_index(delivery.target);
                 log.image.get_actor(delivery.slot).inbound.prefetch_pair(pair_index);
                 self.runtimes[delivery.slot].inputs.prefetch_tail();
+            });
+            let delivery = &deliveries[index];
+            let message = read_message(body, delivery.offset)?;
+            if !self.try_accept_message(section, delivery, message, routes, log) {
+                self.defer_delivery(section, delivery, message);
             }
-            for delivery in block {
-                let message =
-                    Message::read(&mut Reader::with_offset(body, delivery.offset as usize))?;
-                if !self.try_accept_message(section, delivery, message, routes, log) {
-                    self.defer_delivery(section, delivery, message);
-                }
-                taken_count += 1;
-            }
+            taken_count += 1;
             Ok(())
         });
         self.inbox.sections.add_references(section, taken_count as u32);
@@ -144,15 +144,20 @@ fn accept_linked_votes(
     let awaited_step = recipients.awaited_step.unwrap_or(StepNumber(u64::MAX));
     let (mut other_count, mut early_count) = (0, 0);
     for index in 0..deliveries.len() {
-        if index % BLOCK_LENGTH == 0 {
-            let start = if index == 0 { 0 } else { index + BLOCK_LENGTH };
-            let next = deliveries.iter().take(index + 2 * BLOCK_LENGTH).skip(start);
-            prefetch_positions(next, routes, runtimes);
-        }
+        visit_ahead(deliveries, index, HEADER_DISTANCE, |delivery| {
+            runtimes[delivery.slot].inputs.prefetch_plane_header();
+        });
+        visit_ahead(deliveries, index, ENTRY_DISTANCE, |delivery| {
+            if let Some((pair_index, step)) =
+                routes.predict_position(delivery.target, delivery.sequence)
+            {
+                runtimes[delivery.slot].inputs.get_planes().prefetch_position(pair_index, step);
+            }
+        });
         let Delivery { slot, offset, sequence, target, .. } = deliveries[index];
         let mut try_accept = || {
             let (pair_index, link) = routes.find_link(target, slot)?;
-            let message = Message::read(&mut Reader::with_offset(body, offset as usize)).ok()?;
+            let message = read_message(body, offset).ok()?;
             let (step, delay) = Vote::read_step_and_delay(message.payload)?;
             let (inputs, vote) =
                 (&mut runtimes[slot].inputs, Envelope { section, offset, pair_index });
@@ -176,18 +181,19 @@ fn accept_linked_votes(
     other_count
 }
 
-#[inline(never)]
-fn prefetch_positions<'a>(
-    deliveries: impl Iterator<Item = &'a Delivery>,
-    routes: &mut InstalledRoutes,
-    runtimes: &[ActorRuntime],
-) {
-    for &Delivery { slot, sequence, target, .. } in deliveries {
-        if let Some((pair_index, link)) = routes.find_link(target, slot) {
-            runtimes[slot]
-                .inputs
-                .get_planes()
-                .prefetch_position(pair_index, link.get_low_step(sequence));
-        }
+/// Visits the delivery that is `distance` after `index`. For index 0, first visits those before it.
+#[inline(always)]
+fn visit_ahead(deliveries: &[Delivery], index: usize, distance: usize, visit: impl Fn(&Delivery)) {
+    if index == 0 {
+        deliveries[..distance.min(deliveries.len())].iter().for_each(&visit);
     }
+    if let Some(delivery) = deliveries.get(index + distance) {
+        visit(delivery);
+    }
+}
+
+#[inline(always)]
+fn read_message(body: &[u8], offset: u32) -> Result<Message<'_>, DecodeError> {
+    let bytes = body.get(offset as usize..).ok_or(DecodeError("a delivery has no message"))?;
+    Message::read(&mut Reader::new(bytes))
 }

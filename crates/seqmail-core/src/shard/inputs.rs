@@ -169,7 +169,8 @@ impl ActorInputs {
     #[inline(always)]
     pub fn finish_plane_step(&mut self, inbox: &mut Inbox) {
         if self.planes.is_step_running() {
-            self.planes.finish_step(|section| inbox.release_section(section));
+            inbox.sections.release_all(self.planes.iter_front_sections());
+            self.planes.finish_step();
         }
     }
 
@@ -235,8 +236,13 @@ impl ActorInputs {
     }
 
     #[inline(always)]
-    pub fn prefetch_header(&self) {
-        prefetch_line(std::ptr::from_ref(self).cast());
+    pub fn prefetch_plane_header(&self) {
+        prefetch_line(std::ptr::from_ref(&self.planes).cast());
+    }
+
+    #[inline(always)]
+    pub fn prefetch_mailbox_header(&self) {
+        self.mailbox.prefetch_header();
     }
 
     /// Loads the memory that the next message of an actor without steps goes to.

@@ -5,7 +5,7 @@ use std::ops::{Index, RangeBounds};
 
 use super::inbox::Inbox;
 use crate::format::message::Message;
-use crate::prefetch::{prefetch, prefetch_range};
+use crate::prefetch::{prefetch, prefetch_line, prefetch_range};
 
 /// The index of a section in the shard's inbox.
 pub(super) type SectionKey = u32;
@@ -169,6 +169,11 @@ impl Mailbox {
     #[inline(always)]
     pub fn prefetch_front(&self) {
         prefetch(self.envelopes.as_slices().0);
+    }
+
+    #[inline(always)]
+    pub fn prefetch_header(&self) {
+        prefetch_line(std::ptr::from_ref(&self.envelopes).cast());
     }
 
     /// Loads the memory that the next envelope probably goes to.

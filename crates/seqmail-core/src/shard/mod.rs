@@ -88,6 +88,7 @@ use crate::metrics::WorkCounts;
 use crate::migration::migrate_step_actors;
 use crate::outbox::Outbox;
 use crate::placement::ShardMap;
+use crate::prefetch::PointeePrefetcher;
 use crate::status::{ActorFault, ShardStatus};
 use crate::time::{Instant, WallTime};
 use crate::turn::{Application, Behavior};
@@ -102,6 +103,7 @@ pub(crate) struct ShardHost {
     /// Indexed by slot, like the image's actors.
     runtimes: Vec<ActorRuntime>,
     scheduler: Scheduler,
+    pointee_prefetcher: PointeePrefetcher,
     running_batches: Vec<RunningBatch>,
     pub cohorts: Cohorts,
     rate_waiters: RateWaiters,
@@ -187,6 +189,7 @@ impl ShardHost {
             slots: FxHashMap::default(),
             runtimes: Vec::new(),
             scheduler: Scheduler::default(),
+            pointee_prefetcher: PointeePrefetcher::default(),
             running_batches: Vec::new(),
             cohorts: Cohorts::default(),
             rate_waiters: RateWaiters::new(),

@@ -17,8 +17,10 @@ use crate::format::DecodeError;
 use crate::format::data::{Exception, Part, RouteId, RoutedRun, Run, RunChecksum, RunReader};
 use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::id::{SequenceNumber, ShardId, Slot};
-use crate::prefetch::prefetch;
+use crate::prefetch::{prefetch, prefetch_line};
 
+/// About as many as `prefetch_targets` loads.
+const TARGET_PREFETCH_DISTANCE: usize = 36;
 const UNBOUND: Target = Target { slot: Slot(u32::MAX), rank: 0, fields: 0, link: VoteLink::NONE };
 
 #[derive(Default)]
@@ -129,6 +131,17 @@ impl InstalledRoutes {
         let target = self.targets.get_mut(target.0 as usize)?;
         (target.slot == slot && !target.link.is_none())
             .then_some(((target.fields as u16).into(), &mut target.link))
+    }
+
+    /// Returns the probable pair index of a vote from `target`, and the low bits of its probable step.
+    #[inline(always)]
+    pub(super) fn predict_position(
+        &self,
+        target: TargetIndex,
+        sequence: SequenceNumber,
+    ) -> Option<(u32, u32)> {
+        let target = self.targets.get(target.0 as usize)?;
+        Some(((target.fields as u16).into(), target.link.get_low_step(sequence)))
     }
 
     /// Does nothing unless `target` is still that of a delivery to `slot`.
@@ -285,7 +298,9 @@ fn deliver_targets(
     checksum: &mut RunChecksum,
     sink: &mut impl DeliverySink,
 ) {
-    for (Target { slot, rank, fields, .. }, target_index) in targets.iter_mut().zip(first_index..) {
+    for (target, target_index) in targets.iter_mut().zip(first_index..) {
+        prefetch_line(std::ptr::from_ref(target).wrapping_add(TARGET_PREFETCH_DISTANCE).cast());
+        let Target { slot, rank, fields, .. } = target;
         if *slot != UNBOUND.slot
             && let Some(index) = part.find_message_index(*rank)
         {

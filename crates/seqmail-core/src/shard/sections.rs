@@ -71,11 +71,20 @@ impl Sections {
 
     #[inline(always)]
     pub fn release(&mut self, key: SectionKey) {
-        let count = &mut self.headers[key as usize].reference_count;
-        *count -= 1;
-        if *count == 0 {
-            self.finished.push(key);
-        }
+        self.release_all([key].into_iter());
+    }
+
+    /// Like `release` for each of `keys`.
+    #[inline(always)]
+    pub fn release_all(&mut self, keys: impl Iterator<Item = SectionKey>) {
+        let (headers, finished) = (&mut self.headers[..], &mut self.finished);
+        keys.for_each(|key| {
+            let count = &mut headers[key as usize].reference_count;
+            *count -= 1;
+            if *count == 0 {
+                finished.push(key);
+            }
+        });
     }
 
     /// Removes a section that has no reference left.

@@ -134,7 +134,7 @@ impl ShardHost {
             });
         mailbox.subtract_parked_bytes(parked_costs.sum());
         let handled = mailbox.iter_envelopes(..handled_count);
-        handled.clone().for_each(|it| it.release_message(&mut self.inbox));
+        self.inbox.sections.release_all(handled.clone().map(|envelope| envelope.section));
         let mut lowest_index = u32::MAX;
         let pair_indexes = handled.map(|envelope| envelope.pair_index);
         log.record_receipts(

@@ -269,7 +269,7 @@ impl ShardHost {
 
     /// Loads the next actors in four stages, each following the pointers of the one before.
     #[inline]
-    fn prefetch_next_actors(&self, log: &ShardLog) {
+    fn prefetch_next_actors(&mut self, log: &ShardLog) {
         let find_actor = |distance| {
             let slot = self.scheduler.peek_ready_actor(distance)?;
             Some((&self.runtimes[slot], log.image.get_actor(slot)))
@@ -295,13 +295,16 @@ impl ShardHost {
             }
             if let Some(step) = runtime.step.as_deref() {
                 prefetch(step);
-                actor.prefetch_voters();
+                actor.prefetch_step_numbers(!runtime.inputs.get_planes().is_open());
             }
         }
-        if let Some((runtime, actor)) = find_actor(0)
-            && will_record(runtime)
-        {
-            actor.prefetch_state();
+        if let Some((runtime, actor)) = find_actor(0) {
+            if let Some(behavior) = runtime.behavior.as_deref() {
+                self.pointee_prefetcher.prefetch_pointees(behavior);
+            }
+            if will_record(runtime) {
+                actor.prefetch_state();
+            }
         }
     }
 
@@ -400,9 +403,7 @@ impl ShardHost {
     ) {
         match turn.save_format {
             SaveFormat::Whole => log.record_state(slot, &turn.state),
-            SaveFormat::Patches => {
-                log.record_patches(slot, |buffer, _| buffer.extend_from_slice(&turn.state))
-            }
+            SaveFormat::Patches => log.record_patches(slot, &turn.state),
         }
         log.record_sends(slot, &turn.context);
         self.record_vote_source(slot, turn, log);

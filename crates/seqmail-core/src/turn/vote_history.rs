@@ -85,6 +85,11 @@ impl InitialVotes {
         Self(BTreeMap::new())
     }
 
+    #[inline]
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub(crate) fn get_count(&self, group: GroupId, key: Option<u64>) -> u64 {
         self.0.get(&(group, key)).map_or(0, |votes| votes.count)
     }

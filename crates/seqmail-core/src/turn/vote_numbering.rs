@@ -73,6 +73,17 @@ pub(crate) enum VoterKind {
 }
 
 impl StepProgress {
+    /// Like `clone_from`, in a few instructions if the leads are unchanged.
+    #[inline(always)]
+    pub(crate) fn copy_from(&mut self, source: &Self) {
+        let Self { next_step, first_step, voters_step, ref vote_leads, step_period } = *source;
+        (self.next_step, self.first_step) = (next_step, first_step);
+        (self.voters_step, self.step_period) = (voters_step, step_period);
+        if self.vote_leads != *vote_leads {
+            self.vote_leads.clone_from(vote_leads);
+        }
+    }
+
     /// Sets the lead of `group`, unless it has a declared one.
     pub(crate) fn infer_lead(&mut self, group: GroupId, step_count: u64) {
         match self.vote_leads.iter_mut().find(|lead| lead.group == group) {
@@ -103,13 +114,16 @@ impl VoteNumbering {
     }
 
     /// Prepares a turn of a step actor, whose `progress` is `None` if its step is unknown.
+    #[inline]
     pub fn start_turn(
         &mut self,
         progress: Option<&StepProgress>,
         history: &VoteHistory,
         is_step: bool,
     ) {
-        self.initial_votes.clone_from(&history.initial_votes);
+        if !(self.initial_votes.is_empty() && history.initial_votes.is_empty()) {
+            self.initial_votes.clone_from(&history.initial_votes);
+        }
         self.step_origin = history.summary.step_origin;
         match progress {
             Some(progress) => self.load_progress(progress, is_step),
@@ -122,7 +136,7 @@ impl VoteNumbering {
     #[inline]
     fn load_progress(&mut self, progress: &StepProgress, is_step: bool) {
         self.voter_kind = VoterKind::Numbered;
-        self.progress.clone_from(progress);
+        self.progress.copy_from(progress);
         self.running_step = is_step.then_some(progress.next_step);
         self.progress.next_step = progress.next_step.saturating_add(is_step.into());
         if self.running_step == Some(progress.first_step) {
@@ -453,6 +467,9 @@ impl TurnContext {
 /// Returns true for most short lists without a repeated key, in a fraction of the time of a sort.
 #[inline]
 fn are_surely_distinct(keys: &[u64]) -> bool {
+    if keys.is_sorted_by(|left, right| left < right) {
+        return true;
+    }
     let mut seen = [0_u64; 64];
     keys.iter().all(|key| {
         let hash = key.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 52;

@@ -286,14 +286,22 @@ impl VotePlanes {
         self.is_step_running = false;
     }
 
-    /// Empties the front plane, whose receipts the caller records. `release` gets each vote's section.
+    /// Iterates over the section of each vote in the front plane, which must be complete.
     #[inline(always)]
-    pub fn finish_step(&mut self, mut release: impl FnMut(SectionKey)) {
+    pub fn iter_front_sections(&self) -> impl Iterator<Item = SectionKey> {
+        let sections = self.get_plane(0).iter().map(|position| position.section);
+        sections.filter(|section| *section != UNUSED.section)
+    }
+
+    /// Empties the front plane. The caller records its receipts, and has released its sections.
+    #[inline(always)]
+    pub fn finish_step(&mut self) {
         let width = self.width as usize;
-        for position in &mut self.positions[usize::from(self.front_index) * width..][..width] {
-            if position.section != UNUSED.section {
-                release(std::mem::replace(position, VACANT).section);
-            }
+        let plane = &mut self.positions[usize::from(self.front_index) * width..][..width];
+        if width == self.voter_count as usize {
+            plane.fill(VACANT);
+        } else {
+            plane.iter_mut().filter(|it| it.section != UNUSED.section).for_each(|it| *it = VACANT);
         }
         self.vote_count -= self.voter_count;
         self.next_step = self.next_step.add_count(1_u32);
@@ -402,9 +410,8 @@ mod tests {
             assert!(planes.try_insert(build_vote(2, step), 0) && planes.is_front_complete());
             planes.start_step();
             assert_eq!(list_votes(planes.iter_front_votes()), [(0, step), (2, step)]);
-            let mut sections = Vec::new();
-            planes.finish_step(|section| sections.push(section));
-            assert_eq!(sections, [step, step]);
+            assert_eq!(Vec::from_iter(planes.iter_front_sections()), [step, step]);
+            planes.finish_step();
         }
         assert_eq!(planes.get_vote_count(), 6);
     }
