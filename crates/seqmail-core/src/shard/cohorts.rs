@@ -286,8 +286,11 @@ impl ShardHost {
         for &slot in &slots {
             let runtime = &mut self.runtimes[slot];
             if !runtime.schedule.is_straggler() {
-                missing_count += (2 * log.image.get_actor(slot).voters.len())
-                    .saturating_sub(runtime.inputs.get_counts().message_count);
+                // With a vote delay, fast voters are further ahead, which makes up for no missing vote.
+                let vote_count = runtime.inputs.get_counts().message_count
+                    - runtime.inputs.get_planes().count_deep_votes();
+                missing_count +=
+                    (2 * log.image.get_actor(slot).voters.len()).saturating_sub(vote_count);
             }
             self.scheduler.wake_actor(slot, &mut runtime.schedule);
         }

@@ -106,6 +106,13 @@ impl VotePlanes {
         self.vote_count as usize
     }
 
+    /// Returns the number of votes behind the first two planes.
+    #[inline(always)]
+    pub fn count_deep_votes(&self) -> usize {
+        let counts = (2..self.plane_count.into()).map(|depth| self.iter_plane(depth).count());
+        counts.take_while(|count| *count > 0).sum()
+    }
+
     pub fn count_votes(&self, pair_index: usize) -> u32 {
         let get_vote = |depth| self.get_plane(depth).get(pair_index)?.to_envelope(pair_index);
         (0..self.plane_count.into()).map_while(get_vote).count() as u32
