@@ -128,9 +128,8 @@ fn steps_that_are_slow_from_the_start_do_not_stay_split() {
     }
 }
 
-/// Returns the slow machine's rounds and data frames per step, for each seed.
-fn measure_machine_that_is_behind() -> Vec<[f64; 2]> {
-    let mut seed_counts = Vec::new();
+#[test]
+fn machine_that_is_behind_merges_its_steps_and_frames_although_its_lanes_are_half_full() {
     for seed in 0..SEED_COUNT {
         let mut config = build_mesh(seed, 2, 96);
         config.limits.receive_window_bytes = 64 << 10;
@@ -139,29 +138,32 @@ fn measure_machine_that_is_behind() -> Vec<[f64; 2]> {
             world.start_steps();
             inject_stops(world, SLOW_MACHINE, 40, 50)?;
             let counts = measure_work(world, 40..90, [Work::StepRound, Work::SentDataFrame])?;
-            seed_counts.push(counts[SLOW_MACHINE]);
+            let [round_count, frame_count] = counts[SLOW_MACHINE];
+            assert!(round_count < 0.7, "{round_count} rounds per step");
+            assert!(
+                frame_count < 0.8 * (MACHINE_COUNT - 1) as f64,
+                "{frame_count} frames per step"
+            );
             world.check_convergence()
         });
     }
-    seed_counts
-}
-
-const MAX_MERGED_FRAME_COUNT: f64 = 0.8 * (MACHINE_COUNT - 1) as f64;
-
-#[test]
-fn machine_that_is_behind_runs_two_steps_in_a_round_although_its_lanes_are_half_full() {
-    let counts = measure_machine_that_is_behind();
-    assert!(counts.iter().all(|[round_count, _]| *round_count < 0.7), "{counts:?}");
-    let mean_frame_count = counts.iter().map(|it| it[1]).sum::<f64>() / SEED_COUNT as f64;
-    assert!(mean_frame_count < MAX_MERGED_FRAME_COUNT, "{counts:?}");
 }
 
 #[test]
-#[should_panic(expected = "too many data frames per step")]
-fn machine_that_is_behind_merges_its_frames_in_every_seed() {
-    let counts = measure_machine_that_is_behind();
-    let is_merged = counts.iter().all(|[_, frame_count]| *frame_count < MAX_MERGED_FRAME_COUNT);
-    assert!(is_merged, "too many data frames per step: {counts:?}");
+fn votes_of_voters_that_are_far_ahead_cause_no_pass() {
+    for seed in 0..SEED_COUNT {
+        assert_passes(build_mesh(seed, 4, 96), |world| {
+            world.create_cluster()?;
+            world.start_steps();
+            for (machine, stopped, period) in [(1, 3, 7), (3, 6, 17), (6, 11, 13)] {
+                inject_stops(world, machine, stopped, period)?;
+            }
+            for [pass_count] in measure_work(world, 40..90, [Work::ArrivalPass])? {
+                assert!(pass_count <= 1.2, "{pass_count} passes per step");
+            }
+            world.check_convergence()
+        });
+    }
 }
 
 /// The machine slows down so gradually that no step times out.

@@ -80,6 +80,13 @@ const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(super) type ShardList = SmallVec<[ShardId; 16]>;
 
+/// A round whose records have not all committed.
+struct UncommittedRound {
+    opened_at: Instant,
+    ended_at: Instant,
+    shards: ShardList,
+}
+
 pub(super) struct Schedule {
     max_timeout: Duration,
     commit_latency: Duration,
@@ -96,6 +103,7 @@ pub(super) struct Schedule {
     round_opened_at: Instant,
     round_started_at: Instant,
     is_step_round: bool,
+    was_last_round_short: bool,
     /// Until when the steps count as waiting for their period.
     rate_limited_until: Instant,
     /// In deliveries: of the last round, and the one before.
@@ -111,8 +119,7 @@ pub(super) struct Schedule {
     arrival_pending_since: Option<Instant>,
     /// A round has ended since the last journal write.
     has_unwritten_round: bool,
-    /// The end and the shards of each round whose records have not all committed.
-    uncommitted_rounds: VecDeque<(Instant, ShardList)>,
+    uncommitted_rounds: VecDeque<UncommittedRound>,
     /// A round has committed since the last transmission.
     has_unsent_round: bool,
     transmit_pending_since: Option<Instant>,
@@ -134,6 +141,7 @@ impl Schedule {
             round_opened_at: Instant(0),
             round_started_at: Instant(0),
             is_step_round: false,
+            was_last_round_short: false,
             rate_limited_until: Instant(0),
             round_sizes: [0; 2],
             frames: Barrier::default(),
@@ -326,18 +334,21 @@ impl Schedule {
     /// Whether the round should also take the next step, which may be ready. That delays its frames by
     /// about the round's duration, and saves a commit and a frame on each link.
     pub fn should_extend_round(&self, now: Instant, received_count: u64) -> bool {
+        // One long step among short ones was preempted, and the next will be short again.
+        let is_first_step = self.round_started_at == self.round_opened_at;
         self.is_step_round
-            && now - self.round_opened_at < TIMEOUT_PER_PEER * self.get_peer_count() as u32
+            && (self.is_round_short(now) || (is_first_step && self.was_last_round_short))
             && self.steps.may_have_all_votes(received_count)
     }
 
     pub fn end_round(&mut self, now: Instant) {
-        self.has_unwritten_round = true;
+        (self.has_unwritten_round, self.was_last_round_short) = (true, self.is_round_short(now));
         self.step_records.end_round(now, self.get_step_wait());
         if let Some(seals) = self.early_seals.as_mut().filter(|it| it.contains(&now)) {
             *seals = *seals.start()..=now;
         }
-        self.uncommitted_rounds.push_back((now, mem::take(&mut self.round_shards)));
+        let (opened_at, shards) = (self.round_opened_at, mem::take(&mut self.round_shards));
+        self.uncommitted_rounds.push_back(UncommittedRound { opened_at, ended_at: now, shards });
     }
 
     /// Returns how long the open record of `shard` waits for more turns. `is_awaited` is false while it
@@ -355,7 +366,9 @@ impl Schedule {
             MAX_ROUND_SEAL_DELAY.max(self.get_timeout())
         } else if !self.round_shards.is_empty() {
             GROUP_COMMIT_DELAY.max(self.get_timeout())
-        } else if has_ready_turn && self.uncommitted_rounds.back().is_none_or(|it| it.0 != now) {
+        } else if has_ready_turn
+            && self.uncommitted_rounds.back().is_none_or(|it| it.ended_at != now)
+        {
             GROUP_COMMIT_DELAY
         } else {
             Duration::ZERO
@@ -437,12 +450,19 @@ impl Schedule {
         // A round of timers has a shorter timeout, which a usual commit can exceed.
         let (timeout, commit_timeout) = (self.get_timeout(), self.get_peer_timeout());
         let mut commit_deadline = None;
-        while let Some((ended_at, shards)) = self.uncommitted_rounds.front() {
+        let first_commit_at = self.transmit_pending_since.unwrap_or(now);
+        while let Some(round) = self.uncommitted_rounds.front() {
             let oldest_starts = (commit_starts.clone())
-                .filter(|(shard, start)| start <= ended_at && shards.contains(shard))
+                .filter(|(shard, start)| *start <= round.ended_at && round.shards.contains(shard))
                 .map(|(_, start)| start);
-            commit_deadline =
-                oldest_starts.max().map(|it| it + commit_timeout).filter(|it| *it > now);
+            // If all of a step's commits are late, this node is, and each would cost a frame for each peer.
+            let get_wait_start = |start: Instant| match self.is_step_round {
+                true if start >= round.opened_at => start.max(first_commit_at),
+                _ => start,
+            };
+            commit_deadline = (oldest_starts.max())
+                .map(|start| get_wait_start(start) + commit_timeout)
+                .filter(|deadline| *deadline > now);
             if commit_deadline.is_some() {
                 break;
             }
@@ -488,6 +508,10 @@ impl Schedule {
             list.retain(|shard| !shards.contains(shard));
             list.extend_from_slice(shards);
         }
+    }
+
+    fn is_round_short(&self, now: Instant) -> bool {
+        now - self.round_opened_at < TIMEOUT_PER_PEER * self.get_peer_count() as u32
     }
 
     /// Returns how long a stage of the last round waits for a late peer.

@@ -286,7 +286,7 @@ fn next_step_delays_neither_the_write_nor_the_frames_of_the_last_one() {
     end_round(&mut schedule, 1002);
     start_step(&mut schedule, 1002, 0);
     assert_eq!(get_write_time(&schedule, 1002, Priority::Record), 1002);
-    assert_eq!(poll_transmit_time(&mut schedule, 1003, &[1002]), 1002 + TIMEOUT);
+    assert_eq!(poll_transmit_time(&mut schedule, 1003, &[1002]), 1003 + TIMEOUT);
     end_round(&mut schedule, 1004);
     assert_eq!(poll_transmit_time(&mut schedule, 1005, &[1004]), 1005);
 }
@@ -299,6 +299,19 @@ fn timeout_of_a_round_of_timers_starts_at_its_first_commit() {
     end_round(&mut schedule, 1002);
     assert_eq!(poll_transmit_time(&mut schedule, 1020, &[1002]), 1036);
     assert_eq!(poll_transmit_time(&mut schedule, 1024, &[]), 1024);
+}
+
+#[test]
+fn step_whose_first_commit_is_late_waits_one_timeout_for_the_others() {
+    let mut schedule = build_schedule();
+    start_step(&mut schedule, 1000, 0);
+    end_round(&mut schedule, 1002);
+    let commit_starts = [(SHARD, to_instant(1002))].into_iter();
+    schedule.poll_transmit_deadline(to_instant(1500), false, commit_starts);
+    for time in [1501, 1502, 1501 + TIMEOUT] {
+        assert_eq!(poll_transmit_time(&mut schedule, time, &[1002]), 1501 + TIMEOUT);
+    }
+    assert!(schedule.has_unsent_step_round());
 }
 
 #[test]
