@@ -8,7 +8,7 @@ use seqmail_core::format::crash::Crash;
 use seqmail_core::id::{ActorId, Incarnation};
 use seqmail_core::io::{NetworkCommand, NetworkEvent};
 use seqmail_core::metrics::{Work, WorkCounts};
-use seqmail_core::node::{Node, Output, RecoveryError};
+use seqmail_core::node::{Node, Output, Pong, RecoveryError};
 use seqmail_core::time::{Instant, Now, WallTime};
 use seqmail_core::turn::TurnBatch;
 
@@ -130,8 +130,8 @@ impl NodeProcess {
         self.run.as_ref().map(|run| run.incarnation)
     }
 
-    pub fn handle_pong(&mut self, incarnation: Incarnation) {
-        self.run.iter_mut().for_each(|run| run.node.handle_pong(incarnation));
+    pub fn handle_pong(&mut self, pong: Pong) {
+        self.run.iter_mut().for_each(|run| run.node.handle_pong(pong));
     }
 
     /// Starts or crashes the process, unless it is in `state` already.

@@ -16,8 +16,10 @@
 - **Result.** Six runs on three processes, with an audit every few seconds, had no failover. That program was not run on the old code.
 - **Wrong guess.** That creation was the longest pass. Parking showed only when each stage was timed.
 - **Cost.** A shard parks at most 41,000 mailboxes a second from its ticks. A checkpoint takes a new cut if a shard of over 8,192 actors moves before they are copied.
-- **Open.** A turn's sends are recorded in one call, and it may have two million recipients. A takeover, a standby's copy and the journal's own
-  checkpoint also visit a whole shard in one pass. A heartbeat from another thread would cover all of these, but needs its own connections.
-- **Tests.** `burst_of_new_actors_is_created_in_bounded_passes` and `idle_pairs_of_one_actor_are_closed_in_bounded_passes` in the simulator's scenarios, where
+- **The remaining passes.** A turn's sends are recorded in one call, and it may have two million recipients. A takeover, a standby's copy and the journal's own
+  checkpoint also visit a whole shard in one pass. Dividing the record would break the atomic commit. So the thread that answers pings now says when the loop is still in the
+  pass of an earlier ping and the process uses CPU time, and partners then wait seven timeouts. A longer timeout for every pong was rejected: it would also delay the
+  eviction of a hung process and of a machine whose TCP is cut. On a host at a load of 50 to 80, three of six runs had failovers before, and none of three afterwards, the last three alternately. The stall remains.
+- **Tests.** `node_that_computes_one_pass_is_evicted_only_after_seven_failure_timeouts`, `burst_of_new_actors_is_created_in_bounded_passes` and `idle_pairs_of_one_actor_are_closed_in_bounded_passes` in the simulator's scenarios, where
   `pairs_of_one_turn_are_added_in_bounded_passes` is an expected failure. `snapshot_in_several_passes_has_no_later_change` and
   `audits_balance_while_the_votes_of_many_new_actors_are_parked` check that the divided copy and parking are correct, and not their bounds.

@@ -5,7 +5,8 @@
 //!
 //! - Its process has exited, or has restarted.
 //! - Its link is silent, and so is the thread that answers its pings (`pings`).
-//! - It has owed an echo, or reported a stalled disk, for the failure timeout.
+//! - It has owed an echo, or reported a stalled disk, for the failure timeout. That starts later while
+//!   its pongs say that it computes one long pass.
 
 mod partners;
 mod pings;
@@ -32,6 +33,18 @@ pub(crate) const CONGESTION_TIMEOUT_FACTOR: u32 = 16;
 const STARTUP_TIMEOUT_PER_MEMBER: Duration = Duration::from_millis(5);
 /// A pause of this node, a write or a gap between echoes is long from this fraction of the failure timeout.
 const STALL_DIVISOR: u32 = 4;
+/// A pass over a million pairs takes seconds, and would take the next primary as long. A peer that
+/// computes one gets this many further failure timeouts, since it may also be in an endless loop.
+/// The reports of nodes that are no partners, and so send no pings, evict it at the same time.
+const COMPUTING_TIMEOUT_FACTOR: u32 = 6;
+
+/// The answer to a ping.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Pong {
+    pub incarnation: Incarnation,
+    /// The process uses its CPU, and its event loop is still in the pass of an earlier ping.
+    pub is_computing: bool,
+}
 
 pub(crate) struct FailureDetector {
     failure_timeout: Duration,
@@ -48,7 +61,7 @@ struct Partner {
     /// An overloaded machine answers late before it seems silent, whichever end of the link it is.
     /// The timeout grows with this delay, because an eviction would only add load.
     echo_delay: RecentMax,
-    /// The timeout of a stalled disk starts no earlier.
+    /// The timeout of a stalled disk or a long pass starts no earlier.
     excused_until: Instant,
     /// It outlasts the connection.
     last_progress_at: Option<Instant>,
@@ -136,10 +149,14 @@ impl FailureDetector {
         self.next_check_at = now;
     }
 
-    pub fn handle_pong(&mut self, now: Instant, incarnation: Incarnation, table: &Table) {
+    pub fn handle_pong(&mut self, now: Instant, pong: Pong, table: &Table) {
         for (peer, partner) in &mut self.partners {
-            if table.members.get(peer).is_some_and(|member| member.incarnation == incarnation) {
+            if table.members.get(peer).is_some_and(|it| it.incarnation == pong.incarnation) {
                 partner.pings.handle_pong(now);
+                if let Some(time) = partner.last_progress_at.filter(|_| pong.is_computing) {
+                    let end = now.min(time + self.failure_timeout * COMPUTING_TIMEOUT_FACTOR);
+                    partner.excused_until = partner.excused_until.max(end);
+                }
             }
         }
     }

@@ -63,6 +63,7 @@ use crate::config::NodeConfig;
 use crate::controller::Controller;
 use crate::controller::reporter::Reporter;
 use crate::failure_detector::FailureDetector;
+pub use crate::failure_detector::Pong;
 use crate::format::DecodeError;
 use crate::format::client::RequestId;
 use crate::format::code::NodeCode;

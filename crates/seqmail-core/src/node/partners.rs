@@ -1,14 +1,13 @@
 //! Connects the failure detector to the driver's pings and to the controller.
 
 use super::{Node, Output};
-use crate::failure_detector::Action;
-use crate::id::Incarnation;
+use crate::failure_detector::{Action, Pong};
 
 impl Node {
     /// Reports the answer to an [`Output::Ping`].
-    pub fn handle_pong(&mut self, incarnation: Incarnation) {
+    pub fn handle_pong(&mut self, pong: Pong) {
         if let Some(table) = &self.tables.table {
-            self.detector.handle_pong(self.now, incarnation, table);
+            self.detector.handle_pong(self.now, pong, table);
         }
     }
 

@@ -1,5 +1,7 @@
 //! The datagrams with which a node asks whether a silent partner's process runs.
 
+use seqmail_core::node::Pong;
+
 use super::World;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -8,6 +10,8 @@ pub enum PingBehavior {
     Normal,
     /// A pause stops only the event loop.
     AnsweredInPause,
+    /// A pause is one long pass of the event loop.
+    ComputingInPause,
     /// A firewall drops them all.
     Blocked,
 }
@@ -23,10 +27,12 @@ impl World {
                 && target.is_some_and(|node| {
                     node.get_incarnation() == Some(incarnation)
                         && node.cpu.get_remaining_stop(self.get_time()).is_zero()
-                        && (!node.is_paused || behavior == PingBehavior::AnsweredInPause)
+                        && (!node.is_paused || behavior != PingBehavior::Normal)
                 })
             {
-                self.nodes[node_index].handle_pong(incarnation);
+                let is_computing = behavior == PingBehavior::ComputingInPause
+                    && target.is_some_and(|node| node.is_paused);
+                self.nodes[node_index].handle_pong(Pong { incarnation, is_computing });
             }
         }
     }

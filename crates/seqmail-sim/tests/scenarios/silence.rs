@@ -62,6 +62,23 @@ fn failure_timeout_applies_to_a_busy_node_and_without_pings() {
 }
 
 #[test]
+fn node_that_computes_one_pass_is_evicted_only_after_seven_failure_timeouts() {
+    for offset in [0, 1] {
+        assert_scenario(
+            |seed| WorldConfig {
+                pings: PingBehavior::ComputingInPause,
+                ..WorldConfig::new(seed, 8)
+            },
+            |world| {
+                let duration = measure_eviction(world, &[offset])?;
+                assert!((seconds(5)..seconds(6)).contains(&duration), "{duration:?} at {offset}");
+                Ok(())
+            },
+        );
+    }
+}
+
+#[test]
 fn machines_that_stop_briefly_or_all_together_are_not_evicted() {
     for (nodes, stop) in [(1..2, millis(180)), (0..5, millis(180)), (0..5, millis(600))] {
         assert_scenario(build_five_machines, |world| {

@@ -11,7 +11,7 @@ use seqmail_core::config::{ControllerTimeouts, NodeConfig};
 use seqmail_core::format::{decode_value, encode_value};
 use seqmail_core::id::Incarnation;
 use seqmail_core::io::NetworkCommand;
-use seqmail_core::node::{Node, Output};
+use seqmail_core::node::{Node, Output, Pong};
 use seqmail_core::time::{Instant, Now, WallTime};
 use seqmail_core::turn::{Application, TurnBatch};
 
@@ -177,7 +177,9 @@ impl World {
                 job.run(&self.application);
                 node.handle_finished_conversion(*job);
             }
-            Output::Ping { incarnation, .. } => node.handle_pong(incarnation),
+            Output::Ping { incarnation, .. } => {
+                node.handle_pong(Pong { incarnation, is_computing: false })
+            }
             Output::Query { connection, request_id, body } => {
                 node.answer_query(connection, request_id, answer_query(&self.app, &body));
             }

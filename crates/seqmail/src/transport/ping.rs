@@ -6,12 +6,16 @@
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
 use mio::net::UdpSocket;
 use mio::{Events, Interest, Poll, Token, Waker};
+use rustix::time::{ClockId, clock_gettime};
 use seqmail_core::id::Incarnation;
+use seqmail_core::node::Pong;
 use socket2::{Domain, Socket, Type};
 
 use super::resolver::get_known_sockets;
@@ -19,6 +23,11 @@ use super::{CloseOnFork, Redirects};
 
 const PING: [u8; 4] = *b"SQM?";
 const PONG: [u8; 4] = *b"SQM!";
+const COMPUTING_PONG: [u8; 4] = *b"SQM~";
+/// A pass of the event loop is computing if, over at least this long,
+const MIN_SAMPLE_TIME: Duration = Duration::from_millis(100);
+/// the process has used this fraction of a core.
+const COMPUTING_DIVISOR: u32 = 10;
 const DATAGRAM_BYTES: usize = 12;
 /// Further answers are dropped until the event loop has read these.
 const MAX_QUEUED_PONGS: usize = 4096;
@@ -29,9 +38,18 @@ const STOP_TOKEN: Token = Token(1);
 pub struct Pinger {
     socket: Arc<CloseOnFork<UdpSocket>>,
     redirects: Redirects,
-    pongs: Receiver<Incarnation>,
+    pongs: Receiver<Pong>,
+    pass_count: Arc<AtomicU64>,
     stop_waker: Waker,
     thread: Option<JoinHandle<()>>,
+}
+
+/// Tells one long pass of the event loop from a hung one, and from a loop that runs.
+struct PassSample {
+    pass_count: u64,
+    time: Instant,
+    cpu_time: Duration,
+    is_computing: bool,
 }
 
 impl Pinger {
@@ -46,13 +64,16 @@ impl Pinger {
         poll.registry().register(&mut *socket, SOCKET_TOKEN, Interest::READABLE)?;
         let stop_waker = Waker::new(poll.registry(), STOP_TOKEN)?;
         let (socket, (sender, pongs)) = (Arc::new(socket), mpsc::sync_channel(MAX_QUEUED_PONGS));
-        let thread_socket = socket.clone();
+        let pass_count = Arc::<AtomicU64>::default();
+        let (thread_socket, thread_count) = (socket.clone(), pass_count.clone());
         let thread = thread::Builder::new().name("seqmail-ping".into()).spawn(move || {
-            if let Err(error) = serve_datagrams(poll, &thread_socket, incarnation, &sender) {
+            if let Err(error) =
+                serve_datagrams(poll, &thread_socket, incarnation, &sender, &thread_count)
+            {
                 tracing::warn!(%error, "the node no longer answers pings");
             }
         })?;
-        Ok(Self { socket, redirects, pongs, stop_waker, thread: Some(thread) })
+        Ok(Self { socket, redirects, pongs, pass_count, stop_waker, thread: Some(thread) })
     }
 
     /// A ping that cannot be sent counts as lost.
@@ -62,7 +83,9 @@ impl Pinger {
         }
     }
 
-    pub fn iter_pongs(&self) -> impl Iterator<Item = Incarnation> {
+    /// Call it once in each pass of the event loop.
+    pub fn iter_pongs(&self) -> impl Iterator<Item = Pong> {
+        self.pass_count.fetch_add(1, Ordering::Relaxed);
         self.pongs.try_iter()
     }
 }
@@ -71,6 +94,24 @@ impl Drop for Pinger {
     fn drop(&mut self) {
         if let (Ok(()), Some(thread)) = (self.stop_waker.wake(), self.thread.take()) {
             let _: thread::Result<()> = thread.join();
+        }
+    }
+}
+
+impl PassSample {
+    fn measure_now(pass_count: &AtomicU64) -> Self {
+        let cpu_time = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
+        let pass_count = pass_count.load(Ordering::Relaxed);
+        Self { pass_count, time: Instant::now(), cpu_time, is_computing: false }
+    }
+
+    fn update_from(&mut self, sample: Self) {
+        let duration = sample.time - self.time;
+        if sample.pass_count != self.pass_count {
+            *self = sample;
+        } else if duration >= MIN_SAMPLE_TIME {
+            let cpu_time = sample.cpu_time.saturating_sub(self.cpu_time);
+            *self = Self { is_computing: cpu_time >= duration / COMPUTING_DIVISOR, ..sample };
         }
     }
 }
@@ -89,21 +130,28 @@ fn serve_datagrams(
     mut poll: Poll,
     socket: &UdpSocket,
     incarnation: Incarnation,
-    pongs: &SyncSender<Incarnation>,
+    pongs: &SyncSender<Pong>,
+    pass_count: &AtomicU64,
 ) -> io::Result<()> {
+    let mut sample = PassSample::measure_now(pass_count);
     let mut events = Events::with_capacity(2);
     // One more byte shows a datagram that is too long.
     let mut buffer = [0; DATAGRAM_BYTES + 1];
     while events.iter().all(|event| event.token() != STOP_TOKEN) {
         match socket.recv_from(&mut buffer) {
             Ok((length, source)) if buffer[..length] == encode_datagram(PING, incarnation) => {
-                let _ = socket.send_to(&encode_datagram(PONG, incarnation), source);
+                sample.update_from(PassSample::measure_now(pass_count));
+                let prefix = if sample.is_computing { COMPUTING_PONG } else { PONG };
+                let _ = socket.send_to(&encode_datagram(prefix, incarnation), source);
             }
             Ok((length, _)) => {
-                if let Some(Ok(bytes)) =
-                    buffer[..length].strip_prefix(&PONG).map(<[u8; 8]>::try_from)
+                if let Some((prefix @ (&PONG | &COMPUTING_PONG), bytes)) =
+                    buffer[..length].split_first_chunk()
+                    && let Ok(bytes) = bytes.try_into()
                 {
-                    let _ = pongs.try_send(Incarnation(u64::from_le_bytes(bytes)));
+                    let incarnation = Incarnation(u64::from_le_bytes(bytes));
+                    let is_computing = *prefix == COMPUTING_PONG;
+                    let _ = pongs.try_send(Pong { incarnation, is_computing });
                 }
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
@@ -127,8 +175,6 @@ fn encode_datagram(prefix: [u8; 4], incarnation: Incarnation) -> [u8; DATAGRAM_B
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     fn start_pinger(address: SocketAddr, incarnation: u64) -> (Pinger, SocketAddr) {
@@ -147,8 +193,44 @@ mod tests {
             pinger.socket.send_to(datagram, address).unwrap();
         }
         [6, 7].into_iter().for_each(|id| pinger.send_ping(&address.to_string(), Incarnation(id)));
-        assert_eq!(pinger.pongs.recv_timeout(Duration::from_secs(60)), Ok(Incarnation(7)));
+        let pong = pinger.pongs.recv_timeout(Duration::from_secs(60)).unwrap();
+        assert_eq!(pong.incarnation, Incarnation(7));
         assert_eq!(pinger.iter_pongs().count(), 0);
+    }
+
+    #[test]
+    fn pong_says_that_the_process_computes_until_its_pass_ends() {
+        let any_port = SocketAddr::from(([127, 0, 0, 1], 0));
+        let [(peer, address), (pinger, _)] = [7, 8].map(|id| start_pinger(any_port, id));
+        let is_computing = || {
+            pinger.send_ping(&address.to_string(), Incarnation(7));
+            pinger.pongs.recv_timeout(Duration::from_secs(60)).unwrap().is_computing
+        };
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while !is_computing() {
+            assert!(Instant::now() < deadline);
+            let spin_end = Instant::now() + MIN_SAMPLE_TIME;
+            while Instant::now() < spin_end {}
+        }
+        assert_eq!(peer.iter_pongs().count(), 0);
+        assert!(!is_computing());
+    }
+
+    #[test]
+    fn pass_that_stops_using_the_cpu_is_not_computing() {
+        let start_time = Instant::now();
+        let build_sample = |wall_ms, cpu_ms| PassSample {
+            pass_count: 1,
+            time: start_time + Duration::from_millis(wall_ms),
+            cpu_time: Duration::from_millis(cpu_ms),
+            is_computing: false,
+        };
+        let mut sample = build_sample(0, 0);
+        let states = [(50, 50), (100, 100), (150, 100), (200, 105)].map(|(wall_ms, cpu_ms)| {
+            sample.update_from(build_sample(wall_ms, cpu_ms));
+            sample.is_computing
+        });
+        assert_eq!(states, [false, true, true, false]);
     }
 
     #[test]
