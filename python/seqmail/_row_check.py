@@ -24,6 +24,8 @@ _RELATIVE_TOLERANCE = 1e-3
 # A nondeterministic output with few possible values can repeat itself by chance.
 _REPETITION_COUNT = 20
 _COMPARED_ROW_COUNT = 5
+# A vectorized loop and its scalar remainder round only some values differently.
+_EXACT_ROW_COUNT = 32
 # Every other member of `Context`, except `random`, is a method with an effect.
 _READ_NAMES = frozenset({"address", "get_result", "get_votes", "key", "step"})
 _EXCEPTION_NAME = "the absence of an exception"
@@ -39,10 +41,10 @@ def call_and_check_rows(
     call = _CheckedCall(declaration, context, state, votes)
     result, row_count = call.run(state, votes), len(context)
     tolerance = _RELATIVE_TOLERANCE if declaration.allows_rounding else 0
-    names = {
-        row: call.compare_row(row, 1, tolerance) for row in range(row_count)[-_COMPARED_ROW_COUNT:]
-    }
-    rows = [row for row, name in names.items() if name]
+    count = min(row_count, _COMPARED_ROW_COUNT if tolerance else _EXACT_ROW_COUNT)
+    compared_rows = np.linspace(0, row_count - 1, count).round().astype(int).tolist()
+    names = {row: call.compare_row(row, 1, tolerance) for row in compared_rows}
+    rows = [row for row, name in names.items() if name][-_COMPARED_ROW_COUNT:]
     # Rounding can cross a threshold in one row, but hardly in several at once. A maximum over all
     # rows, or the use of row 0, leaves one row as it would be alone.
     min_count = 2 if row_count <= 3 else 3
@@ -104,8 +106,9 @@ class _CheckedCall:
             if expected is None or _count_rows(expected) != len(self._context):
                 continue
             old = self._old_state.get(name.removeprefix("state."))
+            old_row = None if old is None else old[row]
             if _count_rows(values) == copy_count and not _are_close(
-                values[-1], expected[row], None if old is None else old[row], tolerance
+                values[row % copy_count], expected[row], old_row, tolerance
             ):
                 return name
         return None

@@ -146,11 +146,14 @@ def test_fork_of_a_fork_has_both_changes_and_further_input(tmp_path: Path, base:
     check_results(workspace, "second", compute_values(90, {30: 5, 45: 9}))
     output = workspace.launch_run("third", 1, "--from=first", "--from-step=30")
     assert "no snapshot of step 30, only of the steps [45]" in output
+    # The first run's configuration has the gain of the hook's first messages.
+    output = workspace.launch_run("fourth", 1, "--from=second")
+    assert "application.gain differs from that of --from" in output
 
 
 def test_changed_parameter_that_no_hook_sends_is_refused(tmp_path: Path, base: Path) -> None:
     output = create_workspace(tmp_path).launch_run("run", 1, f"--from={base}", "--set=gain=5")
-    assert "differ from those that it has accepted" in output
+    assert "application.gain differs from that of --from, and no hook sends" in output
 
 
 def test_pause_of_a_client_outlasts_the_driver_and_the_nodes(tmp_path: Path) -> None:

@@ -59,6 +59,10 @@ def test_plain_send_of_a_changed_parameter_before_the_snapshot_is_refused(
 ) -> None:
     status, output = run_fork(tmp_path, base, 4, "--set=gain=5", "--set=first_cached_epoch=1")
     assert status == 1 and "with run.send_with_parameters" in output, output
+    status, output = run_fork(tmp_path, base, 4, "--set=gain=7")
+    assert status == 1 and "on_fork has run with the application.gain" in output, output
+    status, output = run_fork(tmp_path, base, 4, "--set=gain=5")
+    assert status == 0, output
 
 
 def test_fork_from_a_snapshot_within_a_pause_is_refused(tmp_path: Path) -> None:

@@ -35,7 +35,7 @@ use super::events::EventCopier;
 use super::latest_checkpoint::get_checkpoint_name;
 use super::lease::Terms;
 use super::monitor::{Monitor, spawn_final_task, start_checkpoints};
-use super::origin::{supply_fork_input, supply_input};
+use super::origin::{find_unsent_change, supply_fork_input, supply_input};
 use super::outage::{
     exit_after_outage, is_storage_error, retry_storage_errors, start_outage_reporter,
 };
@@ -253,6 +253,9 @@ impl Driver {
         self.take_over_results()?;
         if let Some(request) = self.set_scheduled_limits()? {
             return self.stop(directory.publish(&request)?);
+        }
+        if let Some(reason) = find_unsent_change(directory, program, config)? {
+            return self.stop(directory.publish(&StopRequest { status: Status::Failed, reason })?);
         }
         // A message of `on_fork` may cause outputs.
         self.start_storing_outputs()?;

@@ -157,6 +157,38 @@ pub fn supply_input(launch: &LaunchDirectory, program: &Program, run: &Run) -> R
     Ok(())
 }
 
+/// Call before `on_fork`. Describes a change of one of its keys that no hook would send.
+pub fn find_unsent_change(
+    launch: &LaunchDirectory,
+    program: &Program,
+    config: &Config,
+) -> Result<Option<String>> {
+    let (configs, forks) = read_configs(&launch.run_directory, config)?;
+    if let Some(fork) = forks.last() {
+        let (directory, config) = (launch.get_input_directory(), &configs[fork.config_index]);
+        let path = directory.join(format!("forks/{}.toml", forks.len()));
+        create_directory(path.parent().expect("it is in `directory`"))?;
+        launch.writer.publish_bytes(&path, config.get_text().as_bytes())?;
+        if let Some(key) = iter_changed_keys(program, &Config::load(&path)?, config).next() {
+            return Ok(Some(format!(
+                "on_fork has run with the application.{key} of {}, and runs only once. Restore that \
+                 value, or pass another --run-dir",
+                path.display()
+            )));
+        }
+    }
+    let is_fork = forks.last().is_some_and(|fork| fork.config_index + 1 == configs.len());
+    let previous = configs.iter().nth_back(1);
+    let previous = previous.filter(|_| !is_fork && program.continuation_hook.is_none());
+    let key = previous.and_then(|previous| iter_changed_keys(program, previous, config).next());
+    Ok(key.map(|key| {
+        format!(
+            "application.{key} differs from that of --from, and no hook sends the change: on_fork \
+             needs --from-step, and the program has no on_continue"
+        )
+    }))
+}
+
 /// Completes the latest `on_fork` of the run's history. `connect` gets the number of that fork.
 pub fn supply_fork_input(
     run_directory: &Path,
@@ -214,16 +246,23 @@ fn revert_forks(
     config = configs[index].clone();
     for fork_index in earlier_count..forks.len() {
         let (previous, changed) = parse_fork_configs(fork_index)?;
-        let mut changed_keys = program.fork_keys.to_vec();
-        changed_keys.retain(|key| {
-            let format_value = |it: &Config| Some(it.get_parameter_table().get(key)?.to_string());
-            format_value(&previous) != format_value(&changed)
-        });
+        let changed_keys = Vec::from_iter(iter_changed_keys(program, &previous, &changed).cloned());
         // Every key matches `config` itself, so each gets its value of `changed`.
         config = config.revert_changes(&changed_keys, &changed, &config)?;
         versions.push(config.clone());
     }
     Ok(versions)
+}
+
+/// Iterates over the keys of `on_fork` that differ.
+fn iter_changed_keys<'a>(
+    program: &'a Program,
+    old: &Config,
+    new: &Config,
+) -> impl Iterator<Item = &'a String> {
+    // Compared as text, because NaN differs from itself.
+    let format_value = |it: &Config, key| Some(it.get_parameter_table().get(key)?.to_string());
+    program.fork_keys.iter().filter(move |key| format_value(old, *key) != format_value(new, *key))
 }
 
 fn is_started(run_directory: &Path) -> Result<bool> {
