@@ -78,6 +78,8 @@ The hook must repeat the old messages and then send new ones. It first got the o
 
 `send_with_parameters` needs a pause. Otherwise a snapshot could hold its message in a queue, behind streamed input, and the old value would arrive after `on_fork`.
 A fork of a continued run can interrupt the hook of an earlier run, so that hook gets the fork's changes too.
+Two paths still kept an old value under a new label: a continuation without `on_continue` whose value equalled that of the hook's first messages, and a failed fork
+that was repeated with another value after `on_fork` had run. A key of `on_fork` may now change only where a hook sends it.
 
 ## Three pauses that were none
 

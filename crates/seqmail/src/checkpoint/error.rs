@@ -42,7 +42,10 @@ pub enum CheckpointError {
     Unbalanced { path: PathBuf, mismatch_count: u64, first_mismatch: Box<Mismatch> },
     #[error("the run belongs to application {found:?}, not {expected:?}")]
     OtherApplication { found: String, expected: String },
-    #[error("cannot restore checkpoint {0}: the nodes already hold a run, and must be empty")]
+    #[error(
+        "cannot restore checkpoint {0}: the nodes already hold a run, and must be empty. If an \
+         interrupted restore has created that run, it is complete"
+    )]
     ClusterExists(PathBuf),
     #[error("the cluster is being restored from another checkpoint than {0}")]
     OtherRestore(PathBuf),

@@ -219,4 +219,5 @@ impl RecordedCalls {
 
 pub const CALL_ADVICE: &str = "Restore the hook's calls, or pass another --run-dir. Make calls that \
     depend on the clock through run.live_client, and give a new call a key. After --from, make \
-    further calls from on_continue";
+    further calls from on_continue. After --from-step, send the snapshot's messages whether or not \
+    a key of on_fork has changed";
