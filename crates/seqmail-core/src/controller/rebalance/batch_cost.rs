@@ -56,6 +56,11 @@ impl BatchCost {
         self.estimate(round_time) / self.pause_count.max(1)
     }
 
+    /// Whether the nodes' figures are from after the last plan. Its copies may take much longer.
+    pub fn is_plan_measured(&self, now: Instant) -> bool {
+        self.get_age(now) >= SETTLING_TIME
+    }
+
     fn get_age(&self, now: Instant) -> Duration {
         self.started_at.map_or(Duration::MAX, |time| now - time)
     }

@@ -8,7 +8,7 @@
 mod arrivals;
 mod batch;
 mod batch_cost;
-mod heavy_shards;
+mod congestion;
 mod history;
 mod homes;
 mod primaries;

@@ -35,7 +35,7 @@ impl Regret {
         self.lost_seconds = (self.lost_seconds + added_seconds).max(0.0);
     }
 
-    /// Call after `add_sample`, unless a batch is running.
+    /// Call after `add_sample`, once the samples are from after the last plan.
     pub fn evaluate_last_plan(&mut self, elapsed: Duration) {
         let Some(previous) = self.previous_step_time else { return };
         self.awaited_seconds -= (1.0 - self.step_time / previous).max(0.0) * elapsed.as_secs_f64();
@@ -44,10 +44,11 @@ impl Regret {
         }
     }
 
-    pub fn is_repaid(&self, pause_cost: Duration, period: Duration) -> bool {
+    /// Without steps a late node gathers a backlog, which makes any plan urgent.
+    pub fn is_repaid(&self, pause_cost: Duration, period: Duration, has_steps: bool) -> bool {
         let doubling_count = self.useless_plan_count.min(MAX_DOUBLING_COUNT);
         let min_seconds = compute_price(pause_cost, period) * f64::from(1 << doubling_count);
-        let factor = if self.gain >= LARGE_GAIN { 0.5 } else { 1.0 };
+        let factor = if self.gain >= LARGE_GAIN || !has_steps { 0.5 } else { 1.0 };
         self.gain > MIN_GAIN && self.lost_seconds >= factor * min_seconds
     }
 

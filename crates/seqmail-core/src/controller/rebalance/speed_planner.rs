@@ -8,7 +8,7 @@ use std::mem;
 use std::time::Duration;
 
 use super::batch_cost::BatchCost;
-use super::heavy_shards::HeavyShards;
+use super::congestion::Congestion;
 use super::history::NodeHistory;
 use super::regret::Regret;
 use super::shares::{Candidate, Candidates, RETURN_SLOWDOWN, Share};
@@ -41,7 +41,7 @@ pub(super) struct SpeedPlanner {
     returned_at: Option<Instant>,
     /// The home and the planned primary of each shard in the last table.
     placements: Vec<[NodeId; 2]>,
-    heavy_shards: HeavyShards,
+    congestion: Congestion,
     /// The plan for the next table.
     pub plan: Option<SpeedPlan>,
 }
@@ -77,7 +77,7 @@ impl SpeedPlanner {
         let previous_placements = mem::replace(&mut self.placements, placements.collect());
         for ((shard, entry), [home, primary]) in table.iter_assignments().zip(previous_placements) {
             if home == entry.home && primary != entry.get_planned_primary() {
-                self.heavy_shards.record_move(now, shard, primary);
+                self.congestion.record_move(now, shard, primary);
                 is_new_plan = true;
             }
         }
@@ -140,11 +140,11 @@ impl SpeedPlanner {
         let Substitution { shares, substitutes, .. } =
             Substitution::new(table, &candidates, 1.0 + tolerance);
         self.update_regret(elapsed, &candidates, &latest_costs, &shares);
-        if self.batch_cost.get_running_since(now, period).is_none() {
+        if self.batch_cost.is_plan_measured(now) {
             self.regret.evaluate_last_plan(elapsed);
         }
         // The first plan needs a verdict, so that `status` shows why shards have moved.
-        let is_repaid = self.regret.is_repaid(pause_cost, period)
+        let is_repaid = self.regret.is_repaid(pause_cost, period, has_steps)
             && (has_plan || input.slow_nodes.iter().next().is_some());
         let is_return_due = is_return_time
             && candidates.nodes.iter().zip(&shares).any(|(node, share)| is_return(node, *share));
@@ -178,7 +178,7 @@ impl SpeedPlanner {
     ) {
         let running_since = self.batch_cost.get_running_since(now, period);
         let mut reports = input.slow_nodes.iter_comparable_reports().collect();
-        self.heavy_shards.discount_reports(now, table, &mut reports, period);
+        self.congestion.discount_reports(now, table, &mut reports, period);
         for (node_id, history) in &mut self.nodes {
             let mut report = reports.remove(node_id);
             // The copies of a batch lengthen the round trips of the nodes that it has not changed.

@@ -8,7 +8,7 @@ use crate::controller::plan::plan_table;
 use crate::format::speed::SpeedReport;
 use crate::id::Incarnation;
 use crate::metrics::{NodeSpeed, SlowResource, Slowness};
-use crate::placement::{Member, Separation, build_genesis_table};
+use crate::placement::{Member, Separation, Witnesses, build_genesis_table};
 use crate::speed::{PathCost, SlowNodes, is_worth_reporting};
 use crate::types::NodeHello;
 
@@ -87,13 +87,14 @@ impl Cluster {
         cluster
     }
 
-    /// Finishes all takeovers and fills too.
+    /// Finishes all takeovers, fills and changes of witnesses too.
     fn update_table(&mut self, update: impl FnOnce(&mut Table)) {
         update(&mut self.table);
         self.table.version += 1;
         for entry in &mut self.table.assignments {
             entry.complete = entry.get_current_replicas().unwrap();
             (entry.complete_epoch, entry.is_standby_ready) = (entry.epoch, true);
+            entry.witnesses = Witnesses::new(entry.witnesses.current);
         }
         self.rebalancer.handle_table(self.now, &self.table, &Timeouts::default());
     }
@@ -382,6 +383,37 @@ fn noisy_machines_get_few_plans_that_shorten_the_longest_path() {
         plan_count <= SECOND_COUNT / 8 && phase_count <= 4 * plan_count,
         "{plan_count}, {phase_count}"
     );
+}
+
+/// Draws a slowdown in percent from the stolen time of 200 virtual machines on busy hosts.
+fn draw_factor_percent(random: &mut fastrand::Rng) -> u32 {
+    let stolen_percent = (78.0 * random.f64().powf(1.7)) as u32;
+    10_000 / (100 - stolen_percent)
+}
+
+#[test]
+fn machines_that_slow_down_among_many_slow_ones_keep_no_more_than_they_can_run() {
+    let mut random = fastrand::Rng::with_seed(1);
+    let mut cluster = Cluster::new(100, None);
+    cluster.round_time = Duration::ZERO;
+    cluster.factor_percents = (0..100).map(|it| (it, draw_factor_percent(&mut random))).collect();
+    for _ in 0..8 {
+        cluster.run_for(3);
+        for (number, factor_percent) in &cluster.factor_percents {
+            // A fast machine with its own shards is busy for half of the time.
+            let primary_count = cluster.count_roles(*number)[0] as u32;
+            let busy_percent = factor_percent * (10 + 5 * primary_count) / 100;
+            assert!(
+                busy_percent < 100,
+                "{primary_count} primaries at factor_percent {factor_percent}"
+            );
+        }
+        cluster.run_for(3);
+        // On those hosts, the correlation over 6 s was 0.89.
+        for number in random.choose_multiple(0..100, 11) {
+            cluster.factor_percents.insert(number, draw_factor_percent(&mut random));
+        }
+    }
 }
 
 #[test]
