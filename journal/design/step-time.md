@@ -115,3 +115,8 @@ Up to the 90%, a machine computes for 8% of the time, is on disk for 4%, sends f
 - **`random` still falls behind on some machines.** Its p99 was 3 to 5 s before the cut, and actors stalled for 3 s after it. Shares are sized for a step's path, and an open loop needs spare capacity.
 
 Wrong guesses: that a slow backup was a third of the tail, and that fewer nanoseconds for each vote on eight nodes would show on 200 machines.
+
+## Paired variants of the schedule and the planner
+
+The questions, which depend on the hosts' noise and on the cost of a frame in the tunnels: does merging two steps gain anything with a vote delay, does the corrected planner
+keep `random` from falling behind, is emptying a slow machine better than shedding part of it, and is a lossy machine now relieved? Fewer machines have fewer frames a step and a shorter tail.
