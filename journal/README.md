@@ -59,6 +59,7 @@ describe today's system.
 | [rebalancing](design/rebalancing.md) | Shard moves by measured load | partly superseded by [placement-by-speed](design/placement-by-speed.md) |
 | [placement-by-speed](design/placement-by-speed.md) | One planner for slow, restarted and overloaded nodes | partly superseded by [shares-by-speed](design/shares-by-speed.md) |
 | [shares-by-speed](design/shares-by-speed.md) | Dividing the primaries by predicted path, when a plan repays its moves, and the cost of a pause | current |
+| [three-copies](design/three-copies.md) | The option that survives two disk faults | current |
 | [handover](design/handover.md) | Planned moves in batches, which wait for no slow node | current |
 | [control-plane-scaling](design/control-plane-scaling.md) | The control plane at 2,000 nodes | current |
 

@@ -118,7 +118,7 @@ impl Cluster {
             message_count: 0,
         };
         cluster.nodes = (0..ADDRESSES.len()).map(|index| cluster.start_node(index, None)).collect();
-        cluster.client.create_cluster();
+        cluster.client.create_cluster(Default::default());
         cluster
     }
 

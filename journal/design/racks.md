@@ -16,4 +16,4 @@ also if it had the controller's leader. Eviction needed no change. With uneven r
 On real processes, on a loaded host, one run each: losing four adjacent machines of 20 without labels stalled actors for 0.54 to 0.68 s, and verified. A cluster of `b49ea67` with 15 machines
 reached the new placement in 4 s. Pausing four of 20 stalled actors for 1.34 and 1.43 s. Silence by packet loss has not been timed on real processes.
 
-`ReplicaSet` has the quorum rules of two copies. Three copies are not built.
+`ReplicaSet` has the quorum rules, also those of [three copies](three-copies.md).

@@ -32,6 +32,13 @@ impl ClusterPath {
 }
 
 #[derive(Debug, clap::Args)]
+pub struct CopiesArgument {
+    /// The machines that hold each commit: 2, or 3 to survive two lost disks on 5 or more machines
+    #[arg(long = "copies", value_name = "COUNT", default_value_t)]
+    pub count: seqmail::CopyCount,
+}
+
+#[derive(Debug, clap::Args)]
 pub(crate) struct ConfigPath {
     /// The configuration file
     #[arg(long = "config", value_name = "FILE")]

@@ -4,9 +4,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use seqmail::{App, Checkpoint, Client};
+use seqmail::{App, Checkpoint, Client, RestoreOptions};
 
-use crate::arguments::{ClusterPath, parse_timeout};
+use crate::arguments::{ClusterPath, CopiesArgument, parse_timeout};
 use crate::write_output;
 
 #[derive(Debug, clap::Args)]
@@ -29,6 +29,8 @@ pub struct RestoreArguments {
     cluster: ClusterPath,
     /// A checkpoint file, or a directory for its newest one
     checkpoint: PathBuf,
+    #[command(flatten)]
+    copies: CopiesArgument,
     /// How long to wait for the listed nodes to start, and then without progress
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_timeout)]
     timeout: Duration,
@@ -61,7 +63,8 @@ impl CheckpointArguments {
 impl RestoreArguments {
     pub(crate) fn run(self, app: &App) -> Result<()> {
         let (cluster, checkpoint) = (self.cluster.load()?, Checkpoint::open(&self.checkpoint)?);
-        Client::restore_cluster(&cluster, app, &checkpoint, self.timeout)?;
+        let options = RestoreOptions { copy_count: self.copies.count, ..RestoreOptions::default() };
+        Client::restore_cluster_with_options(&cluster, app, &checkpoint, &options, self.timeout)?;
         let (path, node_count) = (checkpoint.get_path().display(), cluster.get_addresses().len());
         write_output(format_args!("Restored {path} on {node_count} nodes.\n"))
     }

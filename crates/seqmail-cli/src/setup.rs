@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use seqmail::{Client, ClusterFile};
 
 use crate::address_list::{DEFAULT_PORT, join_host_and_port};
-use crate::arguments::{ClusterPath, parse_timeout};
+use crate::arguments::{ClusterPath, CopiesArgument, parse_timeout};
 use crate::host_list::{Host, parse_host_list};
 use crate::write_output;
 
@@ -23,6 +23,8 @@ pub struct InitArguments {
 pub struct CreateArguments {
     #[command(flatten)]
     cluster: ClusterPath,
+    #[command(flatten)]
+    copies: CopiesArgument,
     /// How long to wait for the listed nodes to start
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_timeout)]
     timeout: Duration,
@@ -51,7 +53,7 @@ impl InitArguments {
 impl CreateArguments {
     pub(crate) fn run(self) -> Result<()> {
         let cluster = self.cluster.load()?;
-        Client::create_cluster(&cluster, self.timeout)?;
+        Client::create_cluster_with_copies(&cluster, self.copies.count, self.timeout)?;
         write_output(format_args!(
             "Created a cluster of {} nodes.\n",
             cluster.get_addresses().len()

@@ -46,6 +46,8 @@ pub enum PlantedBug {
     CommitBeforeOwnFsync,
     /// A record commits once the primary alone has it on disk.
     CommitOnPrimaryAlone,
+    /// With three copies, a record commits without the second backup.
+    CommitOnTwoOfThree,
     /// A restarted replica is confirmed although its witness is away.
     ConfirmationWithoutWitness,
     /// The controller records a pair as complete on a report from an earlier epoch.
@@ -146,6 +148,8 @@ pub enum PlantedBug {
     StandbyAheadOfCommit,
     /// A step that began before a step limit is recorded after the cut that follows it.
     StepSurvivesFreeze,
+    /// With three copies, two restarted replicas continue without the third.
+    TakeoverFromTwoOfThree,
     /// A standby's delta or a journal checkpoint omits an outbox chunk that is not released.
     TransferOmitsUnreleasedChunk,
     /// A vote without a position goes to the mailbox, before its pair's votes in the planes.

@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use seqmail_core::metrics::Work;
 use seqmail_sim::{
     SeedReport, Totals, run_checkpoint_seed, run_history_seed, run_long_form_seed, run_rack_seed,
-    run_seed, run_step_model_seed, run_step_seed,
+    run_seed, run_step_model_seed, run_step_seed, run_three_copy_seed,
 };
 use tracing::Level;
 
@@ -45,6 +45,9 @@ struct Arguments {
     /// Uses 6 to 22 machines, and ends with the failure of a rack or of a fifth of them.
     #[arg(long, conflicts_with_all = ["checkpoints", "steps", "long_forms", "histories", "step_models"])]
     racks: bool,
+    /// Uses three copies on 5 to 9 machines, and loses the disks of two at once.
+    #[arg(long, conflicts_with_all = ["checkpoints", "steps", "long_forms", "histories", "step_models", "racks"])]
+    three_copies: bool,
     /// The number of threads. The default is one for each core, or one with --trace.
     #[arg(long)]
     jobs: Option<usize>,
@@ -62,6 +65,7 @@ fn main() -> ExitCode {
         histories,
         step_models,
         racks,
+        three_copies,
         jobs,
         trace,
     } = Arguments::parse();
@@ -78,6 +82,7 @@ fn main() -> ExitCode {
     let run_watched = |seed| {
         running.lock().unwrap().insert(seed, Instant::now());
         let report = match (checkpoints, steps, long_forms) {
+            _ if three_copies => run_three_copy_seed(seed),
             _ if racks => run_rack_seed(seed),
             _ if histories => run_history_seed(seed),
             _ if step_models => run_step_model_seed(seed),

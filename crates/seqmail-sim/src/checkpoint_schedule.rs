@@ -12,7 +12,7 @@ pub fn run_checkpoint_seed(seed: u64) -> SeedReport {
     SeedReport { seed, ..run_scenario(WorldConfig::draw(seed), run_two_clusters) }
 }
 
-fn run_two_clusters(world: &mut World) -> Result<(), Violation> {
+pub(crate) fn run_two_clusters(world: &mut World) -> Result<(), Violation> {
     let mut rng = Rng::with_seed(world.get_config().seed.rotate_left(32));
     world.start_checkpoints();
     inject_random_faults(world)?;
@@ -36,6 +36,9 @@ fn run_two_clusters(world: &mut World) -> Result<(), Violation> {
     // Whatever the clients are told from now on must also hold in the next cluster.
     world.lift_all()?;
     world.run_for(rng.draw_duration(millis(1), millis(3000)))?;
-    world.move_to_new_machines(WorldConfig::draw(rng.u64(..)).node_counts);
+    let mut node_counts = WorldConfig::draw(rng.u64(..)).node_counts;
+    let min_machine_count = world.get_config().copy_count.get_min_machine_count();
+    node_counts.resize(node_counts.len().max(min_machine_count), 1);
+    world.move_to_new_machines(node_counts);
     run_random_faults(world)
 }

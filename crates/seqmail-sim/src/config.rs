@@ -10,6 +10,7 @@ use crate::payload::MIN_PAYLOAD_BYTES;
 use crate::random::{Draw, Rng, micros, millis};
 use crate::workload::steps::StepGraph;
 use crate::world::pings::PingBehavior;
+use seqmail_core::placement::CopyCount;
 
 #[derive(Clone, Debug)]
 pub struct WorldConfig {
@@ -19,6 +20,7 @@ pub struct WorldConfig {
     pub node_counts: Vec<usize>,
     /// The rack of each machine, repeated for further machines. Empty without labels.
     pub racks: Vec<usize>,
+    pub copy_count: CopyCount,
     /// What each node reports as the duration of its journal's replay, which takes no simulated time.
     pub reported_recovery_duration: Duration,
     /// Whether the nodes can open the checkpoint file.
@@ -99,6 +101,7 @@ impl WorldConfig {
             seed,
             node_counts: vec![1; machine_count],
             racks: Vec::new(),
+            copy_count: CopyCount::Two,
             reported_recovery_duration: Duration::ZERO,
             has_shared_storage: true,
             client_count: 2,
@@ -163,6 +166,7 @@ impl WorldConfig {
                 .map(|_| 1 + usize::from(rng.draw_bool(shared_probability)))
                 .collect(),
             racks: Vec::new(),
+            copy_count: CopyCount::Two,
             reported_recovery_duration: Duration::ZERO,
             has_shared_storage: !seed.is_multiple_of(4),
             client_count: rng.usize(1..=3),

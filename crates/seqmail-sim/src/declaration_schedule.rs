@@ -219,7 +219,7 @@ fn wait_for_pair(world: &mut World, nodes: [usize; 2]) -> Result<(), Violation> 
     let is_pair = |ids: &[_]| ids.len() == 2 && node_ids.iter().all(|id| ids.contains(id));
     world.wait_until_none(|world| {
         let mut assignments = world.get_table().assignments.iter();
-        let is_done = assignments.all(|entry| entry.is_active() && is_pair(&*entry.complete))
+        let is_done = assignments.all(|entry| entry.is_active() && is_pair(&entry.complete))
             && (nodes.iter()).all(|node| {
                 world.get_status(*node).is_some_and(|it| is_pair(&it.controller_voters))
             });

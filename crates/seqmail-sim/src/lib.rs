@@ -28,6 +28,7 @@ mod shared_file;
 mod slow_link_schedule;
 mod step_model;
 mod step_schedule;
+mod three_copy_schedule;
 mod workload;
 mod world;
 
@@ -45,6 +46,7 @@ pub use runner::{SeedReport, assert_scenario, run_scenario, run_seed};
 pub use scale::{Phase, PhaseCost, ScaleConfig, run_scale_scenario};
 pub use step_model::{StepModel, run_step_model_seed};
 pub use step_schedule::run_step_seed;
+pub use three_copy_schedule::run_three_copy_seed;
 pub use workload::Reaction;
 pub use workload::steps::{StepGraph, Vertex};
 pub use world::observation::CapturedMessage;

@@ -5,6 +5,7 @@ use seqmail_core::metrics::{Work, WorkCounts};
 use seqmail_sim::{
     Fault, Property, SeedReport, Violation, World, WorldConfig, run_history_seed,
     run_long_form_seed, run_rack_seed, run_scenario, run_seed, run_step_model_seed, run_step_seed,
+    run_three_copy_seed,
 };
 
 #[test]
@@ -37,6 +38,11 @@ fn old_disks_after_long_histories_keep_every_promise() {
 #[test]
 fn the_loss_of_a_rack_keeps_every_promise() {
     assert_seeds_pass(100, run_rack_seed);
+}
+
+#[test]
+fn three_copies_keep_every_promise_through_two_disk_faults() {
+    assert_seeds_pass(200, run_three_copy_seed);
 }
 
 #[test]

@@ -53,8 +53,8 @@ pub use seqmail_core::journal::{Damage, JournalError, JournalSummary};
 pub use seqmail_core::metrics;
 pub use seqmail_core::node::RecoveryError;
 pub use seqmail_core::placement::{
-    Assignment, FailureTolerance, LimitOwner, MAX_FORK_COUNT, Member, RunLimits, RunPhase,
-    RunState, ShardHealth, StepCounts, Table,
+    Assignment, CopyCount, CopyCountError, FailureTolerance, GenesisError, LimitOwner,
+    MAX_FORK_COUNT, Member, RunLimits, RunPhase, RunState, ShardHealth, StepCounts, Table,
 };
 pub use seqmail_core::reduction::{
     BLOCK_LENGTH as REDUCTION_BLOCK_LENGTH, CombineFunction, ReductionError, ReductionGroups,
@@ -68,8 +68,8 @@ pub use app::{App, RegistrationError};
 pub use checkpoint::{Checkpoint, CheckpointError};
 pub use client::{
     BlockedWork, CallGuard, Client, ClientError, ClusterStatus, GraphError, NodeReport, PauseWait,
-    PendingRequest, PendingSend, Received, RequestError, SendFailure, SendMode, StepControl,
-    StepError, StepLimit, WaitGoal, run_interruptibly,
+    PendingRequest, PendingSend, Received, RequestError, RestoreOptions, SendFailure, SendMode,
+    StepControl, StepError, StepLimit, WaitGoal, run_interruptibly,
 };
 pub use cluster_file::{ClusterFile, ClusterFileError};
 pub use code::{Code, CodeUpgrade};

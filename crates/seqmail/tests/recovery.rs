@@ -129,7 +129,7 @@ fn wait_until_awaited(client: &Client, node_id: NodeId) {
 fn find_complete_replicas(cluster: &TestCluster) -> [usize; 2] {
     let table = connect_anonymously(cluster).get_status().unwrap().table.unwrap();
     let assignment = table.get_assignment(table.shard_map.get_shard(COUNTER.into())).unwrap();
-    assignment.complete.map(|node_id| {
+    [0, 1].map(|index| assignment.complete[index]).map(|node_id| {
         let address = &table.members[&node_id].address;
         cluster.file.get_addresses().iter().position(|other| other == address).unwrap()
     })

@@ -190,7 +190,8 @@ fn drive_commanded_actors(run: &Run, mesh: &Mesh) -> Result<(Totals, Violations,
 fn prepare_mesh(run: &Run, cluster_file: &ClusterFile) -> Result<(Mesh, usize)> {
     let timeout = run.options.get_timeout();
     if run.options.connect.is_none() {
-        Client::create_cluster(cluster_file, timeout).context("cannot create the cluster")?;
+        Client::create_cluster_with_copies(cluster_file, run.options.copies, timeout)
+            .context("cannot create the cluster")?;
     }
     let inspector = Client::connect_anonymous(cluster_file)?;
     inspector.set_timeout(timeout);

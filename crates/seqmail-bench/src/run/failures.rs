@@ -178,7 +178,12 @@ impl FailureLog {
                 failure
                     .lost_primaries
                     .extend(evicted.contains(&assignment.primary).then_some(shard));
-                failure.lost_backups.extend(evicted.contains(&assignment.backup).then_some(shard));
+                failure.lost_backups.extend(
+                    assignment
+                        .iter_backups()
+                        .any(|id| evicted.contains(&Some(id)))
+                        .then_some(shard),
+                );
             }
         }
         addresses

@@ -263,7 +263,14 @@ impl FaultInjector {
     }
 }
 
-pub fn validate_faults(faults: &[Fault], machine_count: usize, duration: Duration) -> Result<()> {
+pub fn validate_faults(
+    faults: &[Fault],
+    machine_count: usize,
+    copy_count: seqmail::CopyCount,
+    duration: Duration,
+) -> Result<()> {
+    // A machine for each copy must remain after a loss.
+    let required_count = usize::from(copy_count) + 1;
     let mut remaining_count = machine_count;
     let mut killed_machines = BTreeSet::new();
     for fault in sort_by_time(faults) {
@@ -273,9 +280,9 @@ pub fn validate_faults(faults: &[Fault], machine_count: usize, duration: Duratio
             duration.as_secs_f64()
         );
         ensure!(
-            remaining_count >= MIN_MACHINES_FOR_LOSS
+            remaining_count >= required_count
                 || !matches!(fault.kind, FaultKind::Kill | FaultKind::Wipe),
-            "--fault {fault} needs {MIN_MACHINES_FOR_LOSS} machines, and the cluster has \
+            "--fault {fault} needs {required_count} machines, and the cluster has \
              {remaining_count} at that time"
         );
         ensure!(
@@ -381,8 +388,6 @@ impl fmt::Display for InjectedFault {
 
 const OUTAGE_DURATION: Duration = Duration::from_secs(4);
 const MIN_BASELINE_DURATION: Duration = Duration::from_secs(1);
-/// Two machines must remain, for two copies and for a majority of the controller.
-const MIN_MACHINES_FOR_LOSS: usize = 3;
 
 fn sort_by_time(faults: &[Fault]) -> Vec<Fault> {
     let mut faults = faults.to_vec();

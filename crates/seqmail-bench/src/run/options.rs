@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::{Parser, value_parser};
+use seqmail::{CopyCount, GenesisError};
 
 use super::faults::{Fault, validate_faults};
 use crate::mesh::handler::Handler;
@@ -25,6 +26,9 @@ pub struct BenchOptions {
     /// Local node processes to start
     #[arg(long, default_value_t = 8, value_parser = value_parser!(u32).range(2..=4096))]
     pub nodes: u32,
+    /// The machines that hold each commit: 2 or 3
+    #[arg(long, value_name = "COUNT", default_value_t)]
+    pub copies: CopyCount,
     /// Actors in the mesh [default: 1,500 for each node]
     #[arg(long, value_parser = value_parser!(u32).range(2..=100_000_000))]
     pub actors: Option<u32>,
@@ -115,7 +119,7 @@ pub struct BenchOptions {
     pub log_dir: Option<PathBuf>,
     /// Use a running cluster of `seqmail node` processes
     #[arg(long, value_name = "CLUSTER_FILE",
-          conflicts_with_all = ["nodes", "nodes_per_machine", "faults", "data_dir", "log_dir"])]
+          conflicts_with_all = ["nodes", "copies", "nodes_per_machine", "faults", "data_dir", "log_dir"])]
     pub connect: Option<PathBuf>,
     /// Verified but unmeasured load before the window [default: 0.1 for each node, from 2 to 20; 0
     /// if --duration is under 5]
@@ -161,11 +165,12 @@ impl BenchOptions {
             "--nodes {nodes} with --nodes-per-machine {nodes_per_machine} is 1 machine, and a \
              cluster needs at least 2"
         );
+        GenesisError::check_machine_count(machine_count, self.copies)?;
         self.build_workload(nodes as usize)?;
         if let Some(period) = self.fault_period {
             ensure!(period >= Duration::from_secs(1), "--fault-period {period:?} is under 1s");
         }
-        validate_faults(&self.list_faults(), machine_count, self.duration)
+        validate_faults(&self.list_faults(), machine_count, self.copies, self.duration)
     }
 
     /// Returns the faults with their repetitions.

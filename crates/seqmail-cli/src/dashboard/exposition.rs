@@ -164,7 +164,7 @@ fn build_cluster_families(
         build_gauge("vote_wait_seconds", "The wait for the first blocking voter.", vote_wait),
         build_histogram(
             "commit_latency_seconds",
-            "From the sealing of a record to its commit on two machines.",
+            "From the sealing of a record to its commit.",
             &totals.commit_latency,
         ),
         build_histogram(

@@ -19,6 +19,8 @@ pub(super) struct ActorReport {
     /// Addresses.
     pub primary: Option<String>,
     pub backup: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub second_backup: Option<String>,
     pub standby: Option<String>,
     #[serde(flatten)]
     pub details: Option<Details>,
@@ -86,6 +88,7 @@ impl ActorReport {
             shard_state: list_shard_states(cluster)[shard.to_index()],
             primary: find_address(assignment.primary),
             backup: find_address(assignment.backup),
+            second_backup: find_address(assignment.second_backup),
             standby: find_address(assignment.standby),
             details: None,
         })

@@ -17,12 +17,17 @@ const MAX_STATE_LINE_LENGTH: usize = 160;
 
 impl Display for ActorReport {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let second_backup =
+            self.second_backup.as_ref().map(|it| format!(" and {it}")).unwrap_or_default();
         let [primary, backup, standby] = [&self.primary, &self.backup, &self.standby]
             .map(|address| address.as_deref().unwrap_or("none"));
         let mut entries = vec![
             ("actor", self.actor.clone()),
             ("shard", format!("{} ({})", self.shard, format_variant(&self.shard_state))),
-            ("nodes", format!("primary {primary}, backup {backup}, standby {standby}")),
+            (
+                "nodes",
+                format!("primary {primary}, backup {backup}{second_backup}, standby {standby}"),
+            ),
         ];
         entries.extend(self.details.iter().flat_map(Details::list_entries));
         for (label, value) in entries {

@@ -331,7 +331,7 @@ impl Driver {
             tracing::info!("restored {} on {node_count} nodes", checkpoint.get_path().display());
         } else {
             self.remove_later_snapshots(None)?;
-            match Client::create_cluster(&self.cluster, timeout) {
+            match Client::create_cluster_with_copies(&self.cluster, plan.copies, timeout) {
                 Err(ClientError::Creation(CreationError::AlreadyExists { .. })) => {}
                 result => result?,
             }

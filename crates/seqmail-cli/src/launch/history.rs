@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use seqmail::Checkpoint;
+use seqmail::{Checkpoint, CopyCount, GenesisError};
 
 use super::driver::fence::{DriverId, revoke_earlier_drivers};
 use super::latest_checkpoint::{find_latest_checkpoint, get_checkpoint_name};
@@ -20,6 +20,9 @@ pub struct Request<'a> {
     pub hosts: &'a [String],
     /// The launch whose disks the user has given up.
     pub abandoned_launch: Option<u32>,
+    /// `None` keeps that of the previous launch, or of the run in `origin_directory`.
+    pub copy_count: Option<CopyCount>,
+    pub origin_directory: Option<&'a Path>,
 }
 
 /// Machines that make the same request get the same launch, in any interleaving.
@@ -28,7 +31,9 @@ pub fn choose_launch(request: &Request) -> Result<(LaunchDirectory, Plan)> {
     loop {
         let Some((launch, plan)) = find_latest_launch(request.run_directory)? else {
             check_unused(request.run_directory)?;
-            publish_plan(request, 1, 1)?;
+            let origin = request.origin_directory.filter(|directory| directory.exists());
+            let previous = origin.map(find_latest_launch).transpose()?.flatten();
+            publish_plan(request, 1, 1, previous.map(|(_, plan)| plan.copies).unwrap_or_default())?;
             continue;
         };
         let is_abandoned = request.abandoned_launch == Some(launch.number);
@@ -36,9 +41,11 @@ pub fn choose_launch(request: &Request) -> Result<(LaunchDirectory, Plan)> {
             let reason = if is_abandoned {
                 "it was abandoned with --abandon"
             } else if plan.hosts == request.hosts {
+                check_copy_count(request, &launch, &plan)?;
                 return Ok((launch, plan));
             } else if launch.is_cluster_created(&plan)? {
                 check_hosts(request, &launch, &plan)?;
+                check_copy_count(request, &launch, &plan)?;
                 return Ok((launch, plan));
             } else {
                 "another launch with different hosts has replaced it"
@@ -55,7 +62,8 @@ pub fn choose_launch(request: &Request) -> Result<(LaunchDirectory, Plan)> {
         let number = launch.number + 1;
         if outcome.is_cluster_needed && !is_abandoned {
             check_hosts(request, &launch, &plan)?;
-            publish_plan(request, number, plan.cluster_launch)?;
+            check_copy_count(request, &launch, &plan)?;
+            publish_plan(request, number, plan.cluster_launch, plan.copies)?;
         } else {
             if !is_abandoned {
                 let advice = format!(
@@ -65,7 +73,7 @@ pub fn choose_launch(request: &Request) -> Result<(LaunchDirectory, Plan)> {
                 );
                 find_latest_checkpoint(&launch, &plan, &advice)?;
             }
-            publish_plan(request, number, number)?;
+            publish_plan(request, number, number, plan.copies)?;
         }
     }
 }
@@ -105,14 +113,36 @@ pub fn describe_abandoning(launch: &LaunchDirectory) -> String {
     )
 }
 
-fn publish_plan(request: &Request, number: u32, cluster_launch: u32) -> Result<Plan> {
+fn publish_plan(
+    request: &Request,
+    number: u32,
+    cluster_launch: u32,
+    previous_copies: CopyCount,
+) -> Result<Plan> {
+    let copies = request.copy_count.unwrap_or(previous_copies);
+    if cluster_launch == number {
+        GenesisError::check_machine_count(request.hosts.len(), copies)
+            .context("launch on more hosts, or pass --copies 2")?;
+    }
     let launch = LaunchDirectory::new(request.run_directory, number);
     // No driver of an earlier launch may add or remove a checkpoint after the choice.
     revoke_earlier_drivers(request.run_directory, DriverId { launch: number, term: 0 })?;
     let checkpoint = Checkpoint::find_newest(launch.get_checkpoint_directory())?;
     let checkpoint = checkpoint.as_ref().map(get_checkpoint_name);
     create_directory(&launch.get_path())?;
-    launch.publish(&Plan { hosts: request.hosts.to_vec(), cluster_launch, checkpoint })
+    launch.publish(&Plan { hosts: request.hosts.to_vec(), cluster_launch, checkpoint, copies })
+}
+
+fn check_copy_count(request: &Request, launch: &LaunchDirectory, plan: &Plan) -> Result<()> {
+    ensure!(
+        request.copy_count.is_none_or(|count| count == plan.copies),
+        "launch {} of {} has {} copies, and is still running or ended without a checkpoint. Continue \
+         it without --copies; the launch after its final checkpoint can change the number",
+        launch.number,
+        request.run_directory.display(),
+        plan.copies
+    );
+    Ok(())
 }
 
 fn check_hosts(request: &Request, launch: &LaunchDirectory, plan: &Plan) -> Result<()> {

@@ -41,7 +41,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use seqmail::{Checkpoint, ClusterFile, CodeVersion};
+use seqmail::{Checkpoint, ClusterFile, CodeVersion, CopyCount};
 
 pub(crate) use self::code::check_own_code;
 use self::code::{CodeArguments, get_code_record_path};
@@ -97,6 +97,10 @@ pub struct LaunchArguments {
     /// The number of node processes on each machine [default: 1]
     #[arg(long, value_name = "COUNT")]
     nodes_per_machine: Option<NonZeroU16>,
+    /// The machines that hold each commit: 2, or 3 to survive two lost disks on 5 or more machines
+    /// [default: 2, or as in the run's previous launch]
+    #[arg(long = "copies", value_name = "COUNT")]
+    copy_count: Option<CopyCount>,
     /// The network interface for the nodes' traffic [default: the one of the host's name]
     #[arg(long, value_name = "NAME")]
     interface: Option<String>,
@@ -167,6 +171,8 @@ impl LaunchArguments {
             run_directory: &self.run_directory,
             hosts: &hosts.names,
             abandoned_launch: self.abandoned_launch,
+            copy_count: self.copy_count,
+            origin_directory: self.origin_directory.as_deref(),
         })?;
         let config = self.code.choose_config(&directory, &plan, config)?;
         let launch = Launch::join(directory, plan, &config)?;

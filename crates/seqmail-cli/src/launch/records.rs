@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use seqmail::CopyCount;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +32,8 @@ pub struct Plan {
     pub cluster_launch: u32,
     /// The name of the newest checkpoint, from which a new cluster is created.
     pub checkpoint: Option<PathBuf>,
+    #[serde(default)]
+    pub copies: CopyCount,
 }
 
 /// The cluster has been created, so its disks may hold accepted messages.

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use seqmail::metrics::Severity;
-use seqmail::{ClusterStatus, MAX_FORK_COUNT, NodeFailure, summarize_error};
+use seqmail::{
+    ClusterStatus, CopyCount, FailureTolerance, MAX_FORK_COUNT, NodeFailure, summarize_error,
+};
 
 use super::report::{
     NodeRow, NodeState, Replica, Report, ShardState, SuspendedActor, describe_unknown_step,
@@ -17,7 +19,7 @@ use crate::launch::LaunchState;
 const MIN_SLOW_SECONDS: f64 = 2.0;
 
 /// A cause precedes its effects.
-const CHECKS: [fn(&Report, &ClusterStatus) -> Vec<Finding>; 16] = [
+const CHECKS: [fn(&Report, &ClusterStatus) -> Vec<Finding>; 17] = [
     check_run_phase,
     check_step_limits,
     check_conflicts,
@@ -33,6 +35,7 @@ const CHECKS: [fn(&Report, &ClusterStatus) -> Vec<Finding>; 16] = [
     check_nodes,
     check_controller,
     check_redundancy,
+    check_three_copies,
     check_old_disks,
 ];
 
@@ -292,7 +295,7 @@ fn check_unavailable_shards(report: &Report, cluster: &ClusterStatus) -> Vec<Fin
     }
     let mut groups: BTreeMap<(ShardState, String), Vec<String>> = BTreeMap::new();
     for entry in shards {
-        let replicas = entry.replicas.each_ref().map(format_replica).join(" and ");
+        let replicas = Vec::from_iter(entry.replicas.iter().map(format_replica)).join(" and ");
         groups.entry((entry.state, replicas)).or_default().push(entry.shard.to_string());
     }
     let details = groups.into_iter().map(|((state, replicas), shards)| {
@@ -396,6 +399,20 @@ fn check_redundancy(report: &Report, _: &ClusterStatus) -> Vec<Finding> {
         Some(Finding::new(Health::Degraded, text))
     });
     findings.collect()
+}
+
+/// Such a cluster was created to survive two losses, so it is degraded while it would not.
+fn check_three_copies(report: &Report, cluster: &ClusterStatus) -> Vec<Finding> {
+    let is_required = cluster.table.as_ref().is_some_and(|it| it.copy_count == CopyCount::Three);
+    let tolerance = report.survives.as_ref().filter(|it| is_required && it.machine_count < 2);
+    let describe = |tolerance: &FailureTolerance| {
+        format!(
+            "the cluster survives {} further lost machines instead of 2, until 5 machines are up \
+             and every shard has 3 copies on them",
+            tolerance.machine_count
+        )
+    };
+    Vec::from_iter(tolerance.map(|tolerance| Finding::new(Health::Degraded, describe(tolerance))))
 }
 
 /// Whether a member may be cut off from this machine alone. One that refuses connections is not.

@@ -126,7 +126,7 @@ pub(crate) enum NodeState {
 #[serde(rename_all = "lowercase")]
 pub(crate) enum ShardState {
     Redundant,
-    /// Commits on two machines, and its standby is far behind, so a failover would take longer.
+    /// Commits, and its standby is far behind, so a failover would take longer.
     Lagging,
     Repairing,
     Recovering,
@@ -141,7 +141,7 @@ pub(crate) struct UnavailableShard {
     pub shard: ShardId,
     pub state: ShardState,
     /// The two disks that hold everything that it has committed.
-    pub replicas: [Replica; 2],
+    pub replicas: Vec<Replica>,
 }
 
 #[derive(Debug, Serialize)]
@@ -252,11 +252,15 @@ impl Report {
         for ((shard, assignment), state) in table.iter_assignments().zip(states) {
             *self.shard_counts.entry(state).or_default() += 1;
             if state > ShardState::Repairing {
-                let replicas = assignment.complete.map(|node_id| Replica {
+                let replicas = assignment.complete.into_iter().map(|node_id| Replica {
                     node_id: node_id.to_string(),
                     address: table.members.get(&node_id).map(|member| member.address.clone()),
                 });
-                self.unavailable_shards.push(UnavailableShard { shard, state, replicas });
+                self.unavailable_shards.push(UnavailableShard {
+                    shard,
+                    state,
+                    replicas: replicas.collect(),
+                });
             }
         }
     }
@@ -328,9 +332,9 @@ fn get_shard_state(
     assignment: &Assignment,
     statuses: &BTreeMap<NodeId, &NodeStatus>,
 ) -> ShardState {
-    let [primary, backup] = [assignment.primary, assignment.backup].map(|id| statuses.get(&id?));
-    let confirmed =
-        backup.and(primary).and_then(|node| node.shards.iter().find(|entry| entry.shard == shard));
+    let have_all_answered = assignment.iter_backups().all(|backup| statuses.contains_key(&backup));
+    let primary = assignment.primary.filter(|_| have_all_answered).and_then(|id| statuses.get(&id));
+    let confirmed = primary.and_then(|node| node.shards.iter().find(|entry| entry.shard == shard));
     match (table.get_shard_health(assignment), confirmed.map(|entry| entry.standby_lag)) {
         (ShardHealth::Stopped, _) => ShardState::Stopped,
         (ShardHealth::Recovering, _) => ShardState::Recovering,

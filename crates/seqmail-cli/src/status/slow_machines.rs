@@ -181,7 +181,10 @@ fn iter_statuses(cluster: &ClusterStatus) -> impl Iterator<Item = &NodeStatus> {
 /// Returns, for each machine, the shards of which it is the primary or the backup.
 fn count_awaited_shards(table: &Table) -> BTreeMap<&str, usize> {
     let get_machine = |node_id: NodeId| table.members.get(&node_id).map(|it| it.machine.as_str());
-    let nodes = table.assignments.iter().flat_map(|entry| [entry.primary, entry.backup]);
+    let nodes = table
+        .assignments
+        .iter()
+        .flat_map(|entry| [entry.primary, entry.backup, entry.second_backup]);
     let mut counts = BTreeMap::new();
     nodes.flatten().filter_map(get_machine).for_each(|it| *counts.entry(it).or_default() += 1);
     counts

@@ -34,6 +34,7 @@ fn main() -> ExitCode {
         recovery::declaration_needs_every_silent_address_of_the_cluster_file,
         recovery::one_node_of_a_running_machine_can_be_declared_lost,
         recovery::copy_of_a_data_directory_joins_only_after_its_original_stops,
+        recovery::three_copies_survive_two_lost_disks_and_status_counts_them,
         recovery::old_disk_is_reported_and_repaired,
     ]
 }

@@ -5,10 +5,10 @@ use std::process::Command;
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use seqmail::testing::{allocate_address, wait_until};
+use seqmail::testing::{TIMEOUT, allocate_address, wait_until};
 use seqmail::{Address, Client, ClusterFile};
 
-use crate::application::Module;
+use crate::application::{Module, build_app};
 use crate::harness::{Workspace, start_ring};
 
 pub fn awaited_machine_is_named_and_can_be_declared_lost() {
@@ -38,6 +38,37 @@ pub fn awaited_machine_is_named_and_can_be_declared_lost() {
     assert_eq!(report["nodes"][2]["state"], "lost");
     dashboard.wait_for_element("#events", &["host2", "declared lost"]);
     assert!(get_handled_count(&client) >= handled_count);
+    assert!(client.audit().unwrap().is_balanced());
+}
+
+pub fn three_copies_survive_two_lost_disks_and_status_counts_them() {
+    let mut workspace = Workspace::new(5);
+    let file = ClusterFile::generate(workspace.addresses.clone()).unwrap();
+    file.save_new(&workspace.get_path(workspace.cluster_path)).unwrap();
+    (0..5).for_each(|index| workspace.start_node(index));
+    assert_eq!(workspace.run_command("create --copies 4").status.code(), Some(2));
+    assert!(workspace.run_command("create --copies 3").status.success());
+    let client = Client::connect_with_timeout(&file, &build_app(), "test", TIMEOUT).unwrap();
+    start_ring(&client);
+    let get_survived_count =
+        |report: serde_json::Value| report["survives"]["machine_count"].clone();
+    assert_eq!(get_survived_count(workspace.wait_for_status("healthy", 0)), 2);
+    let node_id = client.get_status().unwrap().table.unwrap().controllers[0];
+    assert!(client.drain(node_id).unwrap_err().to_string().contains("3 copies"));
+
+    let handled_count = wait_for_steps(&client, 0);
+    workspace.nodes[..2].iter_mut().flatten().for_each(|node| node.set_paused(true).unwrap());
+    for index in 0..2 {
+        workspace.nodes[index] = None;
+        fs::remove_dir_all(workspace.get_path(&format!("data{index}"))).unwrap();
+    }
+    assert!(wait_for_steps(&client, 10) > handled_count);
+    wait_until("status says that no further loss is survived", || {
+        let output = workspace.run_command("status --json");
+        String::from_utf8_lossy(&output.stdout).contains("survives 0 further").then_some(())
+    });
+    (0..2).for_each(|index| workspace.start_node(index));
+    assert_eq!(get_survived_count(workspace.wait_for_status("healthy", 0)), 2);
     assert!(client.audit().unwrap().is_balanced());
 }
 

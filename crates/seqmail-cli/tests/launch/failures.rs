@@ -16,6 +16,28 @@ pub fn input_is_exactly_once_when_the_driver_host_dies() {
     workspace.expect_complete_run(launchers);
 }
 
+pub fn run_with_three_copies_survives_two_lost_hosts() {
+    let workspace = Workspace::new();
+    let hosts = [&HOSTS[..], &OTHER_HOSTS[..2]].concat();
+    (workspace.start_host(&hosts[..4], hosts[0], "--copies 3"))
+        .expect_exit(1, "at least 5 machines");
+    workspace.create_file(HOLD_FILE);
+    let launchers = workspace.start_hosts(&hosts, "--copies 3");
+    workspace.wait_for_driver();
+    workspace.start_host(&hosts, hosts[0], "--copies 2").expect_exit(1, "has 3 copies");
+    launchers[0].signal_host(Signal::SIGTERM);
+    expect_exits(launchers, 75, "resumes the run from");
+
+    // The restored cluster has three copies too.
+    let mut launchers = workspace.start_held_run(&hosts);
+    workspace.wait_until_redundant();
+    let lost_launchers = launchers.split_off(3);
+    lost_launchers.iter().for_each(|launcher| launcher.signal_host(Signal::SIGSTOP));
+    lost_launchers.iter().for_each(|launcher| launcher.signal_host(Signal::SIGKILL));
+    workspace.remove_file(HOLD_FILE);
+    workspace.expect_complete_run(launchers);
+}
+
 pub fn paused_driver_is_replaced_and_does_no_harm() {
     let workspace = Workspace::new();
     let mut launchers = workspace.start_held_run(&HOSTS);

@@ -32,6 +32,7 @@ fn main() -> ExitCode {
         code_versions::fix_after_a_failed_handler_is_recorded,
         code_versions::hosts_with_different_executables_are_named,
         failures::input_is_exactly_once_when_the_driver_host_dies,
+        failures::run_with_three_copies_survives_two_lost_hosts,
         failures::paused_driver_is_replaced_and_does_no_harm,
         failures::killed_node_and_killed_launcher_return,
         failures::signal_writes_a_checkpoint_that_resumes_on_other_hosts,

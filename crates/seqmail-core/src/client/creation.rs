@@ -10,7 +10,7 @@ use crate::format::client::Request;
 use crate::format::code::check_code;
 use crate::format::handshake::NodeHello;
 use crate::id::{ConnectionId, NodeId};
-use crate::placement::{RunPhase, ShardMap, Table, build_genesis_table};
+use crate::placement::{CopyCount, RunPhase, ShardMap, Table, build_genesis_table_with_copies};
 use crate::status::NodeStatus;
 use crate::time::Instant;
 use crate::turn::VoterGroups;
@@ -27,6 +27,7 @@ pub(super) struct Creation {
     pub operation_id: OperationId,
     /// Chosen once, and then sent to the nodes that have no table.
     genesis: Option<Table>,
+    copy_count: CopyCount,
     restore: Option<Restore>,
     recipients: BTreeSet<ConnectionId>,
     step_time: Instant,
@@ -51,10 +52,11 @@ struct Seed<'a> {
 }
 
 impl Creation {
-    pub fn new(operation_id: OperationId, restore: Option<Restore>) -> Self {
+    pub fn new(operation_id: OperationId, copy_count: CopyCount, restore: Option<Restore>) -> Self {
         Self {
             operation_id,
             genesis: None,
+            copy_count,
             restore,
             recipients: BTreeSet::new(),
             step_time: Instant::default(),
@@ -95,7 +97,14 @@ impl Creation {
             if let Err(error) = check_seed_code(&seeds, links) {
                 return Some(Err(error.into()));
             }
-            match choose_genesis(&seeds, self.restore.as_ref(), voter_groups, links, routing) {
+            match choose_genesis(
+                &seeds,
+                self.copy_count,
+                self.restore.as_ref(),
+                voter_groups,
+                links,
+                routing,
+            ) {
                 Ok(genesis) => self.genesis = Some(genesis?),
                 Err(error) => return Some(Err(error.into())),
             }
@@ -209,6 +218,7 @@ fn merge_voter_groups(
 /// Returns the table to send, or `None` while more answers are needed.
 fn choose_genesis(
     seeds: &[Seed],
+    copy_count: CopyCount,
     restore: Option<&Restore>,
     voter_groups: VoterGroups,
     links: &mut Links,
@@ -218,7 +228,9 @@ fn choose_genesis(
     let newest = seeds.iter().max_by_key(|seed| seed.node.table_version);
     let Some(newest) = newest.filter(|seed| seed.node.table_version > 0) else {
         let nodes: Vec<_> = seeds.iter().map(|seed| seed.node.clone()).collect();
-        let mut genesis = has_all_seeds.then(|| build_genesis_table(&nodes)).transpose()?;
+        let mut genesis = has_all_seeds
+            .then(|| build_genesis_table_with_copies(&nodes, copy_count))
+            .transpose()?;
         if let Some(table) = &mut genesis {
             if let Some(restore) = restore {
                 table.run.phase = RunPhase::Restoring { checkpoint_id: restore.checkpoint_id };
@@ -236,6 +248,12 @@ fn choose_genesis(
             links.request_table(newest.connection, 0);
             return Ok(None);
         };
+        if table.copy_count != copy_count {
+            return Err(CreationError::OtherCopyCount {
+                expected: copy_count,
+                actual: table.copy_count,
+            });
+        }
         let is_interrupted = seeds.iter().any(|Seed { node, .. }| {
             node.table_version == 0 && table.members.contains_key(&node.node_id)
         });

@@ -4,7 +4,7 @@ use crate::format::DecodeError;
 use crate::format::code::CodeMismatch;
 use crate::format::handshake::HandshakeError;
 use crate::id::CreationId;
-use crate::placement::GenesisError;
+use crate::placement::{CopyCount, GenesisError};
 use crate::turn::VoterGroupMismatch;
 
 /// Why one node did not answer.
@@ -57,6 +57,11 @@ pub enum CreationError {
         mismatch.group, mismatch.found, mismatch.expected
     )]
     OtherVoterGroups { address: String, mismatch: Box<VoterGroupMismatch> },
+    #[error(
+        "the cluster already exists with {actual} copies instead of {expected}; to change that, \
+         take a checkpoint and restore it on empty data directories"
+    )]
+    OtherCopyCount { expected: CopyCount, actual: CopyCount },
     #[error(transparent)]
     Genesis(#[from] GenesisError),
 }

@@ -47,7 +47,7 @@ use crate::format::handshake::Hello;
 use crate::format::{DecodeError, decode_value};
 use crate::id::{ActorId, ConnectionId, CreationId, ShardId};
 use crate::io::{CloseReason, NetworkEvent};
-use crate::placement::{ShardMap, Table};
+use crate::placement::{CopyCount, ShardMap, Table};
 use crate::time::Instant;
 use crate::turn::VoterGroups;
 
@@ -223,19 +223,20 @@ impl ClientCore {
     ///
     /// # Panics
     /// If another creation is outstanding.
-    pub fn create_cluster(&mut self) -> OperationId {
-        self.start_creation(None)
+    pub fn create_cluster(&mut self, copy_count: CopyCount) -> OperationId {
+        self.start_creation(copy_count, None)
     }
 
     /// Like `create_cluster`, in the phase `Restoring`. `shard_map` must have `SHARDS_PER_NODE`
     /// shards for each seed node. Next, `import` the records, and then set the phase to `Running`.
     pub fn create_cluster_for_restore(
         &mut self,
+        copy_count: CopyCount,
         checkpoint_id: u64,
         shard_map: ShardMap,
         voter_groups: VoterGroups,
     ) -> OperationId {
-        self.start_creation(Some(Restore { checkpoint_id, shard_map, voter_groups }))
+        self.start_creation(copy_count, Some(Restore { checkpoint_id, shard_map, voter_groups }))
     }
 
     /// Completes with `Reply::Done` once all `batches` have committed. Each shard takes its batches
@@ -401,10 +402,10 @@ impl ClientCore {
         OperationId(self.next_operation_id)
     }
 
-    fn start_creation(&mut self, restore: Option<Restore>) -> OperationId {
+    fn start_creation(&mut self, copy_count: CopyCount, restore: Option<Restore>) -> OperationId {
         assert!(self.creation.is_none(), "a cluster creation is already outstanding");
         let operation_id = self.start_operation();
-        self.creation = Some(Creation::new(operation_id, restore));
+        self.creation = Some(Creation::new(operation_id, copy_count, restore));
         operation_id
     }
 

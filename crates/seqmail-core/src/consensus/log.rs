@@ -139,6 +139,7 @@ impl<S: StateMachine> Log<S> {
     ) -> Quorum {
         Quorum::new(&self.membership, change, lost_members)
             .with_racks(|voter| self.state.as_ref()?.get_rack(voter))
+            .with_two_disk_faults(self.state.as_ref().is_some_and(S::tolerates_two_disk_faults))
     }
 
     /// A leader proposes a change only after applying its log, so at most one is uncommitted.

@@ -54,6 +54,10 @@ pub trait StateMachine: Sized {
     fn get_rack(&self, _node_id: NodeId) -> Option<&str> {
         None
     }
+    /// Returns whether two disks may be faulty at once. The result must never change.
+    fn tolerates_two_disk_faults(&self) -> bool {
+        false
+    }
 }
 
 /// An effect for the caller to carry out.

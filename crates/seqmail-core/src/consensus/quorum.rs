@@ -13,6 +13,9 @@
 //! overlap every majority even without the restarted ones of any one rack. A rack that holds a
 //! majority is exempt, because the cluster does not survive it.
 //!
+//! Where two disks may be faulty, a majority of five has only one member that is sure to remember.
+//! Unless the majority is confirmed, it must then include every voter that is not lost.
+//!
 //! No rule depends on time.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -39,6 +42,7 @@ pub struct Quorum {
     lost_voters: Vec<NodeId>,
     /// The voters of each rack that has several.
     racks: Vec<Vec<NodeId>>,
+    tolerates_two_disk_faults: bool,
 }
 
 impl Quorum {
@@ -53,7 +57,11 @@ impl Quorum {
         voter_sets.extend(pending_change.and_then(|change| membership.compute_voters(change)));
         let is_voter = |member: &NodeId| voter_sets.iter().any(|set| set.contains(member));
         let lost_voters = lost_members.into_iter().filter(is_voter).collect();
-        Self { voter_sets, lost_voters, racks: Vec::new() }
+        Self { voter_sets, lost_voters, racks: Vec::new(), tolerates_two_disk_faults: false }
+    }
+
+    pub fn with_two_disk_faults(self, tolerates_two_disk_faults: bool) -> Self {
+        Self { tolerates_two_disk_faults, ..self }
     }
 
     pub fn with_racks<Rack: Ord>(mut self, get_rack: impl Fn(NodeId) -> Option<Rack>) -> Self {
@@ -77,7 +85,12 @@ impl Quorum {
                 |support| voters.iter().filter(|&&voter| get_support(voter) == support).count();
             let supporter_count = voters.len() - count_voters(Support::Absent);
             let majority = majority(voters.len());
-            if self.lost_voters.is_empty() {
+            let is_awaited = |voter: &NodeId| {
+                get_support(*voter) == Support::Absent && !self.lost_voters.contains(voter)
+            };
+            if self.tolerates_two_disk_faults && voters.iter().any(is_awaited) {
+                count_voters(Support::Confirmed) >= majority
+            } else if self.lost_voters.is_empty() {
                 let may_forget_commit = |rack: &Vec<NodeId>| {
                     let members = rack.iter().filter(|voter| voters.contains(voter));
                     let restarted =
@@ -155,6 +168,24 @@ mod tests {
         assert!(is_reached([0, 0, 1, 1, 2], [R; 5]));
         assert!(is_reached([0, 1, 2, 3, 4], [R, R, R, R, A]));
         assert!(is_reached([0; 5], [R, R, R, R, A]));
+    }
+
+    #[test]
+    fn two_disk_faults_need_a_confirmed_majority_or_every_remaining_voter() {
+        use Support::{Absent as A, Confirmed as C, Recovering as R};
+        let is_reached = |lost_ids: &[u64], supports: [Support; 5]| {
+            let membership = Membership::new((0..5).map(NodeId), []);
+            (Quorum::new(&membership, None, lost_ids.iter().copied().map(NodeId)))
+                .with_two_disk_faults(true)
+                .is_reached(|voter| supports[voter.0 as usize])
+        };
+        assert!(is_reached(&[], [C, C, C, A, A]));
+        assert!(is_reached(&[], [R; 5]));
+        assert!(!is_reached(&[], [C, C, R, R, A]));
+        assert!(is_reached(&[4], [R, R, R, R, A]));
+        assert!(!is_reached(&[4], [C, C, R, A, A]));
+        assert!(is_reached(&[3, 4], [R, R, R, A, A]));
+        assert!(!is_reached(&[2, 3, 4], [C, C, A, A, A]));
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! Decides when a restarted replica may continue while the other complete replica is away.
+//! Decides when a restarted replica may continue while another complete replica is away.
 //!
 //! Its disk may be an old copy, and no amount of silence shows that it is not. It continues once
 //! every node that is up has reported that it knows of no later commit, provided that those nodes
@@ -66,8 +66,8 @@ fn decide_on_all_reports(table: &mut Table) {
             is_blocked |= !entry.complete.into_iter().all(is_gone);
         } else if entry.unconfirmed_position.is_some() {
             // A declaration excuses only the node that it names.
-            let is_excused = entry.complete.into_iter().any(is_gone)
-                && entry.witnesses.iter_all().all(|id| table.is_up(id) || is_gone(id));
+            let mut holders = entry.complete.into_iter().chain(entry.witnesses.iter_all());
+            let is_excused = holders.all(|id| table.is_up(id) || is_gone(id));
             is_blocked |= !has_evidence(entry) && !is_excused;
         } else {
             // The replica is known to be old, or its takeover has yet to finish or to report.
@@ -75,15 +75,15 @@ fn decide_on_all_reports(table: &mut Table) {
             is_undecided = true;
         }
     }
-    let find_declared_peer = |entry: &Assignment| {
-        entry.complete.into_iter().find(|node_id| is_gone(*node_id) && !has_evidence(entry))
+    let list_declared_peers = |entry: &Assignment| {
+        Vec::from_iter(entry.complete.into_iter().filter(|id| is_gone(*id) && !has_evidence(entry)))
     };
-    let declared_peers: Vec<_> = table.assignments.iter().map(find_declared_peer).collect();
-    for (entry, declared_peer) in table.assignments.iter_mut().zip(declared_peers) {
+    let declared_peers: Vec<_> = table.assignments.iter().map(list_declared_peers).collect();
+    for (entry, declared_peers) in table.assignments.iter_mut().zip(declared_peers) {
         let Some(position) = entry.unconfirmed_position else { continue };
         entry.is_halted = is_blocked;
         if !is_blocked && !is_undecided {
-            entry.add_fork(Fork { position, epoch: entry.epoch, declared_peer });
+            entry.add_fork(Fork { position, epoch: entry.epoch, declared_peers });
             // It is no floor: its last records may be uncommitted, and on this disk only.
             (entry.confirmed_position, entry.unconfirmed_position) = (Some(position), None);
             table.recovery.fork_version = table.version + 1;
@@ -202,7 +202,7 @@ mod tests {
         table.assignments[0] = plan_assignment(&table, 5);
         assert_eq!(table.list_awaited_nodes(), [witness].into());
         table.members.get_mut(&witness).unwrap().is_lost = true;
-        assert_eq!(plan_assignment(&table, 5).forks[0].declared_peer, Some(peer));
+        assert_eq!(plan_assignment(&table, 5).forks[0].declared_peers, [peer]);
     }
 
     #[test]

@@ -34,7 +34,7 @@ use crate::gossip::{PositionReader, TableCopy};
 use crate::id::NodeId;
 use crate::journal::Lsn;
 use crate::link::{Links, NON_PARTNER_TIMEOUT_FACTOR};
-use crate::placement::{Assignment, Stored, Table, TableDelta};
+use crate::placement::{Assignment, CopyCount, Stored, Table, TableDelta};
 use crate::storage::Storage;
 use crate::time::Instant;
 
@@ -119,6 +119,10 @@ impl StateMachine for Table {
 
     fn get_rack(&self, node_id: NodeId) -> Option<&str> {
         self.members.get(&node_id)?.rack.as_deref()
+    }
+
+    fn tolerates_two_disk_faults(&self) -> bool {
+        self.copy_count == CopyCount::Three
     }
 
     fn is_same_machine(&self, left: NodeId, right: NodeId) -> bool {
@@ -510,10 +514,10 @@ fn list_affected_nodes(delta: &TableDelta, tables: &TableCopy) -> BTreeSet<NodeI
     };
     let assignments = (delta.assignments.iter())
         .filter(|(shard, entry)| !(entry.is_active() && was_active(*shard)))
-        .flat_map(|(_, entry)| [entry.primary, entry.backup]);
+        .flat_map(|(_, entry)| entry.iter_synchronous_replicas());
     let joined = delta
         .members
         .iter()
         .filter(|(_, member)| member.as_ref().is_some_and(|member| member.is_up));
-    assignments.flatten().chain(joined.map(|(node_id, _)| *node_id)).collect()
+    assignments.chain(joined.map(|(node_id, _)| *node_id)).collect()
 }

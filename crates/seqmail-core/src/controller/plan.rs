@@ -1,7 +1,7 @@
 //! Computes the next placement table. One change covers every failure known so far.
 //!
-//! Two rules keep committed data safe: a primary is always one of the shard's two complete
-//! replicas, and that pair changes only by a compare-and-swap on the shard's epoch.
+//! Two rules keep committed data safe: a primary is always one of the shard's complete
+//! replicas, and that set changes only by a compare-and-swap on the shard's epoch.
 
 use std::collections::BTreeSet;
 
@@ -249,10 +249,16 @@ fn repair_assignment(
     let candidates = previous.complete.list_takeover_candidates(|node_id| ring.is_up(node_id));
     assignment.primary = candidates.max_by_key(get_rank);
     if let Some(primary) = assignment.primary {
-        let warm = previous.backup.into_iter().chain(previous.complete).chain(previous.standby);
-        assignment.backup =
-            (warm.filter(is_up).find(|node_id| !ring.is_same_machine(*node_id, primary)))
-                .or_else(|| ring.choose_node(shard, previous.home, &[Some(primary)]));
+        let warm = previous.iter_backups().chain(previous.complete).chain(previous.standby);
+        let mut chosen = [Some(primary), None, None];
+        for index in 1..=previous.get_copy_count().get_backup_count() {
+            let is_apart = |node_id: &NodeId| {
+                chosen.iter().flatten().all(|other| !ring.is_same_machine(*node_id, *other))
+            };
+            chosen[index] = (warm.clone().filter(is_up).find(is_apart))
+                .or_else(|| ring.choose_node(shard, previous.home, &chosen));
+        }
+        [_, assignment.backup, assignment.second_backup] = chosen;
     }
     let is_new_primary = assignment.primary != previous.primary
         || has_restarted(assignment.primary) && !planted_bug!(RestartKeepsEpoch);
@@ -262,19 +268,19 @@ fn repair_assignment(
     if is_new_primary {
         start_epoch(assignment, true);
     } else if assignment.primary.is_some()
-        && (assignment.backup != previous.backup
-            || has_restarted(assignment.backup)
+        && (assignment.iter_backups().ne(previous.iter_backups())
+            || assignment.iter_backups().any(|backup| joined.contains(&backup))
             || has_peer_returned)
     {
         start_epoch(assignment, false);
     }
     // Without a primary the standby keeps its role, and so its copy.
     if assignment.primary.is_some() {
-        let pair = [assignment.primary, assignment.backup];
+        let others = [assignment.primary, assignment.backup, assignment.second_backup];
         assignment.standby =
-            previous.standby.filter(|standby| is_up(standby) && !pair.contains(&Some(*standby)));
+            previous.standby.filter(|standby| is_up(standby) && !others.contains(&Some(*standby)));
         if assignment.standby.is_none() && assignment.is_active() {
-            assignment.standby = ring.choose_node(shard, previous.home, &pair);
+            assignment.standby = ring.choose_node(shard, previous.home, &others);
         }
     }
     assignment.is_standby_ready &=
@@ -282,7 +288,7 @@ fn repair_assignment(
 }
 
 /// Lets a recovering shard finish without a backup or standby that its primary cannot reach. Once
-/// it has two complete replicas again, an end of the link can be evicted.
+/// it has all its complete replicas again, an end of the link can be evicted.
 fn avoid_bad_links(
     shard: ShardId,
     assignment: &mut Assignment,
@@ -291,17 +297,18 @@ fn avoid_bad_links(
 ) {
     let Some(primary) = assignment.primary.filter(|_| !assignment.is_active()) else { return };
     let is_unreachable = |node_id: &NodeId| bad_links.contains(&(primary, *node_id));
-    if assignment.backup.as_ref().is_some_and(is_unreachable)
-        && let Some(backup) =
-            ring.choose_node(shard, assignment.home, &[Some(primary), assignment.backup])
+    let excluded = [Some(primary), assignment.backup, assignment.second_backup];
+    let mut backups = Vec::from_iter(assignment.iter_backups());
+    if let Some(backup) = backups.iter_mut().find(|backup| is_unreachable(backup))
+        && let Some(replacement) = ring.choose_node(shard, assignment.home, &excluded)
     {
-        assignment.backup = Some(backup);
+        *backup = replacement;
+        assignment.set_backups(&backups);
         start_epoch(assignment, false);
     }
-    let backup = assignment.backup;
     if assignment
         .standby
-        .take_if(|standby| is_unreachable(standby) || Some(*standby) == backup)
+        .take_if(|standby| is_unreachable(standby) || backups.contains(standby))
         .is_some()
     {
         assignment.is_standby_ready = false;

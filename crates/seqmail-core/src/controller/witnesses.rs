@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use crate::id::NodeId;
 use crate::placement::ring::Ring;
-use crate::placement::{Assignment, ReplicaSet, Witnesses};
+use crate::placement::{Assignment, CopyCount, ReplicaSet, Witnesses};
 
 /// Later witnesses are at most this far after the first suitable node, which bounds a plan's time.
 const SEARCH_WIDTH: usize = 16;
@@ -20,6 +20,10 @@ pub(super) fn update_witnesses(
     joined: &BTreeSet<NodeId>,
     version: u64,
 ) {
+    // The third copy shows an old disk as a witness would.
+    if assignment.get_copy_count() == CopyCount::Three {
+        return;
+    }
     // Nothing commits in a pair's epoch before its primary has this table.
     if assignment.complete_epoch != previous.complete_epoch {
         assignment.witnesses = Witnesses::new(choose_witnesses(assignment.complete, ring));
@@ -115,7 +119,8 @@ mod tests {
                 let witnesses = choose_witnesses(entry.complete, &ring);
                 assert!(witnesses[0].is_some());
                 for witness in witnesses.into_iter().flatten() {
-                    let distance = entry.complete.map(|replica| replica.0.abs_diff(witness.0));
+                    let distance =
+                        Vec::from_iter(entry.complete.iter().map(|id| id.0.abs_diff(witness.0)));
                     assert!(
                         distance.iter().all(|distance| *distance >= machine_count / 5),
                         "{distance:?} among {machine_count} machines"

@@ -255,6 +255,7 @@ impl Listing {
         self.add_enum(&[
             ReplicationMessage::Probe { nonce: 1 },
             ReplicationMessage::ProbeReply {
+                has_every_commit: true,
                 nonce: 1,
                 applied: END,
                 durable: BASE,
@@ -578,6 +579,7 @@ fn build_table() -> Table {
         join_version: 2,
     };
     let assignment = Assignment {
+        second_backup: None,
         witnesses: crate::placement::Witnesses {
             current: [Some(OTHER_NODE), None],
             released: vec![NODE],
@@ -586,7 +588,7 @@ fn build_table() -> Table {
         },
         substitute: Some(NodeId(23)),
         unconfirmed_position: Some(END),
-        forks: vec![Fork { position: BASE, epoch: EPOCH, declared_peer: Some(NODE) }],
+        forks: vec![Fork { position: BASE, epoch: EPOCH, declared_peers: vec![NODE] }],
         epoch: Epoch(3),
         primary_epoch: Epoch(4),
         primary: Some(NodeId(5)),
@@ -607,6 +609,7 @@ fn build_table() -> Table {
         is_discarded: true,
     };
     Table {
+        copy_count: crate::placement::CopyCount::Two,
         recovery: RecoveryState {
             query_version: 6,
             fork_version: 7,

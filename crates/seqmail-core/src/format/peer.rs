@@ -186,6 +186,8 @@ pub enum ReplicationMessage {
         durable: Position,
         /// Set if the replica holds the start of an update.
         next_fragment: Option<FragmentId>,
+        /// The replica has run without a restart since it was recorded as complete.
+        has_every_commit: bool,
     },
     /// A primary that is taking over asks for what the replica has beyond `base`.
     Fetch {

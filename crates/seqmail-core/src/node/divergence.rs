@@ -93,7 +93,7 @@ pub fn find_lost_records(
     let lost = positions.filter_map(|((shard, end), is_committed)| {
         let fork = table.get_assignment(shard)?.find_excluding_fork(end)?;
         let records = LostRecords { shard, end, is_committed };
-        (is_committed || fork.declared_peer == Some(node_id)).then_some((shard, records))
+        (is_committed || fork.declared_peers.contains(&node_id)).then_some((shard, records))
     });
     lost.collect::<BTreeMap<_, _>>().into_values().collect()
 }

@@ -1,5 +1,6 @@
 //! The members of the controller.
 
+use super::CopyCount;
 use super::failure_domains::Location;
 use super::ring::Ring;
 use crate::id::NodeId;
@@ -18,6 +19,9 @@ impl Ring {
     /// The other members of `current` stay only to keep the group at two. A draining one also stays
     /// to keep it at three, which tolerates a loss. A member that is down leaves even without a
     /// replacement. It would add no vote, and the remaining members could not restart without it.
+    ///
+    /// With three copies, members stay to keep the group at five unless their disks are lost. A
+    /// smaller group would not survive two further losses, and neither would one that spares a rack.
     pub fn choose_controllers(&self, current: &[NodeId], may_replace: bool) -> Vec<NodeId> {
         let mut chosen = Vec::new();
         for is_usable in [Self::is_preferred, Self::is_eligible] {
@@ -30,15 +34,19 @@ impl Ring {
                 chosen.push(candidate);
             }
         }
+        let needs_five_members = self.get_copy_count() == CopyCount::Three;
         match self.find_replacement(&chosen) {
             Some((index, candidate)) if may_replace => chosen[index] = candidate,
-            Some(_) => {}
-            None => self.remove_rack_majority(&mut chosen),
+            None if !needs_five_members => self.remove_rack_majority(&mut chosen),
+            _ => {}
         }
         let mut fallbacks = current.to_vec();
         fallbacks.sort_by_key(|id| (!self.is_up(*id), self.get_index(*id).is_none()));
         for node_id in fallbacks {
-            let max_count = MIN_CONTROLLER_COUNT + usize::from(self.is_up(node_id));
+            let max_count = match needs_five_members && !self.is_lost(node_id) {
+                true => MAX_CONTROLLER_COUNT,
+                false => MIN_CONTROLLER_COUNT + usize::from(self.is_up(node_id)),
+            };
             self.add_controller(&mut chosen, node_id, max_count);
         }
         chosen.sort();

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crc_fast::CrcAlgorithm;
 
 use super::ring::Ring;
-use super::{Assignment, Member, ShardMap, Table};
+use super::{Assignment, CopyCount, Member, ReplicaSet, ShardMap, Table};
 use crate::encoding::encode_value;
 use crate::id::{CreationId, Epoch, Position, ShardId};
 use crate::types::NodeHello;
@@ -19,21 +19,32 @@ const MAX_NODE_COUNT: usize = u16::MAX as usize / SHARDS_PER_NODE;
 pub enum GenesisError {
     #[error("a cluster needs nodes on at least 2 machines, and these are on {0}")]
     TooFewMachines(usize),
+    #[error(
+        "a cluster with 3 copies needs nodes on at least 5 machines, so that its controller \
+         survives two lost disks too, and these are on {0}"
+    )]
+    TooFewMachinesForThreeCopies(usize),
     #[error("a cluster has at most {MAX_NODE_COUNT} nodes, not {0}")]
     TooManyNodes(usize),
     #[error("the node at {0} shares its address or data directory with another node")]
     DuplicateNode(String),
 }
 
-/// Builds table version 1. The result does not depend on the order of `nodes`.
+/// Builds table version 1 with two copies.
 pub fn build_genesis_table(nodes: &[NodeHello]) -> Result<Table, GenesisError> {
+    build_genesis_table_with_copies(nodes, CopyCount::Two)
+}
+
+/// Builds table version 1. The result does not depend on the order of `nodes`.
+pub fn build_genesis_table_with_copies(
+    nodes: &[NodeHello],
+    copy_count: CopyCount,
+) -> Result<Table, GenesisError> {
     if nodes.len() > MAX_NODE_COUNT {
         return Err(GenesisError::TooManyNodes(nodes.len()));
     }
     let machine_count = nodes.iter().map(|node| &node.machine).collect::<BTreeSet<_>>().len();
-    if machine_count < 2 {
-        return Err(GenesisError::TooFewMachines(machine_count));
-    }
+    GenesisError::check_machine_count(machine_count, copy_count)?;
     let mut members = BTreeMap::new();
     let mut addresses = BTreeSet::new();
     for node in nodes {
@@ -57,6 +68,7 @@ pub fn build_genesis_table(nodes: &[NodeHello]) -> Result<Table, GenesisError> {
         limits: Default::default(),
         creation_id,
         voter_groups: Default::default(),
+        copy_count,
     };
     let ring = Ring::new(&table);
     let controllers = ring.choose_controllers(&[], true);
@@ -65,6 +77,16 @@ pub fn build_genesis_table(nodes: &[NodeHello]) -> Result<Table, GenesisError> {
     let mut table = Table { controllers, assignments, ..table };
     table.assign_creation_id();
     Ok(table)
+}
+
+impl GenesisError {
+    pub fn check_machine_count(machine_count: usize, copy_count: CopyCount) -> Result<(), Self> {
+        match copy_count {
+            _ if machine_count >= copy_count.get_min_machine_count() => Ok(()),
+            CopyCount::Two => Err(Self::TooFewMachines(machine_count)),
+            CopyCount::Three => Err(Self::TooFewMachinesForThreeCopies(machine_count)),
+        }
+    }
 }
 
 impl Table {
@@ -80,15 +102,18 @@ impl Table {
 
 fn build_assignment(ring: &Ring, shard: ShardId) -> Assignment {
     let home = ring.get_homes()[shard.to_index() / SHARDS_PER_NODE];
-    let [primary, backup, standby] = ring.choose_replicas(shard, home, None, |_, _| true);
+    let [primary, backup, second_backup, standby] =
+        ring.choose_replicas(shard, home, None, |_, _| true);
+    let complete = ReplicaSet::new(ring.get_copy_count(), [primary, backup, second_backup]);
     Assignment {
         epoch: Epoch(1),
         primary_epoch: Epoch(1),
         primary,
         backup,
+        second_backup,
         standby,
         is_standby_ready: false,
-        complete: [primary, backup].map(|node| node.expect("the cluster has two machines")).into(),
+        complete: complete.expect("the cluster has a machine for each copy"),
         complete_epoch: Epoch(0),
         floor: Position::default(),
         confirmed_position: Some(Position::default()),

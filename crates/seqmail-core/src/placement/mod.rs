@@ -23,12 +23,14 @@ pub use comparison::{Comparison, DiskPositions};
 pub(crate) use conflicts::ConflictRecord;
 pub use conflicts::{ConflictReport, DISCARD_REQUEST_LIFETIME};
 pub use failure_domains::{FailureDomains, Separation};
-pub use genesis::{GenesisError, SHARDS_PER_NODE, build_genesis_table};
+pub use genesis::{
+    GenesisError, SHARDS_PER_NODE, build_genesis_table, build_genesis_table_with_copies,
+};
 pub use graph_map::GraphMap;
 pub(crate) use lookup::ShardLookup;
 pub use recovery::{Divergence, Fork, LostRecords, MAX_FORK_COUNT, RecoveryState, get_generation};
 pub(crate) use recovery::{EPOCH_SHIFT, get_first_version};
-pub use replica_set::ReplicaSet;
+pub use replica_set::{CopyCount, CopyCountError, ReplicaSet};
 pub use run_limits::{LimitOwner, RunLimits, StepCounts, VersionedRunLimits};
 pub(crate) use run_state::PAUSE_LEASE;
 pub use run_state::{RunPhase, RunState};

@@ -35,14 +35,14 @@ pub struct RecoveryState {
 }
 
 /// A shard continued without a node that may have had more of its history.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fork {
     /// The end of the restarted replica's copy, or of the last epoch with commits before a new generation.
     pub position: Position,
     /// The first epoch of the continued history.
     pub epoch: Epoch,
-    /// The other replica, if the evidence was incomplete and it had been declared lost instead.
-    pub declared_peer: Option<NodeId>,
+    /// The absent replicas, if the evidence was incomplete and they had been declared lost instead.
+    pub declared_peers: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,7 +78,7 @@ impl Fork {
     /// Returns the fork of a generation that starts in `epoch`. Only another history can have a commit
     /// of a later epoch than `floor`.
     pub(crate) fn for_generation(floor: Position, epoch: Epoch) -> Self {
-        Self { position: Position { index: u64::MAX, ..floor }, epoch, declared_peer: None }
+        Self { position: Position { index: u64::MAX, ..floor }, epoch, declared_peers: Vec::new() }
     }
 }
 

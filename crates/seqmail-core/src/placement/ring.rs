@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 
-use super::Table;
 use super::failure_domains::{FailureDomains, Location, Separation};
+use super::{CopyCount, Table};
 use crate::id::{NodeId, ShardId};
 
 /// How many nodes share the backups of one node's shards.
@@ -31,6 +31,7 @@ pub(crate) struct Ring {
     domains: FailureDomains,
     /// For the default replicas, which no failure changes.
     default_domains: FailureDomains,
+    copy_count: CopyCount,
 }
 
 struct RingMember {
@@ -38,6 +39,7 @@ struct RingMember {
     index: Option<usize>,
     is_up: bool,
     is_eligible: bool,
+    is_lost: bool,
     has_rack: bool,
     is_relieved: bool,
 }
@@ -68,6 +70,7 @@ impl Ring {
                 index: indexes.get(node_id).copied(),
                 is_up: member.is_up,
                 is_eligible: table.is_eligible(*node_id),
+                is_lost: member.is_lost,
                 has_rack: member.rack.is_some(),
                 is_relieved: member.relief.is_some(),
             };
@@ -75,7 +78,12 @@ impl Ring {
         });
         let locations = nodes.iter().map(|node_id| domains.get_location(*node_id)).collect();
         let default_domains = domains.count_all_machines();
-        Self { members: members.collect(), nodes, locations, homes, domains, default_domains }
+        let (members, copy_count) = (members.collect(), table.copy_count);
+        Self { members, nodes, locations, homes, domains, default_domains, copy_count }
+    }
+
+    pub fn get_copy_count(&self) -> CopyCount {
+        self.copy_count
     }
 
     /// Returns the ring's nodes by rack and name, so that a graph's adjacent parts share a rack.
@@ -99,6 +107,10 @@ impl Ring {
 
     pub fn is_up(&self, node_id: NodeId) -> bool {
         self.members.get(&node_id).is_some_and(|member| member.is_up)
+    }
+
+    pub fn is_lost(&self, node_id: NodeId) -> bool {
+        self.members.get(&node_id).is_none_or(|member| member.is_lost)
     }
 
     pub fn is_eligible(&self, node_id: NodeId) -> bool {
@@ -133,24 +145,27 @@ impl Ring {
         self.find_preferred_node(shard, self.find_default_replicas(shard, home), excluded, |_| true)
     }
 
-    /// Returns the preferred primary, unless `primary` is given, and the backup and the standby for
-    /// it. `may_take_role` gets an index of the result, and a node that it rejects counts as slow.
+    /// Returns the preferred primary, unless `primary` is given, and the other roles for it, in the order of
+    /// `Assignment::list_roles`. `may_take_role` gets the last index of the result that has the same kind of
+    /// role, and a node that it rejects counts as slow.
     pub fn choose_replicas(
         &self,
         shard: ShardId,
         home: NodeId,
         primary: Option<NodeId>,
         may_take_role: impl Fn(NodeId, usize) -> bool,
-    ) -> [Option<NodeId>; 3] {
+    ) -> [Option<NodeId>; 4] {
         let defaults = self.find_default_replicas(shard, home);
-        let choose = |excluded: &[_]| {
-            self.find_preferred_node(shard, defaults, excluded, |id| {
-                may_take_role(id, excluded.len())
-            })
+        let choose = |role_index, excluded: &[_]| {
+            self.find_preferred_node(shard, defaults, excluded, |id| may_take_role(id, role_index))
         };
-        let primary = primary.or_else(|| choose(&[]));
-        let backup = choose(&[primary]);
-        [primary, backup, choose(&[primary, backup])]
+        let primary = primary.or_else(|| choose(0, &[]));
+        let backup = choose(2, &[primary]);
+        let second_backup = match self.copy_count {
+            CopyCount::Two => None,
+            CopyCount::Three => choose(2, &[primary, backup]),
+        };
+        [primary, backup, second_backup, choose(3, &[primary, backup, second_backup])]
     }
 
     /// Iterates over all nodes in the shard's order of preference. A node can appear several times.
@@ -317,6 +332,7 @@ mod tests {
                     .choose_replicas(shard, assignment.home, None, |_, _| true)
                     .into_iter()
                     .zip(0..)
+                    .filter(|(node_id, _)| node_id.is_some())
                 {
                     *role_counts.entry(entry).or_default() += 1;
                 }

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Fork, GraphMap, RecoveryState, ReplicaSet, RunState, ShardLookup, VersionedRunLimits, Witnesses,
+    CopyCount, Fork, GraphMap, RecoveryState, ReplicaSet, RunState, ShardLookup,
+    VersionedRunLimits, Witnesses,
 };
 use crate::encoding::DecodeError;
 use crate::id::{ActorId, CreationId, Epoch, GroupId, Incarnation, NodeId, Position, ShardId};
@@ -29,6 +30,8 @@ pub struct Table {
     /// Of every type that a node has run. Those of a type never change. Empty in the table of an
     /// earlier release, until every shard has restarted under this one.
     pub voter_groups: VoterGroups,
+    /// The size of every shard's `complete`. It never changes.
+    pub copy_count: CopyCount,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -60,17 +63,19 @@ pub struct Relief {
 /// The replicas of one shard.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Assignment {
-    /// Raised whenever the primary or the backup changes or restarts.
+    /// Raised whenever the primary or a backup changes or restarts.
     pub epoch: Epoch,
     /// The epoch in which the primary started. Lanes are bound to it.
     pub primary_epoch: Epoch,
-    /// Always one of `complete`. `None` while neither of them is up.
+    /// Always one of `complete`. `None` while none of them is up.
     pub primary: Option<NodeId>,
     pub backup: Option<NodeId>,
+    /// Only with three copies. The order of the two backups means nothing.
+    pub second_backup: Option<NodeId>,
     pub standby: Option<NodeId>,
     /// Whether the standby holds a recent copy.
     pub is_standby_ready: bool,
-    /// The two disks that hold everything that the shard has committed.
+    /// The disks that each hold everything that the shard has committed.
     pub complete: ReplicaSet,
     /// The epoch in which `complete` was recorded. No later epoch has released anything.
     pub complete_epoch: Epoch,
@@ -96,9 +101,9 @@ pub struct Assignment {
 pub enum ShardHealth {
     /// Commits, and has a ready standby if the cluster has a machine for one.
     Redundant,
-    /// Commits on two machines while a standby is being filled, or a witness is replaced.
+    /// Commits while a standby is being filled, or a witness is replaced.
     Repairing,
-    /// Waits for a takeover, or for a second machine.
+    /// Waits for a takeover, or for a machine for each copy.
     Recovering,
     /// No reachable replica is known to have all committed data. Resumes if such a replica returns.
     Stopped,
@@ -153,8 +158,9 @@ impl Table {
     /// of its machine, and the shard then lacks the third machine's copy.
     pub fn get_shard_health(&self, assignment: &Assignment) -> ShardHealth {
         let get_machine = |node_id| self.members.get(&node_id).map(|member| &member.machine);
-        let shares_machine =
-            |standby| assignment.complete.map(get_machine).contains(&get_machine(standby));
+        let shares_machine = |standby| {
+            assignment.complete.into_iter().any(|id| get_machine(id) == get_machine(standby))
+        };
         match assignment.get_health() {
             ShardHealth::Redundant
                 if assignment.witnesses.has_current()
@@ -200,6 +206,7 @@ impl Table {
             && shard_count > 0
             && is_valid_controller_list(&self.controllers)
             && self.assignments.len() == usize::from(shard_count)
+            && self.assignments.iter().all(|entry| entry.get_copy_count() == self.copy_count)
             && self.shard_map.graphs.values().all(|graph| self.shard_map.is_valid_graph(graph));
         if is_valid { Ok(()) } else { Err(DecodeError("inconsistent placement table")) }
     }
@@ -214,6 +221,7 @@ impl Table {
             || !(self.version.saturating_add(1)..=u64::MAX / 2).contains(&version)
             || delta.controllers.as_deref().is_some_and(|list| !is_valid_controller_list(list))
             || delta.assignments.iter().any(|(shard, _)| self.get_assignment(*shard).is_none())
+            || delta.assignments.iter().any(|(_, entry)| entry.get_copy_count() != self.copy_count)
             || delta.witnesses.iter().any(|(shard, ..)| self.get_assignment(*shard).is_none())
             || !delta.graphs.iter().all(|(_, graph)| self.shard_map.is_valid_graph(graph))
         {
@@ -297,7 +305,7 @@ impl Member {
 }
 
 impl Assignment {
-    /// Whether the current pair is recorded as complete, and so may release its commits.
+    /// Whether the current replicas are recorded as complete, and so may release its commits.
     pub fn is_active(&self) -> bool {
         self.complete_epoch == self.epoch
     }
@@ -309,7 +317,29 @@ impl Assignment {
 
     /// Returns the replicas of the current epoch, or `None` while it lacks one.
     pub fn get_current_replicas(&self) -> Option<ReplicaSet> {
-        Some(ReplicaSet::new(self.primary?, self.backup?))
+        ReplicaSet::new(self.get_copy_count(), [self.primary, self.backup, self.second_backup])
+    }
+
+    pub fn get_copy_count(&self) -> CopyCount {
+        self.complete.get_copy_count()
+    }
+
+    pub fn iter_backups(&self) -> impl Iterator<Item = NodeId> + Clone + use<> {
+        self.backup.into_iter().chain(self.second_backup)
+    }
+
+    /// Iterates over the primary and the backups, for which each commit waits.
+    pub fn iter_synchronous_replicas(&self) -> impl Iterator<Item = NodeId> + Clone + use<> {
+        self.primary.into_iter().chain(self.iter_backups())
+    }
+
+    /// Returns the primary, the backup, the second backup and the standby.
+    pub fn list_roles(&self) -> [Option<NodeId>; 4] {
+        [self.primary, self.backup, self.second_backup, self.standby]
+    }
+
+    pub(crate) fn set_backups(&mut self, backups: &[NodeId]) {
+        [self.backup, self.second_backup] = [0, 1].map(|index| backups.get(index).copied());
     }
 
     pub fn is_confirmed(&self, position: Position) -> bool {
@@ -323,7 +353,7 @@ impl Assignment {
 
     /// Iterates over the nodes that must keep their copy. A node can appear twice.
     pub fn iter_replicas(&self) -> impl Iterator<Item = NodeId> + use<> {
-        [self.primary, self.backup, self.standby].into_iter().flatten().chain(self.complete)
+        self.list_roles().into_iter().flatten().chain(self.complete)
     }
 
     pub fn get_health(&self) -> ShardHealth {

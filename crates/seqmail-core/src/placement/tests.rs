@@ -163,7 +163,7 @@ fn two_racks_separate_the_pair_and_one_holds_the_controller_majority() {
     let racks = list_racks(&[12, 8]);
     let table = build_labeled_table(&racks);
     for entry in &table.assignments {
-        let [primary, backup] = entry.complete.map(|node_id| racks[get_machine(node_id)]);
+        let [primary, backup] = [0, 1].map(|index| racks[get_machine(entry.complete[index])]);
         assert_ne!(primary, backup);
     }
     assert_eq!(table.compute_failure_tolerance().critical_racks.len(), 1);

@@ -9,10 +9,12 @@ use super::failure_domains::{FailureDomains, Location, compare_names};
 use crate::id::NodeId;
 
 /// A failure is survived if each shard keeps a complete replica that is up, the controller keeps a
-/// majority, and two machines remain. A labeled rack may also return on old disks, so it must not hold
+/// majority, and a machine remains for each copy. A labeled rack may also return on old disks, so it must not hold
 /// a replica together with a witness, unless a confirmation distrusts that witness.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct FailureTolerance {
+    /// Any this many machines can fail together.
+    pub machine_count: usize,
     /// Any this many machines that are consecutive in natural name order can fail together.
     pub adjacent_machine_count: usize,
     /// The number of rack labels among the members that are up.
@@ -36,9 +38,11 @@ impl Table {
         let machines = locate(&Vec::from_iter(self.members.keys().copied()));
         // Each group of machines, with the number of them that must remain.
         let mut groups: Vec<(Vec<Location>, usize)> =
-            self.assignments.iter().map(|entry| (locate(&*entry.complete), 1)).collect();
+            self.assignments.iter().map(|entry| (locate(&entry.complete), 1)).collect();
         groups.push((locate(&self.controllers), self.controllers.len() / 2 + 1));
-        groups.push((machines.clone(), 2));
+        groups.push((machines.clone(), self.copy_count.into()));
+        let spare_counts = groups.iter().map(|(group, count)| group.len().saturating_sub(*count));
+        let machine_count = spare_counts.min().unwrap_or_default();
 
         let mut adjacent_machine_count = domains.get_machine_count();
         let mut critical_indexes = BTreeSet::new();
@@ -59,7 +63,9 @@ impl Table {
         }
         for entry in &self.assignments {
             for witness in entry.witnesses.iter_all().map(|node_id| domains.get_location(node_id)) {
-                for replica in entry.complete.map(|node_id| domains.get_location(node_id)) {
+                for replica in
+                    entry.complete.into_iter().map(|node_id| domains.get_location(node_id))
+                {
                     if !domains.has_separate_racks() && replica.rack_index == witness.rack_index {
                         critical_indexes.extend(replica.rack_index);
                     }
@@ -80,6 +86,7 @@ impl Table {
         critical_racks.sort_by(|left, right| compare_names(left, right));
         critical_racks.dedup();
         FailureTolerance {
+            machine_count,
             adjacent_machine_count,
             rack_count: rack_indexes.len(),
             critical_racks,

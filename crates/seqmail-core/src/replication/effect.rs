@@ -49,8 +49,14 @@ pub(crate) struct Transmit {
 impl Transmit {
     /// The reply of a witness that has no copy. It only carries the witness's floors.
     pub fn for_witness_probe(peer: NodeId, epoch: Epoch, nonce: u64) -> Self {
-        let (applied, durable, next_fragment) = Default::default();
-        let message = ReplicationMessage::ProbeReply { nonce, applied, durable, next_fragment };
+        let (applied, durable, next_fragment, has_every_commit) = Default::default();
+        let message = ReplicationMessage::ProbeReply {
+            nonce,
+            applied,
+            durable,
+            next_fragment,
+            has_every_commit,
+        };
         Self { peer, epoch, message, body: Vec::new(), is_background: false }
     }
 }

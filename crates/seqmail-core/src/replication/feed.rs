@@ -25,6 +25,8 @@ pub(super) struct Feed {
     /// The replica's position once it has applied `queue`. `None` until it answers a probe.
     pub queued: Option<Position>,
     pub durable: Position,
+    /// From its answer to the last probe.
+    pub has_every_commit: bool,
     pub queue: UpdateQueue,
     /// A standby's next delta, while it waits for its outbox chunks to be released.
     pub pending_transfer: Option<PendingTransfer>,
@@ -46,6 +48,7 @@ impl Feed {
             probe: None,
             queued: None,
             durable: Position::default(),
+            has_every_commit: false,
             queue: UpdateQueue::default(),
             pending_transfer: None,
             queued_at_index: RecordIndex(0),
@@ -110,11 +113,16 @@ impl Feed {
 
     pub fn handle_message(&mut self, message: &ReplicationMessage) {
         match *message {
-            ReplicationMessage::ProbeReply { nonce, applied, durable, next_fragment }
-                if self.probe.is_some_and(|(expected, _)| expected == nonce) =>
-            {
+            ReplicationMessage::ProbeReply {
+                nonce,
+                applied,
+                durable,
+                next_fragment,
+                has_every_commit,
+            } if self.probe.is_some_and(|(expected, _)| expected == nonce) => {
                 let queued = self.queue.resume(next_fragment).unwrap_or(applied);
                 (self.probe, self.queued, self.durable) = (None, Some(queued), durable);
+                self.has_every_commit = has_every_commit;
             }
             ReplicationMessage::Durable { position } => {
                 self.durable = position;

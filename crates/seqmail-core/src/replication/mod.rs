@@ -1,4 +1,4 @@
-//! One node's replica of one shard: fencing, commit on two machines, and takeover.
+//! One node's replica of one shard: fencing, commit on all replicas, and takeover.
 //!
 //! The node's table is its promise: a message is ignored unless it names the shard's current epoch
 //! and comes from a node that has a role in it. A restarted node takes part only once the table
@@ -69,8 +69,8 @@ pub(crate) struct LocalCopy {
     staged_copy: Option<StagedCopy>,
     /// The one that continues it. All three outlast a link reset.
     next_fragment: Option<FragmentId>,
-    /// The copy was read from a disk that may be old, and has not been recorded as complete since.
-    may_be_old: bool,
+    /// The copy has been recorded as complete in this run. Otherwise its disk may be old.
+    has_every_commit: bool,
     /// The shard's epoch in the first table that admitted this run of the node.
     first_epoch: Option<Epoch>,
     /// Numbers probes and transfers. A replica that is created again sends them in a later epoch.
@@ -88,7 +88,6 @@ enum Role {
 
 impl Replica {
     pub fn new(shard: ShardId, image: ShardImage, config: Arc<NodeConfig>) -> Self {
-        let may_be_old = image.position != Position::default();
         let copy = LocalCopy {
             shard,
             durable: image.position,
@@ -101,7 +100,7 @@ impl Replica {
             assembler: FragmentAssembler::default(),
             staged_copy: None,
             next_fragment: None,
-            may_be_old,
+            has_every_commit: false,
             first_epoch: None,
             next_nonce: 0,
         };
@@ -211,15 +210,14 @@ impl Replica {
             self.copy.discard_fragments();
         }
         self.copy.assignment = next.cloned();
-        let mut has_every_commit = false;
+        self.copy.has_every_commit = false;
         if let Some(next) = next {
             // Admitting a restarted primary or backup starts an epoch, so the record is about this run.
             let first_epoch = *self.copy.first_epoch.get_or_insert(next.epoch);
             let is_recorded =
                 next.complete_epoch >= first_epoch && next.complete.contains(&node_id);
-            self.copy.may_be_old &= !is_recorded;
             // A malformed update empties the copy.
-            has_every_commit = is_recorded && self.copy.log.image.position >= next.floor;
+            self.copy.has_every_commit = is_recorded && self.copy.log.image.position >= next.floor;
         }
         let own = next.filter(|next| next.primary == Some(node_id));
         match (own.zip(table), &mut self.role) {
@@ -229,7 +227,7 @@ impl Replica {
                 primary.handle_assignment(now, &mut self.copy);
             }
             (Some((own, table)), role) => {
-                let peers = list_takeover_peers(own, table, has_every_commit);
+                let peers = list_takeover_peers(own, table, self.copy.has_every_commit);
                 if is_new_epoch
                     || !matches!(role, Role::Candidate(takeover) if takeover.has_peers(&peers))
                 {
@@ -246,11 +244,17 @@ impl Replica {
     /// Answers the primary's probe. The caller has checked that the table is durable.
     pub fn answer_probe(&mut self, peer: NodeId, nonce: u64) {
         if matches!(self.role, Role::Follower { .. }) && self.copy.is_primary(peer) {
-            let LocalCopy { durable, next_fragment, .. } = self.copy;
+            let LocalCopy { durable, next_fragment, has_every_commit, .. } = self.copy;
             let applied = self.copy.log.image.position;
             self.copy.send(
                 peer,
-                ReplicationMessage::ProbeReply { nonce, applied, durable, next_fragment },
+                ReplicationMessage::ProbeReply {
+                    nonce,
+                    applied,
+                    durable,
+                    next_fragment,
+                    has_every_commit,
+                },
             );
         }
     }
@@ -330,7 +334,7 @@ impl Replica {
         }
     }
 
-    /// Appends the open record, if there is one, to the journal and to the backup's feed.
+    /// Appends the open record, if there is one, to the journal and to the backups' feeds.
     pub fn seal_record(&mut self, now: Instant) {
         if let Role::Primary(primary) = &mut self.role {
             primary.seal_open_record(now, &mut self.copy);

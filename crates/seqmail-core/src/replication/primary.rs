@@ -1,5 +1,6 @@
-//! The commit rule: a record is committed once it is durable on the primary and on the backup, in
-//! an epoch whose pair the controller has recorded as complete, and a witness has its position.
+//! The commit rule: a record is committed once it is durable on the primary and on every backup, in
+//! an epoch whose replicas the controller has recorded as complete, and a witness has its position
+//! if the shard has any.
 
 use std::mem;
 use std::time::Duration;
@@ -24,12 +25,14 @@ const SEAL_WAIT_DIVISOR: u32 = 8;
 pub(super) struct Primary {
     /// The first record of the current epoch.
     epoch_start: Position,
-    /// The last position that both replicas have synced, in an epoch whose pair is recorded.
+    /// The last position that all replicas have synced, in an epoch in which they are recorded.
     replicated: Position,
     /// The default until this primary's first commit.
     committed: Position,
     witnessing: Witnessing,
-    backup: Option<Feed>,
+    backups: Vec<Feed>,
+    /// The backup that was last behind the other, to which the time of a commit is attributed.
+    slowest_backup: Option<NodeId>,
     standby: Option<Feed>,
     /// No update for a standby has been built since the takeover.
     is_new: bool,
@@ -62,7 +65,8 @@ impl Primary {
             self.next_delta_at = now;
         }
         if is_new_epoch {
-            self.backup = assignment.backup.map(Feed::new);
+            self.backups = assignment.iter_backups().map(Feed::new).collect();
+            self.slowest_backup = assignment.backup;
             // The inherited tail commits together with this empty record.
             self.append_record(now, assignment.epoch, copy);
             self.epoch_start = copy.log.image.position;
@@ -84,7 +88,7 @@ impl Primary {
     }
 
     pub fn has_unsent_fragment(&self) -> bool {
-        self.backup.iter().chain(&self.standby).any(|feed| !feed.queue.is_empty())
+        self.backups.iter().chain(&self.standby).any(|feed| !feed.queue.is_empty())
     }
 
     pub fn get_standby_lag(&self, now: Instant) -> Duration {
@@ -110,7 +114,7 @@ impl Primary {
         if matches!(message, ReplicationMessage::ProbeReply { .. }) {
             self.seal_open_record(now, copy);
         }
-        if let Some(backup) = self.backup.as_mut().filter(|feed| feed.peer == peer) {
+        if let Some(backup) = self.backups.iter_mut().find(|feed| feed.peer == peer) {
             backup.handle_message(message);
             if let Some(position) =
                 backup.queued.filter(|queued| *queued != copy.log.image.position)
@@ -121,7 +125,7 @@ impl Primary {
     }
 
     pub fn handle_link_reset(&mut self, peer: NodeId) {
-        let feeds = self.backup.iter_mut().chain(&mut self.standby);
+        let feeds = self.backups.iter_mut().chain(&mut self.standby);
         feeds.filter(|feed| feed.peer == peer).for_each(Feed::reset);
     }
 
@@ -131,7 +135,13 @@ impl Primary {
     }
 
     pub fn advance(&mut self, now: Instant, copy: &mut LocalCopy) {
-        let backup_durable = self.backup.as_ref().map(|feed| feed.durable).unwrap_or_default();
+        if let [first, second] = &self.backups[..]
+            && first.durable != second.durable
+        {
+            self.slowest_backup =
+                Some(if first.durable < second.durable { first.peer } else { second.peer });
+        }
+        let backup_durable = self.backups.iter().map(|feed| feed.durable).min().unwrap_or_default();
         let ends = [copy.durable, backup_durable].map(Position::get_record_index);
         self.uncommitted.record_synced(now, ends);
         if let Some(position) = self.get_replicated_position(copy)
@@ -151,8 +161,8 @@ impl Primary {
         if position > self.committed && is_in_history {
             copy.effects.push_back(Effect::Committed(position));
             self.committed = position;
-            copy.commit_index.advance_to(position.get_record_index());
-            let (backup, witness) = (copy.get_assignment().backup, self.witnessing.last_witness);
+            copy.commit_index.advance_to(position);
+            let (backup, witness) = (self.slowest_backup, self.witnessing.last_witness);
             while let Some(times) =
                 self.uncommitted.pop_committed(now, copy.commit_index, backup, witness)
             {
@@ -163,7 +173,7 @@ impl Primary {
         self.reset_unresponsive_standby(now, copy);
         self.start_standby_delta(now, copy);
         self.finish_standby_delta(now, copy);
-        for feed in self.backup.iter_mut().chain(&mut self.standby) {
+        for feed in self.backups.iter_mut().chain(&mut self.standby) {
             feed.probe_if_unknown(now, copy);
         }
     }
@@ -175,9 +185,8 @@ impl Primary {
         get_backlog: impl Fn(NodeId) -> usize,
         repair_limit: &mut RateLimit,
     ) -> Option<Transmit> {
-        let backup = self.backup.as_mut();
-        backup
-            .and_then(|feed| poll_urgent_fragment(&mut feed.queue, feed.peer, copy, &get_backlog))
+        (self.backups.iter_mut())
+            .find_map(|feed| poll_urgent_fragment(&mut feed.queue, feed.peer, copy, &get_backlog))
             .or_else(|| {
                 self.standby.as_mut()?.poll_background_fragment(
                     now,
@@ -202,17 +211,16 @@ impl Primary {
             .then_some(ShardReport::StandbyReady { standby: standby.peer })
     }
 
-    /// Returns the last position of this epoch that is durable on both machines.
+    /// Returns the last position of this epoch that is durable on every replica.
     fn get_replicated_position(&self, copy: &LocalCopy) -> Option<Position> {
-        let backup = self.backup.as_ref()?;
         let replicas = copy.get_assignment().get_current_replicas()?;
         let position = replicas.get_replicated_position(|node_id| {
-            let is_backup = node_id == backup.peer && !planted_bug!(CommitOnPrimaryAlone);
-            if is_backup || planted_bug!(CommitBeforeOwnFsync) {
-                backup.durable
-            } else {
-                copy.durable
+            let is_own = node_id == copy.config.node_id;
+            if is_own && !planted_bug!(CommitBeforeOwnFsync) || planted_bug!(CommitOnPrimaryAlone) {
+                return copy.durable;
             }
+            let backup = self.backups.iter().find(|feed| feed.peer == node_id || is_own);
+            backup.map(|feed| feed.durable).unwrap_or_default()
         });
         (position >= self.epoch_start).then_some(position)
     }
@@ -227,7 +235,7 @@ impl Primary {
         if let Some(standby) = &mut self.standby {
             standby.count_record(update.get_length(), copy);
         }
-        if let Some(backup) = self.backup.as_mut().filter(|feed| feed.queued.is_some()) {
+        for backup in self.backups.iter_mut().filter(|feed| feed.queued.is_some()) {
             backup.push_update(update.clone());
         }
         copy.append_to_journal(update);

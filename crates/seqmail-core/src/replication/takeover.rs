@@ -1,8 +1,8 @@
 //! No silent regression: a new primary first compares positions with the other replicas.
 //!
 //! It continues from the highest position of a complete replica, unless that is below a floor. A
-//! disk that has restarted may be old, so it continues without the other complete replica only once
-//! the controller has confirmed its position. No timeout takes part in any of this.
+//! disk that has restarted may be old, so it continues without a complete replica only beside
+//! one that has kept running, or once the controller has confirmed its position. No timeout takes part in any of this.
 
 use std::collections::BTreeSet;
 
@@ -37,7 +37,7 @@ enum State {
 ///
 /// `has_every_commit` says that the primary has run without a restart since it was recorded as
 /// complete. In the next epoch it then waits for no node that has left, which may be too slow to
-/// answer. It hears only a predecessor that is its backup, which thus needs no full copy.
+/// answer. It hears only the complete replicas that are its backups, which thus need no full copy.
 ///
 /// Otherwise both copies may be old, which only the witnesses' floors would show. Without the other
 /// copy, the controller asks them.
@@ -48,8 +48,8 @@ pub fn list_takeover_peers(
 ) -> BTreeSet<NodeId> {
     let is_peer = |node_id: &NodeId| Some(*node_id) != assignment.primary && table.is_up(*node_id);
     if has_every_commit && assignment.epoch.0 == assignment.complete_epoch.0 + 1 {
-        let predecessor = assignment.backup.filter(|backup| assignment.complete.contains(backup));
-        return predecessor.into_iter().filter(is_peer).collect();
+        let backups = assignment.iter_backups();
+        return backups.filter(|id| assignment.complete.contains(id) && is_peer(id)).collect();
     }
     let needs_witnesses = !has_every_commit && assignment.complete.is_all_up(|id| table.is_up(id));
     let witnesses = assignment.witnesses.iter_all().filter(|_| needs_witnesses);
@@ -101,7 +101,7 @@ impl Takeover {
 
     /// Returns true once this node's copy contains everything that the shard has committed.
     pub fn advance(&mut self, now: Instant, known_floor: Position, copy: &mut LocalCopy) -> bool {
-        // Without a backup nothing can commit, and a replica that returns may yet be ahead.
+        // Without its backups nothing can commit, and a replica that returns may yet be ahead.
         if !matches!(self.state, State::Probing)
             || copy.get_assignment().get_current_replicas().is_none()
         {
@@ -110,20 +110,25 @@ impl Takeover {
         self.peers.iter_mut().for_each(|feed| feed.probe_if_unknown(now, copy));
         let assignment = copy.get_assignment();
         let own_position = copy.log.image.position;
-        let (mut position, mut source, mut is_alone) = (own_position, None, true);
+        let (mut position, mut source) = (own_position, None);
         for feed in &self.peers {
             // Any replica's reply comes after its floors.
             let Some(peer_position) = feed.queued else { return false };
-            if assignment.complete.contains(&feed.peer) {
-                is_alone = false;
-                if peer_position > position && !planted_bug!(NoPositionComparison) {
-                    (position, source) = (peer_position, Some(feed.peer));
-                }
+            if assignment.complete.contains(&feed.peer)
+                && peer_position > position
+                && !planted_bug!(NoPositionComparison)
+            {
+                (position, source) = (peer_position, Some(feed.peer));
             }
         }
         let floor = assignment.floor.max(known_floor);
+        let has_quorum = assignment.complete.is_takeover_quorum(|node_id| {
+            let feed = self.peers.iter().find(|feed| feed.peer == node_id);
+            let own = (node_id == copy.config.node_id).then_some(copy.has_every_commit);
+            own.or(feed.map(|feed| feed.has_every_commit))
+        });
         self.needs_confirmation =
-            is_alone && copy.may_be_old && !assignment.is_confirmed(own_position);
+            source.is_none() && !has_quorum && !assignment.is_confirmed(own_position);
         if position < floor
             || (source.is_none()
                 && !self.needs_confirmation

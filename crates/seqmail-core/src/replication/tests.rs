@@ -117,7 +117,13 @@ impl Fixture {
         for Transmit { peer, message, .. } in std::mem::take(&mut self.transmits) {
             let ReplicationMessage::Probe { nonce } = message else { continue };
             let (applied, durable, next_fragment) = Default::default();
-            let reply = ReplicationMessage::ProbeReply { nonce, applied, durable, next_fragment };
+            let reply = ReplicationMessage::ProbeReply {
+                nonce,
+                applied,
+                durable,
+                next_fragment,
+                has_every_commit: false,
+            };
             self.receive_message(peer, reply);
         }
         self.flush();

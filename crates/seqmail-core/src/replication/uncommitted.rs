@@ -59,7 +59,7 @@ impl UncommittedRecords {
         self.records.push_back(Record { index, byte_count, sealed_at: now, synced_at: [None; 2] });
     }
 
-    /// `ends` has the last record on the primary's disk, and the last on the backup's.
+    /// `ends` has the last record on the primary's disk, and the last on every backup's.
     pub fn record_synced(&mut self, now: Instant, ends: [RecordIndex; 2]) {
         for (disk, end) in ends.into_iter().enumerate() {
             let start = self.records.partition_point(|record| record.synced_at[disk].is_some());
@@ -92,6 +92,7 @@ impl UncommittedRecords {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::id::{Epoch, Position};
 
     #[test]
     fn each_stage_is_timed_separately() {
@@ -101,7 +102,7 @@ mod tests {
         records.record_synced(Instant(30), [2, 0].map(RecordIndex));
         records.record_synced(Instant(70), [2, 1].map(RecordIndex));
         let mut commit_index = CommitIndex::INITIAL;
-        commit_index.advance_to(RecordIndex(1));
+        commit_index.advance_to(Position { epoch: Epoch(1), index: 1 });
         let [backup, witness] = [NodeId(2), NodeId(3)];
         let mut pop =
             || records.pop_committed(Instant(75), commit_index, Some(backup), Some(witness));

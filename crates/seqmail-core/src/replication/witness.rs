@@ -19,7 +19,7 @@ pub(super) struct Witnessing {
 impl Witnessing {
     /// Returns the commit position, given the last position that both replicas have synced.
     pub fn advance(&mut self, assignment: &Assignment, replicated: Position) -> Position {
-        // With two machines there is no witness, and no replica continues alone.
+        // With two machines or three copies there is no witness, and a restarted replica waits for its peers.
         let covered = if assignment.witnesses.is_exempt() || planted_bug!(ResponseBeforeWitness) {
             replicated
         } else {

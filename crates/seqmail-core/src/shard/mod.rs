@@ -285,9 +285,13 @@ impl ShardHost {
                 .for_each(|it| sender.send(peer, PeerMessage::Lane(it)));
         }
         self.flow.send_messages(sender);
-        while let Some(next) = self.responses.front()
+        while let Some(next) = self.responses.front_mut()
             && next.index <= last_index
         {
+            // A generation's fork excludes an epoch that was never recorded, even if its records commit later.
+            if let Response::Messages { position, .. } = &mut next.response {
+                *position = commit_index.get_position();
+            }
             sender.send_to_client(next.connection, encode_value(&next.response));
             self.responses.pop_front();
         }

@@ -234,7 +234,8 @@ impl ShardHost {
         }
         if !messages.is_empty() {
             let connection = session.connection;
-            let position = Position { index: log.get_covering_index().0, ..log.image.position };
+            // `publish_committed_output` sets it.
+            let position = Position::default();
             let response = Response::Messages { first_number, messages: messages.into(), position };
             self.respond(log, connection, response);
         }

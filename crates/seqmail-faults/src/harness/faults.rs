@@ -363,7 +363,9 @@ fn add_filter(
 fn find_partner(testbed: &Testbed, machine: usize, candidates: &[usize]) -> usize {
     let is_partner = |other: &usize| {
         testbed.table.assignments.iter().any(|assignment| {
-            let machines = assignment.complete.map(|node_id| testbed.find_machine(node_id));
+            let machines = Vec::from_iter(
+                assignment.complete.into_iter().map(|node_id| testbed.find_machine(node_id)),
+            );
             machines.contains(&Some(machine)) && machines.contains(&Some(*other))
         })
     };

@@ -1,4 +1,4 @@
-//! The controller's elections, commits, recovery and membership changes, with one disk fault.
+//! The controller's elections, commits, recovery and membership changes, with one or two disk faults.
 //!
 //! Every quorum is decided by the production [`Quorum`]. A request is handled in one action with
 //! the recording of its response, and the response then counts for as long as its term has a
@@ -8,6 +8,8 @@
 mod state;
 #[cfg(test)]
 mod tests;
+
+use std::ops::Range;
 
 use seqmail_core::consensus::membership::{Membership, MembershipChange};
 use seqmail_core::consensus::quorum::{Quorum, Support};
@@ -27,6 +29,8 @@ pub struct ElectionModel {
     pub member_count: usize,
     /// The index of the member whose disk may be rolled back or lost.
     pub faulty_index: usize,
+    /// Whether the next member's disk may be too, as with three copies.
+    pub has_two_faults: bool,
     /// A log may hold each once, in any order in which they are valid.
     pub changes: Vec<MembershipChange>,
     pub term_count: u8,
@@ -50,6 +54,8 @@ pub enum Defect {
     OldBarrier,
     /// A quorum ignores the membership change that is in the log but not applied.
     PendingChangeIgnored,
+    /// Quorums follow the rule for one disk fault.
+    SecondFaultIgnored,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,11 +92,12 @@ pub enum Action {
     Restart {
         member: usize,
     },
-    CopyDisk,
+    /// Like the next two, it has an index into `State::disk_faults`.
+    CopyDisk(usize),
     /// With a copy of the initial state, this is a wipe that keeps the node id.
-    RestoreDisk,
+    RestoreDisk(usize),
     /// The member stops for good and is declared lost.
-    LoseDisk,
+    LoseDisk(usize),
 }
 
 impl Model for ElectionModel {
@@ -102,7 +109,7 @@ impl Model for ElectionModel {
             members: vec![Member::default(); self.member_count],
             committed: Vec::new(),
             has_conflict: false,
-            disk_fault: DiskFault::None,
+            disk_faults: Default::default(),
             is_term_used: Default::default(),
             command_count: 0,
             restart_count: 0,
@@ -110,10 +117,14 @@ impl Model for ElectionModel {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        match state.disk_fault {
-            DiskFault::None => actions.extend([Action::CopyDisk, Action::LoseDisk]),
-            DiskFault::Copied(_) => actions.push(Action::RestoreDisk),
-            DiskFault::Restored | DiskFault::Lost => {}
+        for fault in 0..self.list_faulty_indexes().len() {
+            match state.disk_faults[fault] {
+                DiskFault::None => {
+                    actions.extend([Action::CopyDisk(fault), Action::LoseDisk(fault)])
+                }
+                DiskFault::Copied(_) => actions.push(Action::RestoreDisk(fault)),
+                DiskFault::Restored | DiskFault::Lost => {}
+            }
         }
         for (index, member) in self.iter_running(state) {
             let terms = member.disk.term + 1..=self.term_count;
@@ -199,19 +210,20 @@ impl Model for ElectionModel {
                 state.restart_count += 1;
                 state.restart_member(member);
             }
-            Action::CopyDisk => {
-                state.disk_fault = DiskFault::Copied(state.members[self.faulty_index].disk.clone());
+            Action::CopyDisk(fault) => {
+                let disk = state.members[self.faulty_index + fault].disk.clone();
+                state.disk_faults[fault] = DiskFault::Copied(disk);
             }
-            Action::RestoreDisk => {
-                let DiskFault::Copied(disk) = &previous.disk_fault else { return None };
-                state.restart_member(self.faulty_index);
-                state.members[self.faulty_index].disk = disk.clone();
-                state.disk_fault = DiskFault::Restored;
+            Action::RestoreDisk(fault) => {
+                let DiskFault::Copied(disk) = &previous.disk_faults[fault] else { return None };
+                state.restart_member(self.faulty_index + fault);
+                state.members[self.faulty_index + fault].disk = disk.clone();
+                state.disk_faults[fault] = DiskFault::Restored;
             }
-            Action::LoseDisk => {
-                state.become_follower(self.faulty_index, 0);
-                state.members[self.faulty_index].disk = Disk::default();
-                state.disk_fault = DiskFault::Lost;
+            Action::LoseDisk(fault) => {
+                state.become_follower(self.faulty_index + fault, 0);
+                state.members[self.faulty_index + fault].disk = Disk::default();
+                state.disk_faults[fault] = DiskFault::Lost;
             }
         }
         Some(state)
@@ -222,7 +234,7 @@ impl Model for ElectionModel {
         vec![
             Property::always(ONE_TABLE_PER_VERSION, |_, state: &State| !state.has_conflict),
             Property::sometimes(OLD_DISK_RECOVERS, |model: &Self, state: &State| {
-                state.disk_fault == DiskFault::Restored
+                state.disk_faults[0] == DiskFault::Restored
                     && !state.members[model.faulty_index].is_recovering
             }),
             Property::sometimes(CHANGES_COMMIT, |model: &Self, state: &State| {
@@ -233,17 +245,31 @@ impl Model for ElectionModel {
 }
 
 impl ElectionModel {
-    /// Returns one state for all that differ only in the order of members 2 and up. Valid if member
-    /// 1 is the faulty one and no change names a member.
-    pub fn sort_intact_members(state: &State) -> State {
+    /// Returns one state for all that differ only in the order of the intact members. Valid if the
+    /// faulty ones are the first and no change names a member.
+    pub fn sort_intact_members<const FAULTY_COUNT: usize>(state: &State) -> State {
         let mut state = state.clone();
-        state.members[1..].sort_unstable();
+        state.members[FAULTY_COUNT..].sort_unstable();
         state
     }
 
+    fn list_faulty_indexes(&self) -> Range<usize> {
+        self.faulty_index..self.faulty_index + 1 + usize::from(self.has_two_faults)
+    }
+
+    fn list_lost_indexes(&self, state: &State) -> [Option<usize>; 2] {
+        [0, 1].map(|fault| {
+            (state.disk_faults[fault] == DiskFault::Lost).then_some(self.faulty_index + fault)
+        })
+    }
+
     fn iter_running<'a>(&self, state: &'a State) -> impl Iterator<Item = (usize, &'a Member)> {
-        let lost_index = (state.disk_fault == DiskFault::Lost).then_some(self.faulty_index);
-        state.members.iter().enumerate().filter(move |(index, _)| Some(*index) != lost_index)
+        let lost_indexes = self.list_lost_indexes(state);
+        state
+            .members
+            .iter()
+            .enumerate()
+            .filter(move |(index, _)| !lost_indexes.contains(&Some(*index)))
     }
 
     fn list_leader_actions(
@@ -375,9 +401,11 @@ impl ElectionModel {
         let (membership, pending_change) = self.compute_membership(&state.members[index].disk);
         let pending_change =
             pending_change.filter(|_| self.defect != Some(Defect::PendingChangeIgnored));
-        let lost_member = NodeId(self.faulty_index as u64 + 1);
-        let lost_member = (state.disk_fault == DiskFault::Lost).then_some(lost_member);
-        Quorum::new(&membership, pending_change, lost_member)
+        let lost_indexes = self.list_lost_indexes(state).into_iter().flatten();
+        Quorum::new(&membership, pending_change, lost_indexes.map(|index| NodeId(index as u64 + 1)))
+            .with_two_disk_faults(
+                self.has_two_faults && self.defect != Some(Defect::SecondFaultIgnored),
+            )
     }
 
     /// Returns the applied membership and the pending change.

@@ -12,15 +12,17 @@ pub struct State {
     pub committed: Vec<Entry>,
     /// A leader has committed an entry that differs from the one in `committed`.
     pub has_conflict: bool,
-    pub disk_fault: DiskFault,
+    /// Indexed like `ElectionModel::list_faulty_indexes`.
+    pub disk_faults: [DiskFault; 2],
     /// Terms have random bits, so no two campaigns share one, and they start in any order.
     pub is_term_used: [bool; MAX_TERM_COUNT],
     pub command_count: u8,
     pub restart_count: u8,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub enum DiskFault {
+    #[default]
     None,
     Copied(Disk),
     Restored,

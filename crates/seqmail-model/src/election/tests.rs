@@ -13,6 +13,7 @@ fn build_model(voter_count: u64, changes: &[MembershipChange]) -> ElectionModel 
         voter_count,
         member_count: voter_count as usize + usize::from(adds_member),
         faulty_index: 0,
+        has_two_faults: false,
         changes: changes.to_vec(),
         term_count: 2,
         command_count: 0,
@@ -25,9 +26,13 @@ fn build_model(voter_count: u64, changes: &[MembershipChange]) -> ElectionModel 
 /// Visits every state, unless it finds a conflict first.
 fn run_checker(model: ElectionModel) -> impl Checker<ElectionModel> {
     let is_symmetric = model.changes.is_empty() && model.faulty_index == 0;
+    let sort_members = match model.has_two_faults {
+        true => ElectionModel::sort_intact_members::<2>,
+        false => ElectionModel::sort_intact_members::<1>,
+    };
     let mut builder = model.checker().finish_when(HasDiscoveries::AnyFailures);
     if is_symmetric {
-        builder = builder.symmetry_fn(ElectionModel::sort_intact_members);
+        builder = builder.symmetry_fn(sort_members);
     }
     let checker = builder.spawn_dfs().join();
     println!("{} states in {:?}", checker.unique_state_count(), checker.model());
@@ -41,7 +46,8 @@ fn assert_safe(model: ElectionModel) {
 fn assert_conflict(model: ElectionModel, defect: Defect) {
     let checker = run_checker(ElectionModel { defect: Some(defect), ..model });
     let actions = checker.assert_any_discovery(ONE_TABLE_PER_VERSION).into_actions();
-    assert!(actions.contains(&Action::RestoreDisk), "no old disk in {actions:?}");
+    let has_old_disk = actions.iter().any(|action| matches!(action, Action::RestoreDisk(_)));
+    assert!(has_old_disk, "no old disk in {actions:?}");
 }
 
 #[test]
@@ -58,6 +64,13 @@ fn four_and_five_voters_are_safe() {
         assert_safe(ElectionModel { restart_count: 1, ..build_model(voter_count, &[]) });
     }
     assert_safe(ElectionModel { term_count: 3, ..build_model(4, &[]) });
+}
+
+#[test]
+fn five_voters_are_safe_with_two_disk_faults_only_under_the_stricter_rule() {
+    let model = ElectionModel { has_two_faults: true, ..build_model(5, &[]) };
+    assert_safe(ElectionModel { has_stalled_disks: true, ..model.clone() });
+    assert_conflict(model, Defect::SecondFaultIgnored);
 }
 
 #[test]

@@ -321,7 +321,7 @@ fn add_forks(state: &mut State, index: usize) -> Option<()> {
     for _ in 0..MAX_FORK_COUNT {
         let assignment = &mut table.assignments[0];
         let epoch = Epoch(assignment.epoch.0 + 1);
-        assignment.add_fork(Fork { position: assignment.floor, epoch, declared_peer: None });
+        assignment.add_fork(Fork { position: assignment.floor, epoch, declared_peers: Vec::new() });
         record_pair(&mut table);
     }
     let history = History::new(table, own.commits);

@@ -13,7 +13,9 @@ use std::mem;
 use seqmail_core::format::peer::{ControlReport, JoinRequest, ShardReport};
 use seqmail_core::id::{Epoch, Incarnation, Position, ShardId};
 use seqmail_core::metrics::SlowResource;
-use seqmail_core::placement::{Assignment, Relief, Table, build_genesis_table};
+use seqmail_core::placement::{
+    Assignment, CopyCount, Relief, Table, build_genesis_table_with_copies,
+};
 use seqmail_core::rules::{compute_next_move, compute_next_table, list_takeover_peers};
 use stateright::{Model, Property};
 
@@ -24,22 +26,25 @@ pub const MOVES_END: &str = "the shard commits on its planned nodes once nothing
 pub const COMMITS_AFTER_RETURN: &str =
     "the shard commits its record after it has moved away and back";
 
-/// The default replicas are the nodes 0, 1 and 2, in the order of their roles.
-const NODE_COUNT: usize = 4;
-
 #[derive(Clone, Debug, Default)]
 pub struct HandoverModel {
+    /// There are two more nodes. The shard starts on all but node 3, in the order of their roles.
+    pub copy_count: CopyCount,
     pub slow_index: usize,
     /// Whether the slow node answers nothing, is never evicted and never recovers.
     pub is_slow_node_silent: bool,
+    /// Whether nothing moves by choice, and only delayed nodes are evicted. That leaves room for more faults.
+    pub is_static: bool,
     /// Whether the slow node recovers.
     pub has_return: bool,
     /// The nodes that may stop learning tables once, and may be evicted meanwhile.
     pub delayed_indexes: Vec<usize>,
     /// The nodes that may crash once.
     pub crashing_indexes: Vec<usize>,
-    /// The node whose crash may also return its disk to the initial state.
-    pub faulty_index: Option<usize>,
+    /// The nodes that may crash together, and return with their initial disks.
+    pub faulty_indexes: Vec<usize>,
+    /// The nodes that may be destroyed with their disks.
+    pub destroyed_indexes: Vec<usize>,
     pub defect: Option<Defect>,
 }
 
@@ -56,6 +61,10 @@ pub enum Defect {
     NoEpochCheck,
     /// A node deletes its copy as soon as it has no role.
     CopyDeletedBeforeRecord,
+    /// A record commits without the second backup.
+    CommitOnTwoCopies,
+    /// A restarted primary continues once it has heard any other complete replica.
+    TakeoverFromTwoCopies,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,6 +72,7 @@ pub enum Action {
     Move,
     TakeOver(usize),
     Replicate(usize),
+    ReplicateToSecondBackup(usize),
     Commit(usize),
     /// The change that records a new pair also starts the next step.
     CommitAndMove(usize),
@@ -74,6 +84,7 @@ pub enum Action {
     Append(usize),
     Delay(usize),
     Evict(usize),
+    Destroy(usize),
     Crash {
         node: usize,
         is_disk_old: bool,
@@ -85,11 +96,14 @@ impl Model for HandoverModel {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let hellos: Vec<_> = (0..NODE_COUNT).map(|index| build_hello(index, 0)).collect();
-        let mut table = build_genesis_table(&hellos).expect("machines differ");
+        let hellos: Vec<_> =
+            (0..self.get_node_count()).map(|index| build_hello(index, 0)).collect();
+        let mut table =
+            build_genesis_table_with_copies(&hellos, self.copy_count).expect("machines differ");
         table.assignments.truncate(1);
-        assert!(table.assignments[0].iter_replicas().take(3).map(get_index).eq(0..3));
-        let mut state = State::new(table, NODE_COUNT);
+        let roles = table.assignments[0].list_roles().into_iter().flatten();
+        assert!(roles.map(get_index).eq([0, 1, 2, 4].into_iter().take(hellos.len() - 1)));
+        let mut state = State::new(table, hellos.len());
         self.apply_table(&mut state);
         while let Some(next) = self.repair_state(&state) {
             state = next;
@@ -99,7 +113,7 @@ impl Model for HandoverModel {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        actions.extend(list_repair_actions().chain([Action::ChangeSpeed]));
+        actions.extend(self.list_repair_actions().chain([Action::ChangeSpeed]));
         for (node, entry) in state.nodes.iter().enumerate() {
             actions.extend([
                 Action::Append(node),
@@ -112,8 +126,11 @@ impl Model for HandoverModel {
             if entry.incarnation == 0 && self.crashing_indexes.contains(&node) {
                 actions.push(Action::Crash { node, is_disk_old: false });
             }
-            if entry.incarnation == 0 && self.faulty_index == Some(node) {
+            if entry.incarnation == 0 && self.faulty_indexes.first() == Some(&node) {
                 actions.push(Action::Crash { node, is_disk_old: true });
+            }
+            if !entry.is_gone && self.destroyed_indexes.contains(&node) {
+                actions.push(Action::Destroy(node));
             }
         }
     }
@@ -121,16 +138,23 @@ impl Model for HandoverModel {
     fn next_state(&self, previous: &State, action: Action) -> Option<State> {
         let mut state = previous.clone();
         match action {
+            Action::Move | Action::CommitAndMove(_) | Action::ChangeSpeed if self.is_static => {
+                return None;
+            }
+            Action::Evict(node) if self.is_static && state.nodes[node].stale_table.is_none() => {
+                return None;
+            }
             Action::Move => state.set_table(compute_next_move(&previous.table, &[])?),
             Action::TakeOver(node) => self.take_over(&mut state, node)?,
-            Action::Replicate(node) => self.replicate(&mut state, node)?,
+            Action::Replicate(node) => self.replicate(&mut state, node, 0)?,
+            Action::ReplicateToSecondBackup(node) => self.replicate(&mut state, node, 1)?,
             Action::Commit(node) => self.commit(&mut state, node, false)?,
             Action::CommitAndMove(node) => self.commit(&mut state, node, true)?,
             Action::FillStandby(node) => self.fill_standby(&mut state, node)?,
             Action::LearnTable(node) if self.is_silent(previous, node) => return None,
             Action::LearnTable(node) => _ = state.nodes[node].stale_table.take()?,
             Action::Admit(node) => admit_nodes(&mut state, node..node + 1)?,
-            Action::AdmitAll => admit_nodes(&mut state, 0..NODE_COUNT)?,
+            Action::AdmitAll => admit_nodes(&mut state, 0..self.get_node_count())?,
             Action::ChangeSpeed => self.change_speed(&mut state)?,
             Action::Append(node) => {
                 state.nodes[node].primary?;
@@ -145,7 +169,18 @@ impl Model for HandoverModel {
                 (is_suspect && !self.is_silent(previous, node)).then_some(())?;
                 state.set_table(compute_next_table(&previous.table, &[], Some(get_node_id(node)))?);
             }
-            Action::Crash { node, is_disk_old } => state.nodes[node].restart(is_disk_old),
+            Action::Destroy(node) => {
+                state.nodes[node] = Node {
+                    incarnation: u8::MAX,
+                    was_delayed: true,
+                    is_gone: true,
+                    ..Node::default()
+                }
+            }
+            Action::Crash { node, is_disk_old: false } => state.nodes[node].restart(false),
+            Action::Crash { is_disk_old: true, .. } => {
+                self.faulty_indexes.iter().for_each(|node| state.nodes[*node].restart(true))
+            }
         }
         self.apply_table(&mut state);
         (state != *previous).then_some(state)
@@ -166,7 +201,14 @@ impl Model for HandoverModel {
                     }
                     Phase::Initial | Phase::Recovered => entry.primary == Some(entry.home),
                 };
-                (is_planned && entry.is_standby_ready && state.find_serving_primary().is_some())
+                // The remaining nodes may all be needed.
+                let has_loss = state.nodes.iter().any(|node| node.is_gone);
+                let is_placed =
+                    has_loss || model.is_static || (is_planned && entry.is_standby_ready);
+                (is_placed && state.find_serving_primary().is_some())
+                    || (0..state.nodes.len()).any(|node| {
+                        state.nodes[node].is_gone && state.table.is_up(get_node_id(node))
+                    })
                     || model.repair_state(state).is_some()
             }),
             // This shows that the bounds leave room for what is being checked.
@@ -176,7 +218,8 @@ impl Model for HandoverModel {
                 state.phase == Phase::Recovered
                     && state.is_committed
                     && entry.epoch.0 >= 3
-                    && entry.complete.into_iter().map(get_index).eq([0, 1])
+                    && entry.primary == Some(entry.home)
+                    && entry.complete.into_iter().all(|id| get_index(id) < entry.complete.len())
                     && state.find_serving_primary().is_some_and(|node| node.log.iter().any(is_new))
             }),
         ]
@@ -184,9 +227,30 @@ impl Model for HandoverModel {
 }
 
 impl HandoverModel {
+    fn get_node_count(&self) -> usize {
+        usize::from(self.copy_count) + 2
+    }
+
+    /// Lists the actions that a cluster without further faults takes sooner or later.
+    fn list_repair_actions(&self) -> impl Iterator<Item = Action> {
+        let actions = [
+            Action::TakeOver,
+            Action::Replicate,
+            Action::ReplicateToSecondBackup,
+            Action::Commit,
+            Action::FillStandby,
+            Action::LearnTable,
+            Action::Admit,
+        ];
+        let node_actions = actions
+            .into_iter()
+            .flat_map(|build_action| (0..self.get_node_count()).map(build_action));
+        node_actions.chain([Action::AdmitAll, Action::Move])
+    }
+
     /// Returns the state after the first repair action that is enabled.
     fn repair_state(&self, state: &State) -> Option<State> {
-        list_repair_actions().find_map(|action| self.next_state(state, action))
+        self.list_repair_actions().find_map(|action| self.next_state(state, action))
     }
 
     fn may_commit(&self, assignment: &Assignment) -> bool {
@@ -223,16 +287,24 @@ impl HandoverModel {
         let (table, entry) = (state.get_table(node), state.get_assignment(node)?);
         let own = &state.nodes[node];
         (entry.primary == Some(get_node_id(node)) && own.primary.is_none()).then_some(())?;
-        entry.backup?;
-        let is_recorded =
-            own.first_epoch.is_some_and(|first| entry.complete_epoch.0 >= first.into());
+        entry.get_current_replicas()?;
+        let has_every_commit = |node: &Node| {
+            node.first_epoch.is_some_and(|first| entry.complete_epoch.0 >= first.into())
+        };
+        let is_recorded = has_every_commit(own);
         let mut peers = match self.defect {
             Some(Defect::DepartedReplicaAwaited) => list_takeover_peers(entry, table, false),
             _ => list_takeover_peers(entry, table, is_recorded),
         };
-        (is_recorded || peers.iter().any(|id| entry.complete.contains(id))).then_some(())?;
+        let has_quorum = entry.complete.is_takeover_quorum(|node_id| {
+            let is_heard = get_index(node_id) == node || peers.contains(&node_id);
+            is_heard.then(|| has_every_commit(&state.nodes[get_index(node_id)]))
+        });
+        let has_peer = peers.iter().any(|id| entry.complete.contains(id));
+        (has_quorum || (has_peer && self.defect == Some(Defect::TakeoverFromTwoCopies)))
+            .then_some(())?;
         if self.defect == Some(Defect::DepartedReplicaIgnored) {
-            peers.retain(|id| [entry.backup, entry.standby].contains(&Some(*id)));
+            peers.retain(|id| entry.list_roles().contains(&Some(*id)));
         }
         peers.iter().all(|id| state.is_in_epoch(get_index(*id), entry.epoch)).then_some(())?;
         peers.retain(|id| entry.complete.contains(id));
@@ -245,28 +317,38 @@ impl HandoverModel {
         Some(())
     }
 
-    /// The backup syncs the primary's copy, which the primary itself may not have synced.
-    fn replicate(&self, state: &mut State, node: usize) -> Option<()> {
+    /// A backup syncs the primary's copy, which the primary itself may not have synced.
+    fn replicate(&self, state: &mut State, node: usize, backup_index: usize) -> Option<()> {
         state.nodes[node].primary?;
         let entry = state.get_assignment(node)?;
-        let (backup, log) = (get_index(entry.backup?), state.nodes[node].log.clone());
+        let (backup, log) =
+            (get_index(entry.iter_backups().nth(backup_index)?), state.nodes[node].log.clone());
         let is_in_epoch = state.is_in_epoch(backup, entry.epoch);
         (is_in_epoch || self.defect == Some(Defect::NoEpochCheck)).then_some(())?;
-        state.nodes[node].primary.as_mut()?.acknowledged_length = log.len();
+        state.nodes[node].primary.as_mut()?.acknowledged_lengths[backup_index] = log.len();
         if is_in_epoch {
             (state.nodes[backup].log, state.nodes[backup].disk) = (log.clone(), log);
         }
         Some(())
     }
 
-    /// Syncs the primary's disk, and reports a new pair or commits what the backup has.
+    /// Syncs the primary's disk, and reports a new pair or commits what the backups have.
     fn commit(&self, state: &mut State, node: usize, may_move: bool) -> Option<()> {
-        let primary = state.nodes[node].primary.filter(|it| it.acknowledged_length > 0)?;
-        let entry = state.get_assignment(node)?;
+        let (primary, entry) = state.nodes[node].primary.zip(state.get_assignment(node))?;
+        let replicated = entry.get_current_replicas()?.get_replicated_position(|node_id| {
+            let is_skipped = self.defect == Some(Defect::CommitOnTwoCopies)
+                && entry.second_backup == Some(node_id);
+            let length = match entry.iter_backups().position(|backup| backup == node_id) {
+                Some(index) if !is_skipped => primary.acknowledged_lengths[index],
+                _ => state.nodes[node].log.len(),
+            };
+            Position { epoch: entry.epoch, index: length as u64 }
+        });
+        let replicated_length = Some(replicated.index as usize).filter(|length| *length > 0)?;
         let (is_active, may_commit) = (entry.is_active(), self.may_commit(entry));
         let own = &mut state.nodes[node];
         own.disk.clone_from(&own.log);
-        let has_record = own.log[..primary.acknowledged_length].iter().any(|it| !it.is_empty);
+        let has_record = own.log[..replicated_length].iter().any(|it| !it.is_empty);
         if may_commit && has_record && !state.is_committed {
             state.is_committed = true;
         } else if !is_active {
@@ -288,14 +370,14 @@ impl HandoverModel {
 
     /// Gives each node the role that its own table names.
     fn apply_table(&self, state: &mut State) {
-        for index in 0..NODE_COUNT {
+        for index in 0..self.get_node_count() {
             let (entry, node_id) = (state.get_assignment(index).cloned(), get_node_id(index));
             let node = &mut state.nodes[index];
             let own = entry.as_ref().filter(|entry| entry.primary == Some(node_id));
             let primary_epoch = own.map(|entry| entry.primary_epoch.0);
             node.primary.take_if(|primary| Some(primary.primary_epoch.into()) != primary_epoch);
             let Some(entry) = entry else { continue };
-            let has_role = [entry.primary, entry.backup, entry.standby].contains(&Some(node_id));
+            let has_role = entry.list_roles().contains(&Some(node_id));
             let is_needed = entry.complete.contains(&node_id)
                 && self.defect != Some(Defect::CopyDeletedBeforeRecord);
             if has_role || is_needed {
@@ -305,32 +387,20 @@ impl HandoverModel {
             }
             let epoch = entry.epoch.0 as u8;
             if let Some(primary) = node.primary.as_mut().filter(|primary| primary.epoch != epoch) {
-                (primary.epoch, primary.acknowledged_length) = (epoch, 0);
+                (primary.epoch, primary.acknowledged_lengths) = (epoch, [0; 2]);
                 node.log.push(Record { epoch, is_empty: true });
             }
         }
     }
 }
 
-/// Lists the actions that a cluster without further faults takes sooner or later.
-fn list_repair_actions() -> impl Iterator<Item = Action> {
-    let actions = [
-        Action::TakeOver,
-        Action::Replicate,
-        Action::Commit,
-        Action::FillStandby,
-        Action::LearnTable,
-        Action::Admit,
-    ];
-    let node_actions =
-        actions.into_iter().flat_map(|build_action| (0..NODE_COUNT).map(build_action));
-    node_actions.chain([Action::AdmitAll, Action::Move])
-}
-
 /// One table change admits each of `nodes` that is not admitted and knows that.
 fn admit_nodes(state: &mut State, nodes: impl Iterator<Item = usize>) -> Option<()> {
-    let joining =
-        nodes.filter(|node| state.nodes[*node].stale_table.is_none() && !state.is_admitted(*node));
+    let joining = nodes.filter(|node| {
+        state.nodes[*node].stale_table.is_none()
+            && !state.nodes[*node].is_gone
+            && !state.is_admitted(*node)
+    });
     let build_request = |node| JoinRequest {
         hello: build_hello(node, state.nodes[node].incarnation),
         fork_version: state.table.recovery.fork_version,

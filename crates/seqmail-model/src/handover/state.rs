@@ -35,6 +35,8 @@ pub struct Node {
     /// The node's table, while it learns of no later one.
     pub stale_table: Option<SharedTable>,
     pub was_delayed: bool,
+    /// Its disk is destroyed, and it never returns.
+    pub is_gone: bool,
 }
 
 #[derive(Clone, Copy, Debug, Hash, PartialEq)]
@@ -48,8 +50,8 @@ pub struct Record {
 pub struct Primary {
     pub primary_epoch: u8,
     pub epoch: u8,
-    /// How many records the backup has synced. Zero until it has one of this epoch.
-    pub acknowledged_length: usize,
+    /// How many records each backup has synced. Zero until it has one of this epoch.
+    pub acknowledged_lengths: [usize; 2],
 }
 
 impl State {
@@ -126,7 +128,7 @@ pub fn build_hello(index: usize, incarnation: u8) -> NodeHello {
         node_id: get_node_id(index),
         incarnation: Incarnation(incarnation.into()),
         address: index.to_string(),
-        machine: ["a", "c", "d", "b"][index].into(),
+        machine: ["a", "c", "d", "b", "e"][index].into(),
         rack: None,
         table_version: 0,
     }

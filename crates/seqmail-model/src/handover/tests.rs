@@ -56,8 +56,49 @@ fn shard_moves_away_and_back_while_a_replica_is_late_or_evicted() {
 
 #[test]
 fn shard_moves_away_and_back_while_a_replica_returns_with_an_old_disk() {
-    for faulty_index in [PRIMARY, BACKUP, STANDBY].map(Some) {
-        assert_correct(&HandoverModel { faulty_index, has_return: true, ..Default::default() });
+    for faulty_index in [PRIMARY, BACKUP, STANDBY] {
+        let faulty_indexes = vec![faulty_index];
+        assert_correct(&HandoverModel { faulty_indexes, has_return: true, ..Default::default() });
+    }
+}
+
+fn build_three_copy_model() -> HandoverModel {
+    HandoverModel { copy_count: CopyCount::Three, ..Default::default() }
+}
+
+#[test]
+fn shard_with_three_copies_moves_away_and_back_from_each_role() {
+    for slow_index in [0, 1, 2, 4] {
+        let model = HandoverModel { slow_index, ..build_three_copy_model() };
+        assert_correct(&HandoverModel { is_slow_node_silent: true, ..model.clone() });
+        assert_correct(&HandoverModel { has_return: slow_index < 3, ..model });
+    }
+}
+
+#[test]
+fn three_copies_survive_any_two_destroyed_disks_during_a_move() {
+    let build_model = |indexes: [usize; 2]| HandoverModel {
+        destroyed_indexes: indexes.into(),
+        ..build_three_copy_model()
+    };
+    for first in 0..5 {
+        (first + 1..5).for_each(|second| assert_correct(&build_model([first, second])));
+    }
+    assert_violation(&build_model([PRIMARY, BACKUP]), Defect::CommitOnTwoCopies, COMMITS_SURVIVE);
+}
+
+#[test]
+fn three_copies_survive_two_old_disks_while_the_third_is_away() {
+    for (delayed_index, faulty_indexes) in [(0, vec![1, 2]), (2, vec![0, 1])] {
+        let delayed_indexes = vec![delayed_index];
+        let model = HandoverModel {
+            is_static: true,
+            delayed_indexes,
+            faulty_indexes,
+            ..build_three_copy_model()
+        };
+        assert_correct(&model);
+        assert_violation(&model, Defect::TakeoverFromTwoCopies, COMMITS_SURVIVE);
     }
 }
 
@@ -67,7 +108,7 @@ fn departed_primary_is_needed_until_the_new_pair_is_recorded() {
     assert_violation(&model, Defect::CommitBeforeRecord, COMMITS_SURVIVE);
     let model = HandoverModel {
         crashing_indexes: vec![PRIMARY],
-        faulty_index: Some(BACKUP),
+        faulty_indexes: vec![BACKUP],
         ..Default::default()
     };
     assert_correct(&model);

@@ -65,7 +65,7 @@ impl TableChecker {
     pub fn check_standbys(&self, table: &Table) -> Result<(), Violation> {
         for (shard, entry) in table.iter_assignments() {
             let is_valid =
-                [entry.primary, entry.backup].iter().all(|id| self.is_apart(*id, entry.standby));
+                entry.iter_synchronous_replicas().all(|id| self.is_apart(Some(id), entry.standby));
             ensure!(is_valid, Placement, "shard {shard} stays {}", describe_assignment(entry));
         }
         Ok(())
@@ -76,14 +76,18 @@ impl TableChecker {
             .is_none_or(|(left, right)| self.machines.get(&left) != self.machines.get(&right))
     }
 
+    fn are_all_apart(&self, node_ids: impl IntoIterator<Item = NodeId>) -> bool {
+        let mut machines = BTreeSet::new();
+        node_ids.into_iter().all(|node_id| machines.insert(self.machines.get(&node_id)))
+    }
+
     fn check_assignments(&self, table: &Table) -> Result<(), Violation> {
         for (shard, entry) in table.iter_assignments() {
-            let [first, second] = entry.complete.map(Some);
-            let is_valid = self.is_apart(first, second)
-                && self.is_apart(entry.primary, entry.backup)
-                && entry.witnesses.iter_current().all(|witness| {
-                    [first, second].iter().all(|replica| self.is_apart(*replica, Some(witness)))
-                })
+            let is_valid = entry.get_copy_count() == table.copy_count
+                && self.are_all_apart(entry.complete)
+                && self.are_all_apart(entry.iter_synchronous_replicas())
+                && (entry.witnesses.iter_current())
+                    .all(|witness| self.are_all_apart(entry.complete.into_iter().chain([witness])))
                 && entry.primary.is_none_or(|primary| entry.complete.contains(&primary))
                 && entry.primary_epoch.max(entry.complete_epoch) <= entry.epoch
                 // A pair is recorded on the evidence of a record of its own epoch.
@@ -111,7 +115,7 @@ fn check_succession(older: &Table, newer: &Table) -> Result<(), Violation> {
     );
     for ((shard, old), new) in older.iter_assignments().zip(&newer.assignments) {
         let has_same_primary = new.primary.is_none() || old.primary == new.primary;
-        let has_same_backup = new.backup.is_none() || old.backup == new.backup;
+        let has_same_backup = new.backup.is_none() || old.iter_backups().eq(new.iter_backups());
         let is_valid = old.epoch <= new.epoch
             && old.primary_epoch <= new.primary_epoch
             && old.complete_epoch <= new.complete_epoch
@@ -161,6 +165,8 @@ pub(crate) fn describe_nodes(node_ids: &[NodeId]) -> String {
 pub(crate) fn describe_assignment(entry: &Assignment) -> String {
     let [primary, backup, standby] = [entry.primary, entry.backup, entry.standby]
         .map(|id| id.map_or("none".into(), describe_node));
+    let backup =
+        backup + &entry.second_backup.map_or(String::new(), |id| format!(",{}", describe_node(id)));
     let witnesses = describe_nodes(&Vec::from_iter(entry.witnesses.iter_all()));
     let Assignment { epoch, primary_epoch, complete_epoch, floor, .. } = entry;
     format!(
@@ -169,7 +175,7 @@ pub(crate) fn describe_assignment(entry: &Assignment) -> String {
         entry.get_health(),
         epoch.0,
         primary_epoch.0,
-        describe_nodes(&*entry.complete),
+        describe_nodes(&entry.complete),
         complete_epoch.0,
         floor.epoch.0,
         floor.index,

@@ -42,7 +42,11 @@ impl FaultSchedule<'_> {
         self.world.run_for(load_time)?;
         // Two of three controller members cannot tell whether the restarted one has an old disk.
         let has_shrunk = self.world.get_settled_voters().is_some_and(|voters| voters.len() == 2);
-        if self.rng.bool() && (initial_voter_count > 3 || has_shrunk) {
+        let can_restart = match self.has_three_copies() {
+            true => self.count_tolerated_losses() == 2,
+            false => initial_voter_count > 3 || has_shrunk,
+        };
+        if self.rng.bool() && can_restart {
             let restarted = Fault::PowerLoss(self.world.get_machine(peer));
             self.world.inject(restarted.clone())?;
             self.world.run_for(load_time / 4)?;
@@ -76,8 +80,9 @@ impl FaultSchedule<'_> {
         racks.remove(&None);
         let has_surviving_pair =
             racks.values().any(|rack| rack.len() == 2 && !rack.contains(&Some(lost_machine)));
-        self.world.set_operator(has_surviving_pair);
-        self.world.destroy_machine(lost_machine)?;
+        // With three copies, any two restarted disks may be old.
+        self.world.set_operator(has_surviving_pair || self.has_three_copies());
+        self.destroy_machine(lost_machine)?;
         let mut max_boot_delay = Duration::ZERO;
         for machine in self.list_machines() {
             let boot_delay = if self.rng.draw_bool(0.2) {

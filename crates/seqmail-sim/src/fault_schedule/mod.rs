@@ -1,7 +1,7 @@
 //! Draws faults for one seed, and keeps them within the fault guarantee.
 //!
-//! All faults overlap freely, except that one which destroys data hits one machine, and only after
-//! the previous one is repaired. Each seed enables a random subset of the kinds, which
+//! All faults overlap freely, except that one which destroys data hits one machine, or two with
+//! three copies, and only after the previous one is repaired. Each seed enables a random subset of the kinds, which
 //! reaches deeper states than always mixing all of them.
 
 mod data_loss;
@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use seqmail_core::id::ShardId;
-use seqmail_core::placement::ShardHealth;
+use seqmail_core::placement::{CopyCount, ShardHealth};
 use seqmail_core::time::Instant;
 
 use crate::checker::{Violation, ensure};
@@ -122,7 +122,10 @@ pub(crate) fn inject_random_faults(world: &mut World) -> Result<bool, Violation>
     let mut rng = Rng::with_seed(!world.get_config().seed);
     let kind_probability = [0.15, 0.4, 0.4, 1.0][rng.usize(..4)];
     let enabled = KIND_WEIGHTS.iter().filter(|_| rng.draw_bool(kind_probability));
-    let kinds: Vec<_> = enabled.flat_map(|(kind, weight)| vec![*kind; *weight]).collect();
+    let mut kinds: Vec<_> = enabled.flat_map(|(kind, weight)| vec![*kind; *weight]).collect();
+    if world.get_config().copy_count == CopyCount::Three {
+        kinds.extend(data_loss::DISK_FAULT_KINDS);
+    }
     world.set_operator(true);
     world.set_load(true);
     world.start_creation()?;
@@ -277,7 +280,7 @@ impl FaultSchedule<'_> {
             Kind::Timeouts => return self.change_timeouts(node),
             Kind::UnattendedRecovery => return self.check_unattended_recovery(machine),
             Kind::Destroy if !self.claim_machine_loss() => return Ok(()),
-            Kind::Destroy => return self.world.destroy_machine(machine),
+            Kind::Destroy => return self.destroy_machine(machine),
             Kind::Wipe | Kind::OldDisk | Kind::Corruption => return self.change_disks(kind, node),
         };
         self.inject_for(fault, duration)
@@ -399,7 +402,7 @@ impl FaultSchedule<'_> {
     /// Machines return one by one, and `lost_machine` sometimes never.
     fn cut_all_power(&mut self, lost_machine: usize) -> Result<(), Violation> {
         if self.rng.draw_bool(0.3) && self.claim_machine_loss() {
-            self.world.destroy_machine(lost_machine)?;
+            self.destroy_machine(lost_machine)?;
         }
         for machine in self.list_machines() {
             let duration = self.draw_fault_duration();

@@ -96,12 +96,12 @@ impl World {
 
     /// Starts to create an empty cluster, or one that waits for its restore.
     pub(super) fn request_creation(&mut self) {
-        let restore = self.find_restore();
+        let (restore, copy_count) = (self.find_restore(), self.get_config().copy_count);
         self.administrator.start_operation(&mut self.environment, |core| match restore {
             Some((checkpoint_id, shard_map, voter_groups)) => {
-                core.create_cluster_for_restore(checkpoint_id, shard_map, voter_groups)
+                core.create_cluster_for_restore(copy_count, checkpoint_id, shard_map, voter_groups)
             }
-            None => ClientCore::create_cluster(core),
+            None => ClientCore::create_cluster(core, copy_count),
         });
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use seqmail_core::id::NodeId;
-use seqmail_core::placement::ShardHealth;
+use seqmail_core::placement::{CopyCount, ShardHealth};
 
 use super::{WAIT_TIMEOUT, World};
 use crate::checker::tables::{describe_assignment, describe_node, describe_nodes};
@@ -79,7 +79,8 @@ impl World {
         for (shard, assignment) in table.iter_assignments() {
             if assignment.get_health() != ShardHealth::Redundant
                 || assignment.iter_replicas().any(|node_id| self.find_node(node_id).is_none())
-                || (assignment.standby.is_none() && eligible_machines.len() > 2)
+                || (assignment.standby.is_none()
+                    && eligible_machines.len() > table.copy_count.into())
                 || assignment.witnesses.iter_all().any(|node_id| self.find_node(node_id).is_none())
             {
                 return Some(format!(
@@ -93,8 +94,12 @@ impl World {
             return Some(format!("no controller leader has the voters {expected}"));
         }
         let mut members = table.members.iter();
+        // With three copies, a member that is down stays until another machine can replace it.
+        let has_replacement = table.copy_count == CopyCount::Two
+            || eligible_machines.len() >= table.copy_count.get_min_machine_count();
         let lost = members.find(|(id, member)| {
-            self.find_node(**id).is_none() && (member.is_up || table.controllers.contains(id))
+            let must_leave = table.controllers.contains(id) && (has_replacement || member.is_lost);
+            self.find_node(**id).is_none() && (member.is_up || must_leave)
         });
         lost.map(|(node_id, _)| {
             format!("lost disk {} is up or is a controller member", describe_node(*node_id))

@@ -132,7 +132,11 @@ impl World {
             let machine = self.environment.get_machine(*node_id);
             self.destroyed_machines.contains(&machine)
         };
-        let awaited: Vec<_> = self.list_awaited_nodes().into_iter().filter(is_destroyed).collect();
+        let mut awaited: Vec<_> =
+            self.list_awaited_nodes().into_iter().filter(is_destroyed).collect();
+        // A member that is cut off keeps naming a voter whose loss the others have recorded.
+        awaited
+            .retain(|node_id| !self.get_table().is_lost(*node_id) || self.find_leader().is_none());
         self.operator.awaited_since.retain(|node_id, _| awaited.contains(node_id));
         for node_id in awaited {
             if now - *self.operator.awaited_since.entry(node_id).or_insert(now) >= REACTION_TIME {
@@ -220,7 +224,9 @@ impl World {
         for (node_id, divergence) in table.iter().flat_map(|table| &table.recovery.diverged_nodes) {
             let is_valid = match divergence.has_lost_commit() {
                 true => {
-                    changed_count + usize::from(!declarations.is_empty()) >= 2 || has_dropped_forks
+                    changed_count + usize::from(!declarations.is_empty())
+                        >= table.map_or(2, |it| it.copy_count.into())
+                        || has_dropped_forks
                 }
                 // A disk that was replaced counts as lost, and an old copy of it may return.
                 false => {

@@ -36,3 +36,38 @@ fn other_replica_continues_after_the_confirmed_disk_fails() {
         );
     }
 }
+
+/// The generation's fork excludes the unrecorded epoch, whose records commit after it.
+#[test]
+fn client_keeps_a_message_that_was_streamed_in_an_unrecorded_epoch() {
+    let build_config = |seed| {
+        let mut config = WorldConfig::new(seed, 3);
+        config.workload.acknowledgement_batch_bytes = Some(1 << 20);
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let (client, client_host) = (world.get_client_actor(0), world.get_client_host(0));
+        let shard = world.get_table().shard_map.get_shard(client);
+        let [primary, backup, standby] = world.get_replicas(shard).map(Option::unwrap);
+        let reconnect = |world: &mut seqmail_sim::World| {
+            world.reset_connections(client_host, &[world.get_node_host(primary)], false);
+            world.run_for(seconds(1))
+        };
+        let actor = world.add_actor(shard);
+        world.send_and_wait(0, &[actor, client])?;
+        world.run_for(seconds(1))?;
+        world.inject(Fault::PowerLoss(backup))?;
+        world.run_until("the primary has a new backup", |world| {
+            let version = world.get_status(primary).map(|status| status.table_version);
+            !is_up(world, backup) && version == Some(world.get_table().version)
+        })?;
+        world.inject(Fault::PowerLoss(standby))?;
+        reconnect(world)?;
+        world.wipe_disk(backup);
+        world.lift_all()?;
+        world.wait_until_redundant()?;
+        reconnect(world)?;
+        world.check_convergence()
+    });
+}

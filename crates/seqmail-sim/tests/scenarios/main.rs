@@ -35,5 +35,6 @@ mod stale_disks;
 mod standbys;
 mod steps;
 mod support;
+mod three_copies;
 mod timer_throttle;
 mod witnesses;

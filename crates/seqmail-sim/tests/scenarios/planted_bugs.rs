@@ -4,6 +4,7 @@ use rayon::prelude::*;
 use seqmail_core::planted_bugs::PlantedBug;
 use seqmail_sim::{
     SeedReport, run_checkpoint_seed, run_history_seed, run_seed, run_step_model_seed,
+    run_three_copy_seed,
 };
 
 /// A bug that needs more seeds than this should get a scenario.
@@ -82,6 +83,7 @@ define_tests! {
     checkpoint_turn_survives_pause: CheckpointTurnSurvivesPause => assert_caught_by_seeds(run_checkpoint_seed),
     commit_before_own_fsync: CommitBeforeOwnFsync => assert_caught_by_seeds(run_seed),
     commit_on_primary_alone: CommitOnPrimaryAlone => assert_caught_by_seeds(run_seed),
+    commit_on_two_of_three: CommitOnTwoOfThree => assert_caught_by_seeds(run_three_copy_seed),
     controller_ignores_epoch: ControllerIgnoresEpoch => assert_caught_by_seeds(run_seed),
     creations_share_identity: CreationsShareIdentity => assert_caught_by_seeds(run_history_seed),
     creator_is_not_bound: CreatorIsNotBound => assert_caught_by(super::creations::administrator_keeps_the_creation_that_it_has_made),
@@ -111,6 +113,7 @@ define_tests! {
     spill_reverses_planes: SpillReversesPlanes => assert_caught_by_seeds(run_step_model_seed),
     stale_vote_taken: StaleVoteTaken => assert_caught_by_seeds(run_seed),
     step_survives_freeze: StepSurvivesFreeze => assert_caught_by(super::steps::actors_stop_at_their_highest_step_through_failovers),
+    takeover_from_two_of_three: TakeoverFromTwoOfThree => assert_caught_by(super::three_copies::two_old_disks_wait_for_the_third_replica),
     transfer_omits_unreleased_chunk: TransferOmitsUnreleasedChunk => assert_caught_by_seeds(run_seed),
     vote_overtakes_planes: VoteOvertakesPlanes => assert_caught_by_seeds(run_step_model_seed),
     votes_ahead_deadlock: VotesAheadDeadlock => assert_caught_by_seeds(run_step_model_seed),

@@ -14,7 +14,7 @@ use super::diagnosis::{describe_controller, describe_node_failures, join_limited
 use super::driver::{Deadline, Operation};
 use super::status::{Answer, POLL_INTERVAL, is_controller_settled};
 use super::{Client, ClientError, ClusterStatus};
-use crate::{ActorId, ClusterFile, Member, NodeId, NodeStatus, Table};
+use crate::{ActorId, ClusterFile, CopyCount, Member, NodeId, NodeStatus, Table};
 
 impl ClusterStatus {
     /// Returns the members of the table, and of each conflicting generation.
@@ -159,8 +159,17 @@ impl Client {
     /// was interrupted. Fails with `CreationError::AlreadyExists` if there is a cluster, and with
     /// `CreationError::ClusterFileUsed` if the file has served one that is gone.
     pub fn create_cluster(cluster: &ClusterFile, timeout: Duration) -> Result<(), ClientError> {
+        Self::create_cluster_with_copies(cluster, CopyCount::default(), timeout)
+    }
+
+    /// Like [`Client::create_cluster`], with each commit on `copy_count` machines.
+    pub fn create_cluster_with_copies(
+        cluster: &ClusterFile,
+        copy_count: CopyCount,
+        timeout: Duration,
+    ) -> Result<(), ClientError> {
         let client = Self::connect_anonymous(cluster)?;
-        let creation = client.shared.start_operation(|core| core.create_cluster());
+        let creation = client.shared.start_operation(|core| core.create_cluster(copy_count));
         client.wait_for_creation(creation, Deadline::new("create_cluster", timeout))?;
         let creation_id = client.shared.lock().core.get_creation_id();
         Ok(cluster.get_creation_record().save_id(creation_id.expect("a creation has an id"))?)
@@ -460,8 +469,10 @@ fn check_drain(table: &Table, later_table: &Table, node_id: NodeId) -> Result<us
         return Err(ClientError::UnknownNode(node_id));
     }
     let remaining_count = later_table.count_machines_without(node_id);
-    // A drain must not take away the controller's tolerance of one lost machine.
-    let (required_count, purpose) = if table.controllers.contains(&node_id) {
+    // A drain must not take away the controller's tolerance of lost machines.
+    let (required_count, purpose) = if table.copy_count == CopyCount::Three {
+        (table.copy_count.get_min_machine_count(), "a cluster with 3 copies needs")
+    } else if table.controllers.contains(&node_id) {
         (table.controllers.len().clamp(2, 3), "the controller needs")
     } else {
         (2, "each shard needs")

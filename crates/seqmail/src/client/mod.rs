@@ -40,6 +40,7 @@ pub use self::guard::CallGuard;
 pub use self::inbox::Received;
 pub use self::interrupt::run_interruptibly;
 pub use self::request::PendingRequest;
+pub use self::restore::RestoreOptions;
 pub use self::send::{PendingSend, SendMode};
 pub use self::status::{ClusterStatus, NodeReport};
 pub use self::steps::{BlockedWork, PauseWait, StepControl, StepError, StepLimit, WaitGoal};

@@ -18,8 +18,8 @@ use super::{Client, ClientError};
 use crate::checkpoint::build_shared_file;
 use crate::query::Query;
 use crate::{
-    App, Checkpoint, CheckpointError, ClusterFile, CreationError, LimitOwner, RunLimits, RunPhase,
-    Table,
+    App, Checkpoint, CheckpointError, ClusterFile, CopyCount, CreationError, LimitOwner, RunLimits,
+    RunPhase, Table,
 };
 
 /// The file is read in rounds of this size, each while the previous one is being committed.
@@ -28,6 +28,14 @@ const ROUND_BYTES: usize = 32 << 20;
 const CHECKED_EXTENT_COUNT: usize = 8;
 /// After this long, a node's file system is taken to hang.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The settings of a restored cluster, which a checkpoint does not record.
+#[derive(Clone, Debug, Default)]
+pub struct RestoreOptions {
+    pub copy_count: CopyCount,
+    /// Each is passed to [`Client::set_run_limits`] before any actor runs.
+    pub limits: Vec<(LimitOwner, RunLimits)>,
+}
 
 impl Client {
     /// Like [`Client::create_cluster`], with the actors and messages of `checkpoint`. The nodes can
@@ -44,15 +52,21 @@ impl Client {
         checkpoint: &Checkpoint,
         timeout: Duration,
     ) -> Result<(), CheckpointError> {
-        Self::restore_cluster_with_limits(cluster, app, checkpoint, &[], timeout)
+        Self::restore_cluster_with_options(
+            cluster,
+            app,
+            checkpoint,
+            &RestoreOptions::default(),
+            timeout,
+        )
     }
 
-    /// Like [`Client::restore_cluster`], with [`Client::set_run_limits`] before any actor runs.
-    pub fn restore_cluster_with_limits(
+    /// Like [`Client::restore_cluster`], with `options`.
+    pub fn restore_cluster_with_options(
         cluster: &ClusterFile,
         app: &App,
         checkpoint: &Checkpoint,
-        limits: &[(LimitOwner, RunLimits)],
+        options: &RestoreOptions,
         timeout: Duration,
     ) -> Result<(), CheckpointError> {
         let manifest = &checkpoint.manifest;
@@ -74,6 +88,7 @@ impl Client {
         let is_shared = client.check_extents(checkpoint, &file, &extents)?;
         let creation = (client.shared).start_operation(|core| {
             core.create_cluster_for_restore(
+                options.copy_count,
                 manifest.checkpoint_id,
                 shard_map,
                 conversion.voter_groups.clone(),
@@ -93,11 +108,17 @@ impl Client {
             RunPhase::Restoring { .. } => return Err(CheckpointError::OtherRestore(path)),
             _ => return Err(CheckpointError::ClusterExists(path)),
         }
+        if table.copy_count != options.copy_count {
+            let (expected, actual) = (options.copy_count, table.copy_count);
+            return Err(
+                ClientError::from(CreationError::OtherCopyCount { expected, actual }).into()
+            );
+        }
         cluster.get_creation_record().save_id(table.creation_id).map_err(ClientError::from)?;
         if !(is_shared && client.import_records(checkpoint, Some(&file), &conversion, &table)?) {
             client.import_records(checkpoint, None, &conversion, &table)?;
         }
-        for (owner, limits) in limits {
+        for (owner, limits) in &options.limits {
             client.set_run_limits(*owner, limits)?;
         }
         let phase = if audit.is_balanced() { RunPhase::Running } else { RunPhase::Stopped };

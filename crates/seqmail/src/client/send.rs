@@ -28,7 +28,7 @@ pub enum SendMode {
 }
 
 impl Client {
-    /// Sends `message` and waits until it is accepted: durable on two machines, and certain to be
+    /// Sends `message` and waits until it is accepted: durable on two or three machines, and certain to be
     /// handled exactly once, after this client's earlier messages to `recipient`.
     ///
     /// # Panics

@@ -465,8 +465,10 @@ impl Client {
         for status in statuses.clone() {
             if status.is_joined && status.table_version <= table.version {
                 absent.remove(&status.node_id);
-            } else if table.controllers.len() < 3 {
-                // Two machines tolerate no loss, so a third one that has started is needed.
+            } else if table.controllers.iter().filter(|id| table.is_up(**id)).count()
+                < 2 * usize::from(table.copy_count) - 1
+            {
+                // The controller tolerates too few losses, so another machine that has started is needed.
                 absent.insert(status.node_id);
             }
         }
@@ -483,7 +485,7 @@ impl Client {
     }
 }
 
-/// A member that is down stays in the table only as one of two, and its voter may be an earlier disk.
+/// A member that is down stays in the table only to keep the least size, and its voter may be an earlier disk.
 pub(super) fn is_controller_settled<'a>(
     table: &Table,
     statuses: impl Iterator<Item = &'a NodeStatus>,

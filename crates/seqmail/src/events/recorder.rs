@@ -72,7 +72,10 @@ impl TableFeed {
             Some((node_id, (member.clone(), silence)))
         });
         let evicted_partners = evicted_partners.collect();
-        let pairs = table.assignments.iter().map(|entry| [entry.primary, entry.backup]);
+        let pairs = table
+            .assignments
+            .iter()
+            .map(|entry| [entry.primary, entry.backup, entry.second_backup]);
         let own_pairs = pairs.filter(|pair| pair.contains(&Some(self.node_id)));
         self.partners = own_pairs.flatten().flatten().filter(|id| table.is_up(*id)).collect();
         self.version = table.version;

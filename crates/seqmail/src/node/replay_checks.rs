@@ -146,7 +146,7 @@ fn report_mismatch(function_name: &str, sample_name: &str, error: &str) {
 fn list_replica_addresses(table: &Table, node_id: NodeId) -> Vec<String> {
     let assignments = table.assignments.iter().filter(|it| it.primary == Some(node_id));
     let mut replicas: BTreeSet<_> =
-        assignments.flat_map(|it| [it.backup, it.standby]).flatten().collect();
+        assignments.flat_map(|it| [it.backup, it.second_backup, it.standby]).flatten().collect();
     if replicas.is_empty() {
         replicas.insert(node_id);
     }

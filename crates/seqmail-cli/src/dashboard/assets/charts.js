@@ -58,7 +58,7 @@ const CHARTS = [
     describe: (point) => DELAY_CAUSES[point.delay_cause] ?? "",
   },
   buildLatencyChart("mailbox_latency", "Mailbox latency", "For handled messages, from the arrival at the node to the end of the turn."),
-  buildLatencyChart("commit_latency", "Commit latency", "From the sealing of a record to its commit on two machines."),
+  buildLatencyChart("commit_latency", "Commit latency", "From the sealing of a record to its commit."),
   {
     id: "refusal_rate",
     title: "Refusals",

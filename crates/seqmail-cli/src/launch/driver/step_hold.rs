@@ -13,7 +13,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use seqmail::{
-    ActorId, Backlog, BlockedWork, Checkpoint, CheckpointError, Client, LimitOwner, RunLimits,
+    ActorId, Backlog, BlockedWork, Checkpoint, CheckpointError, Client, LimitOwner, RestoreOptions,
+    RunLimits,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -77,8 +78,15 @@ impl Driver {
         // A checkpoint does not record the input hook's limit either.
         let owners =
             [LimitOwner::Hook].into_iter().chain(needs_step_hold.then_some(LimitOwner::Launch));
-        let limits: Vec<_> = owners.map(|owner| (owner, RunLimits::FROZEN)).collect();
-        Client::restore_cluster_with_limits(&self.cluster, &self.app, checkpoint, &limits, timeout)
+        let limits = owners.map(|owner| (owner, RunLimits::FROZEN)).collect();
+        let options = RestoreOptions { copy_count: self.launch.plan.copies, limits };
+        Client::restore_cluster_with_options(
+            &self.cluster,
+            &self.app,
+            checkpoint,
+            &options,
+            timeout,
+        )
     }
 }
 

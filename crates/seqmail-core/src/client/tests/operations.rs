@@ -212,7 +212,7 @@ fn administration_is_repeated_until_the_table_shows_it() {
 fn creation_waits_for_every_node() {
     let mut script = Script::new(None);
     script.nodes[2].mode = Mode::Dead;
-    let operation_id = script.client.create_cluster();
+    let operation_id = script.client.create_cluster(Default::default());
     script.advance(1000);
     assert!(script.take_requests().is_empty());
     assert_eq!(script.client.get_node_failure("host2:1"), Some(NodeFailure::Refused));
@@ -234,7 +234,7 @@ fn interrupted_creation_is_finished_with_the_same_table() {
     let genesis = script.build_genesis();
     script.nodes[1].table = Some(genesis.clone());
     script.nodes[2].hello.incarnation = Incarnation(2);
-    let operation_id = script.client.create_cluster();
+    let operation_id = script.client.create_cluster(Default::default());
     assert_eq!(script.answer_creations(), [0, 2]);
     assert!(script.nodes.iter().all(|node| node.table.as_ref() == Some(&genesis)));
     script.answer_statuses(3);
@@ -244,7 +244,7 @@ fn interrupted_creation_is_finished_with_the_same_table() {
 #[test]
 fn creator_rejects_another_creation_that_most_addresses_have() {
     let mut script = Script::new(None);
-    let operation_id = script.client.create_cluster();
+    let operation_id = script.client.create_cluster(Default::default());
     script.answer_creations();
     script.answer_statuses(3);
     assert!(matches!(script.take_result(operation_id), Some(Ok(Reply::Done))));
@@ -264,7 +264,7 @@ fn creation_refuses_a_cluster_file_that_has_served_another() {
     let mut script = Script::new(None);
     let creation_id = CreationId(1);
     script.client.set_recorded_creation(creation_id);
-    let operation_id = script.client.create_cluster();
+    let operation_id = script.client.create_cluster(Default::default());
     let expected = CreationError::ClusterFileUsed { creation_id };
     assert_eq!(script.take_result(operation_id).unwrap().unwrap_err(), expected.into());
     assert!(script.take_requests().is_empty());
@@ -276,7 +276,7 @@ fn interrupted_creation_is_finished_under_its_recorded_id() {
     let genesis = script.build_genesis();
     script.client.set_recorded_creation(genesis.creation_id);
     script.nodes[1].table = Some(genesis);
-    let operation_id = script.client.create_cluster();
+    let operation_id = script.client.create_cluster(Default::default());
     assert_eq!(script.answer_creations(), [0, 2]);
     script.answer_statuses(3);
     assert!(matches!(script.take_result(operation_id), Some(Ok(Reply::Done))));
@@ -314,7 +314,7 @@ fn creation_never_replaces_a_cluster() {
         // The other disks were wiped.
         script.nodes[1].hello.node_id = NodeId(11);
         script.nodes[2].hello.node_id = NodeId(12);
-        let operation_id = script.client.create_cluster();
+        let operation_id = script.client.create_cluster(Default::default());
         let expected =
             CreationError::AlreadyExists { address: "host0:1".to_owned(), table_version };
         assert_eq!(script.take_result(operation_id).unwrap().unwrap_err(), expected.into());

@@ -29,7 +29,7 @@ pub(super) use self::homes::{accept_overload_report, update_homes};
 use self::primaries::choose_primaries;
 pub(crate) use self::speed_planner::SpeedInput;
 use self::speed_planner::{SpeedPlan, SpeedPlanner};
-use self::steps::{Step, choose_step, is_backup_sufficient};
+use self::steps::{Step, are_backups_sufficient, choose_step};
 use crate::config::Timeouts;
 use crate::format::peer::ControlReport;
 use crate::id::{NodeId, ShardId};
@@ -193,7 +193,7 @@ fn list_steps(assignments: &[Assignment], ring: &Ring, decision: &MoveDecision) 
         {
             continue;
         }
-        let current = [assignment.primary, assignment.backup, assignment.standby];
+        let current = assignment.list_roles();
         let may_take_role = |node_id, role: usize| {
             !decision.is_delayed(node_id) || current[..=role].contains(&Some(node_id))
         };
@@ -210,8 +210,7 @@ fn list_steps(assignments: &[Assignment], ring: &Ring, decision: &MoveDecision) 
             && let Some(next) = choose_step(assignment, planned, ring)
         {
             room -= usize::from(needs_room);
-            let is_optional =
-                !has_new_primary && is_backup_sufficient(assignment, planned[1], ring);
+            let is_optional = !has_new_primary && are_backups_sufficient(assignment, planned, ring);
             steps.push(Step { shard, next, is_optional });
         }
     }

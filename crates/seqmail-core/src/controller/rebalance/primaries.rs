@@ -59,7 +59,7 @@ pub(super) fn choose_primaries(
         if current_count <= max_count {
             continue;
         }
-        let replicas = [entry.backup, entry.standby].into_iter().flatten();
+        let replicas = entry.iter_backups().chain(entry.standby);
         let candidates = replicas.chain(ring.iter_preferences(shard, entry.home));
         // All with less than a fair count are equally good, so the first of them is chosen.
         let best = (candidates.filter(may_receive).take(CANDIDATE_COUNT))

@@ -1,75 +1,114 @@
 //! Takes a shard one step toward its planned replicas.
 //!
-//! A node enters as the standby, becomes the backup once it is filled, and becomes the primary once
-//! it is complete. A step that changes the pair is a takeover, so a fault in it is an ordinary fault.
+//! A node enters as the standby, becomes a backup once it is filled, and becomes the primary once
+//! it is complete. A step that changes the primary or a backup is a takeover, so a fault in it is an ordinary fault.
+
+use smallvec::SmallVec;
 
 use crate::controller::plan::start_epoch;
 use crate::id::{NodeId, ShardId};
 use crate::placement::ring::Ring;
-use crate::placement::{Assignment, Separation};
+use crate::placement::{Assignment, CopyCount, ReplicaSet, Separation};
+
+/// A primary and its backups.
+type Replicas = SmallVec<[NodeId; 3]>;
 
 pub(super) struct Step {
     pub shard: ShardId,
     pub next: Assignment,
-    /// The shard has its planned primary, and a backup that is as good as the planned one.
+    /// The shard has its planned primary, and backups that are as good as the planned ones.
     pub is_optional: bool,
 }
 
-pub(super) fn is_backup_sufficient(
+/// `planned` is in the order of `Assignment::list_roles`.
+pub(super) fn are_backups_sufficient(
     current: &Assignment,
-    planned: Option<NodeId>,
+    planned: [Option<NodeId>; 4],
     ring: &Ring,
 ) -> bool {
-    let get_separation = |node_id| ring.get_domains().get_separation(node_id, current.primary);
-    current.backup.is_some_and(|backup| ring.is_preferred(backup))
-        && current.backup.map(get_separation) >= planned.map(get_separation)
+    let get_separation = |[_, backup, second_backup, _]: [Option<NodeId>; 4]| {
+        let get = |id, others: [_; 2]| {
+            ring.get_domains().get_separation(id, others.into_iter().flatten())
+        };
+        let first = backup.map(|id| get(id, [current.primary, None]));
+        first.into_iter().chain(second_backup.map(|id| get(id, [current.primary, backup]))).min()
+    };
+    // A standby on a backup's machine protects nothing until it has replaced that backup.
+    let is_replaced = |backup| current.standby.is_some_and(|it| ring.is_same_machine(it, backup));
+    current.iter_backups().all(|backup| ring.is_preferred(backup) && !is_replaced(backup))
+        && get_separation(current.list_roles()) >= get_separation(planned)
 }
 
-/// `planned` is the primary, the backup and the standby. Returns `None` if there is nothing to do,
+/// `planned` is in the order of `Assignment::list_roles`. Returns `None` if there is nothing to do,
 /// or the next step waits for the standby.
 pub(super) fn choose_step(
     current: &Assignment,
-    planned: [Option<NodeId>; 3],
+    planned: [Option<NodeId>; 4],
     ring: &Ring,
 ) -> Option<Assignment> {
-    // With one eligible machine left, a draining node keeps the second copy.
-    let planned_pair = [planned[0]?, planned[1]?];
-    let pair = choose_pair(current, planned_pair, ring)?;
-    let standby = planned_pair.into_iter().find(|node_id| !pair.contains(node_id)).or(planned[2]);
-    let [primary, backup] = pair.map(Some);
+    let [primary, backup, second_backup, planned_standby] = planned;
+    // With fewer eligible machines than copies, a draining node keeps its copy.
+    let planned = ReplicaSet::new(current.get_copy_count(), [primary, backup, second_backup])?;
+    let previous = current.get_current_replicas()?;
+    let ready_standby = current.standby.filter(|_| current.is_standby_ready);
+    let replicas = ready_standby
+        .and_then(|standby| promote_standby(previous, standby, planned, ring))
+        .unwrap_or_else(|| choose_handover(previous, planned, ring));
+    let standby = planned.into_iter().find(|id| !replicas.contains(id)).or(planned_standby);
     let is_standby_ready = current.is_standby_ready && standby == current.standby;
-    let mut next = Assignment { primary, backup, standby, is_standby_ready, ..current.clone() };
-    if [primary, backup] != [current.primary, current.backup] {
+    let primary = Some(replicas[0]);
+    let mut next = Assignment { primary, standby, is_standby_ready, ..current.clone() };
+    next.set_backups(&replicas[1..]);
+    if *replicas != *previous {
         start_epoch(&mut next, primary != current.primary);
     }
     (next != *current).then_some(next)
 }
 
-/// Returns the primary and the backup after the step.
-fn choose_pair(current: &Assignment, planned: [NodeId; 2], ring: &Ring) -> Option<[NodeId; 2]> {
-    let [primary, backup] = [current.primary?, current.backup?];
-    let get_separation = |left, right| ring.get_domains().get_separation(left, [right]);
-    let is_leaving = |node_id| !ring.is_preferred(node_id) && !planned.contains(&node_id);
-    if let Some(standby) = current.standby.filter(|_| current.is_standby_ready) {
-        // The primary stays if it can, so that a backup does not carry its load meanwhile.
-        let get_rank = |node_id: &NodeId| {
-            let separation = get_separation(standby, *node_id);
-            let is_possible = separation > Separation::SameMachine;
-            (is_possible, *node_id == planned[0], separation, ring.is_preferred(*node_id))
-        };
-        let [dropped, kept] = match get_rank(&backup) > get_rank(&primary) {
-            true => [primary, backup],
-            false => [backup, primary],
-        };
-        // A slow or draining node does not wait for its planned successor to be filled.
-        let is_shortcut = is_leaving(dropped)
-            && ring.is_preferred(standby)
-            && get_separation(standby, kept) >= get_separation(primary, backup);
-        if is_shortcut || standby == planned[0] || [kept, standby] == planned {
-            return Some([kept, standby]);
-        }
+/// Returns the replicas in which `standby` has replaced one of `current`, if that is progress.
+fn promote_standby(
+    current: ReplicaSet,
+    standby: NodeId,
+    planned: ReplicaSet,
+    ring: &Ring,
+) -> Option<Replicas> {
+    let domains = ring.get_domains();
+    let get_rank = |node_id: &NodeId| {
+        let separation = domains.get_separation(standby, [*node_id]);
+        let is_possible = separation > Separation::SameMachine;
+        // As the only one that is kept, a planned backup would run the shard meanwhile.
+        let is_planned = current.get_copy_count() != CopyCount::Two && planned.contains(node_id);
+        (is_possible, *node_id == planned[0], is_planned, separation, ring.is_preferred(*node_id))
+    };
+    // The primary stays if it can, so that a backup does not carry its load meanwhile.
+    let dropped = current.into_iter().rev().min_by_key(get_rank)?;
+    let kept = current.into_iter().filter(|node_id| *node_id != dropped);
+    let get_separation = |node_id| domains.get_separation(node_id, kept.clone());
+    // A slow or draining node does not wait for its planned successor to be filled.
+    let is_shortcut = !ring.is_preferred(dropped)
+        && !planned.contains(&dropped)
+        && ring.is_preferred(standby)
+        && get_separation(standby) >= get_separation(dropped);
+    let mut replicas: Replicas = kept.collect();
+    let has_planned_primary = replicas.contains(&planned[0]);
+    replicas.sort_by_key(|node_id| *node_id != planned[0]);
+    replicas.push(standby);
+    (is_shortcut || standby == planned[0] || (has_planned_primary && planned.contains(&standby)))
+        .then_some(replicas)
+}
+
+/// Returns `current`, with a backup as the primary if it should take over now.
+fn choose_handover(current: ReplicaSet, planned: ReplicaSet, ring: &Ring) -> Replicas {
+    let mut replicas = Replicas::from_slice(&current);
+    let is_reordering = current.iter().all(|node_id| planned.contains(node_id));
+    let is_slow = ring.is_slow(current[0]);
+    let is_successor = |node_id| match is_reordering {
+        true => node_id == planned[0],
+        false => is_slow && current[0] != planned[0] && ring.is_preferred(node_id),
+    };
+    let successors = (1..current.len()).filter(|index| is_successor(current[*index]));
+    if let Some(index) = successors.min_by_key(|index| current[*index] != planned[0]) {
+        replicas.swap(0, index);
     }
-    let is_handover = [backup, primary] == planned
-        || (ring.is_slow(primary) && primary != planned[0] && ring.is_preferred(backup));
-    Some(if is_handover { [backup, primary] } else { [primary, backup] })
+    replicas
 }

@@ -51,6 +51,7 @@ impl From<AssignmentVersion3> for Assignment {
             primary_epoch: entry.primary_epoch,
             primary: entry.primary,
             backup: entry.backup,
+            second_backup: None,
             standby: entry.standby,
             is_standby_ready: entry.is_standby_ready,
             complete: entry.complete.into(),

@@ -50,7 +50,8 @@ impl From<RecoveryStateVersion3> for RecoveryState {
 
 impl From<ForkVersion3> for Fork {
     fn from(fork: ForkVersion3) -> Self {
-        Self { position: fork.position, epoch: fork.epoch, declared_peer: fork.declared_peer }
+        let declared_peers = Vec::from_iter(fork.declared_peer);
+        Self { position: fork.position, epoch: fork.epoch, declared_peers }
     }
 }
 

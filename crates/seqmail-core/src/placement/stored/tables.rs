@@ -9,7 +9,7 @@ use super::members::{MemberVersion1, MemberVersion2, MemberVersion3};
 use super::recovery::RecoveryStateVersion3;
 use super::run_state::{RunStateVersion2, RunStateVersion3};
 use crate::id::{CreationId, GroupId, NodeId, ShardId};
-use crate::placement::{GraphMap, ShardMap, Table, TableDelta};
+use crate::placement::{CopyCount, GraphMap, ShardMap, Table, TableDelta};
 
 #[derive(Deserialize)]
 pub(crate) struct TableVersion3 {
@@ -91,6 +91,7 @@ impl From<TableVersion3> for Table {
             recovery: table.recovery.into(),
             creation_id: table.creation_id,
             voter_groups: Default::default(),
+            copy_count: CopyCount::Two,
         }
     }
 }

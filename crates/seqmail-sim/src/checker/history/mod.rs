@@ -212,10 +212,10 @@ impl History {
     /// Records where `table` says that everything committed is. `get_machine` gives an index.
     pub fn record_table(&mut self, table: &Table, get_machine: impl Fn(NodeId) -> usize) {
         self.complete_machines.entry(table.version).or_insert_with(|| {
-            let get_bits = |[first, second]: [NodeId; 2]| {
-                get_machine_bit(get_machine(first)) | get_machine_bit(get_machine(second))
+            let get_bits = |node_ids: &[NodeId]| {
+                node_ids.iter().fold(0, |bits, id| bits | get_machine_bit(get_machine(*id)))
             };
-            let machines = table.assignments.iter().map(|entry| get_bits(*entry.complete));
+            let machines = table.assignments.iter().map(|entry| get_bits(&entry.complete));
             (table.shard_map.clone(), machines.collect())
         });
     }
