@@ -17,6 +17,8 @@ use crate::turn::{SendSource, Timer};
 
 /// A smaller chunk is copied, so that it does not pin the much larger frame that carried it.
 const MIN_SHARED_CHUNK_BYTES: usize = 8 << 10;
+/// So is a chunk whose update is more than this many times as long, which it would keep in memory.
+const MAX_PINNED_RATIO: usize = 4;
 const UNKNOWN_PAIR: DecodeError = DecodeError("unknown pair index");
 
 // Each tag up to `STATE`, and each from `STEP_PROGRESS` but `CLOCK_OFFSETS` and `STANDBY_INDEX`, is
@@ -253,7 +255,8 @@ impl ShardImage {
                 PUT_CHUNK => {
                     let id = read_chunk_id(&mut reader)?;
                     let bytes = reader.read_bytes()?;
-                    let bytes = if id.is_outbox() && bytes.len() >= MIN_SHARED_CHUNK_BYTES {
+                    let min_bytes = MIN_SHARED_CHUNK_BYTES.max(operations.len() / MAX_PINNED_RATIO);
+                    let bytes = if id.is_outbox() && bytes.len() >= min_bytes {
                         operations.slice_ref(bytes)
                     } else {
                         Bytes::copy_from_slice(bytes)

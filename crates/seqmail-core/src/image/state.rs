@@ -249,6 +249,7 @@ impl LoggedState {
     fn trim_log(&mut self, standby_index: Option<RecordIndex>, jitter: u32) {
         let batch_bytes = self.get_batch_bytes(jitter);
         let max_retained_bytes = self.get_max_retained_bytes(jitter);
+        let old_bytes = self.patches.len();
         // Applying the log to a state that a transfer or a snapshot shares would copy the state.
         if Arc::strong_count(&self.bytes) == 1 || self.patches.len() > max_retained_bytes {
             self.apply_log();
@@ -268,8 +269,10 @@ impl LoggedState {
         }
         // A trim moves what it retains, so a long log is trimmed less often.
         self.max_log_bytes = self.patches.len() + batch_bytes.max(self.patches.len() / 4);
-        if self.patches.capacity() > 2 * self.max_log_bytes {
-            self.patches.shrink_to(self.max_log_bytes);
+        // A log grows again in each standby interval, so it keeps the capacity that it has just used.
+        let used_bytes = self.max_log_bytes.max(old_bytes);
+        if self.patches.len() < old_bytes && self.patches.capacity() > 2 * used_bytes {
+            self.patches.shrink_to(used_bytes);
             self.entries.shrink_to_fit();
         }
     }

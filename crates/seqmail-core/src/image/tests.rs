@@ -354,3 +354,19 @@ fn state_is_not_copied_while_a_transfer_shares_it() {
     (0..400).for_each(|_| write_record(&mut log, &mut backup, &mut state, 1000));
     assert_eq!(get_address(&log), address);
 }
+
+#[test]
+fn replica_shares_an_outbox_chunk_only_with_an_update_of_similar_length() {
+    for (state_bytes, should_share) in [(1 << 10, true), (1 << 20, false)] {
+        let (mut log, mut backup) = (ShardLog::default(), ShardImage::default());
+        let slot = log.create_actor(get_actor(0));
+        log.record_state(slot, &vec![1; state_bytes]);
+        let message = Message { actor: get_actor(0), payload: &[2; 16 << 10] };
+        log.insert_send(message, [DeliveryTag::default()].into_iter());
+        let (header, parts) = log.seal_record(Epoch(1)).take_fragment(usize::MAX);
+        let operations = bytes::Bytes::from(parts.concat());
+        backup.apply_update(header.base, header.end, &operations).unwrap();
+        assert_eq!(backup.iter_chunks().count(), 1);
+        assert_eq!(!operations.is_unique(), should_share);
+    }
+}
