@@ -175,6 +175,14 @@ impl ShardHost {
                     .collect();
                 visit(get_age(oldest), DelayCondition::BehindClock { voter_group, current_groups });
             }
+            // A stream's parked votes would otherwise all be read in each poll.
+            let is_other_backlog = |index: u32| {
+                actor.inbound.get_pending_count(index as usize) > 0
+                    && !voter_groups.contains(&get_voter(index).group)
+            };
+            if !(0..actor.inbound.get_length() as u32).any(is_other_backlog) {
+                return;
+            }
         }
     }
 

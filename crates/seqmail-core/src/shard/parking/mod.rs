@@ -225,6 +225,7 @@ impl ShardHost {
     /// Plans to park every message before the index `end`, handled or not, so that the durable part
     /// of each pair stays contiguous. The pairs that it parks must have no message after `end`.
     fn plan_messages(&mut self, slot: Slot, end: usize, plan: &mut ParkingPlan, log: &ShardLog) {
+        let is_for_step_actor = self.runtimes[slot].step.is_some();
         let (actor, mailbox) =
             (log.image.get_actor(slot), self.runtimes[slot].inputs.open_mailbox());
         let envelopes = mailbox.iter_envelopes(mailbox.get_parked_count()..end);
@@ -241,7 +242,7 @@ impl ShardHost {
             let sequence = actor.inbound.get_last_recorded(pair_index).add_count(distance);
             let tag = DeliveryTag::new(actor.id, sequence, DeliveryKind::Next);
             let (message, payload_bytes) = locate_message(envelope, &self.inbox);
-            plan.push(PlannedDelivery { slot, tag, message, payload_bytes });
+            plan.push(PlannedDelivery { slot, tag, message, payload_bytes, is_for_step_actor });
         }
     }
 

@@ -1,7 +1,8 @@
 //! Divides the messages that one pass parks into chunks.
 //!
 //! Each actor has chunks of its own, so that it keeps no other actor's messages stored. A large
-//! multicast is the exception: its recipients share one chunk that holds only that message.
+//! multicast is the exception: its recipients share one chunk that holds only that message. So do
+//! the many recipients of a small vote, of which a stream can park hundreds for each.
 
 use std::collections::BTreeMap;
 
@@ -31,13 +32,14 @@ pub(super) struct PlannedDelivery {
     pub tag: DeliveryTag,
     pub message: MessageKey,
     pub payload_bytes: usize,
+    pub is_for_step_actor: bool,
 }
 
 #[derive(Default)]
 pub(super) struct ParkingPlan {
     /// Each actor's are adjacent, in the order of its mailbox.
     deliveries: Vec<PlannedDelivery>,
-    /// The deliveries of each message that is large enough to share.
+    /// The deliveries of each message that may be shared.
     delivery_counts: FxHashMap<MessageKey, u32>,
     /// At least what the chunks will add to the inbox.
     pub byte_count: usize,
@@ -46,7 +48,7 @@ pub(super) struct ParkingPlan {
 impl ParkingPlan {
     pub fn push(&mut self, delivery: PlannedDelivery) {
         self.byte_count += self.get_added_bytes(delivery.message, delivery.payload_bytes);
-        if delivery.payload_bytes >= MIN_SHARED_BYTES {
+        if delivery.payload_bytes >= MIN_SHARED_BYTES || delivery.is_for_step_actor {
             *self.delivery_counts.entry(delivery.message).or_default() += 1;
         }
         self.deliveries.push(delivery);
@@ -54,7 +56,8 @@ impl ParkingPlan {
 
     /// Returns what one more delivery of `message` would add to `byte_count`.
     pub fn get_added_bytes(&self, message: MessageKey, payload_bytes: usize) -> usize {
-        let is_stored = self.delivery_counts.contains_key(&message);
+        let is_stored =
+            payload_bytes >= MIN_SHARED_BYTES && self.delivery_counts.contains_key(&message);
         DELIVERY_OVERHEAD_BYTES + if is_stored { 0 } else { payload_bytes }
     }
 
@@ -62,7 +65,8 @@ impl ParkingPlan {
     /// which is the order in which a new primary loads them.
     pub fn into_chunks(self) -> Vec<Vec<PlannedDelivery>> {
         let is_shared = |delivery: &PlannedDelivery| {
-            self.delivery_counts.get(&delivery.message).is_some_and(|count| *count > 1)
+            let count = self.delivery_counts.get(&delivery.message);
+            count.is_some_and(|it| (*it as usize - 1) * delivery.payload_bytes >= MIN_SHARED_BYTES)
         };
         let mut chunks = Vec::new();
         let mut queues: Vec<_> =
@@ -116,6 +120,7 @@ mod tests {
                     tag: DeliveryTag::default(),
                     message,
                     payload_bytes,
+                    is_for_step_actor: false,
                 });
             }
         }
@@ -134,6 +139,23 @@ mod tests {
             vec![(0, 3)],
         ];
         assert_eq!(plan_chunks(&[&[1, 300, 200, 3], &[1, 100, 2, 200], &[100, 100]]), expected);
+    }
+
+    #[test]
+    fn small_vote_is_shared_if_that_saves_as_much_as_a_large_message() {
+        let count_chunks = |recipient_count: usize, is_for_step_actor: bool| {
+            let mut plan = ParkingPlan::default();
+            for slot in Slot::iter_range(0..recipient_count) {
+                let message = MessageKey { received_at: Instant(0), section: 0, offset: 0 };
+                let (tag, payload_bytes) = (DeliveryTag::default(), MIN_SHARED_BYTES / 8);
+                plan.push(PlannedDelivery { slot, tag, message, payload_bytes, is_for_step_actor });
+            }
+            plan.into_chunks().len()
+        };
+        assert_eq!(
+            [count_chunks(9, true), count_chunks(8, true), count_chunks(9, false)],
+            [1, 8, 9]
+        );
     }
 
     #[test]
