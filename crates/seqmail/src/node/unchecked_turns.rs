@@ -11,6 +11,8 @@ use super::runtime::{Runtime, State, StateGuard, Stopped};
 
 /// While other turns can run, the node waits this many times a check's duration before the next.
 const CHECK_INTERVAL_FACTOR: u32 = 30;
+/// So many batches keep their buffers after a check of fewer: one for each shard of a node.
+const MIN_FREE_BATCH_COUNT: usize = 8;
 
 /// A check that must precede the commit of a turn, and is too slow to run after each one.
 pub trait TurnCheck: Send + Sync {
@@ -90,7 +92,10 @@ impl Runtime {
             state.core.finish_turns(batch);
             batch.release_buffers();
         }
-        state.unchecked_turns.free_turns = turns;
+        let (max_count, free_turns) =
+            (turns.len().max(MIN_FREE_BATCH_COUNT), &mut state.unchecked_turns.free_turns);
+        free_turns.append(&mut turns);
+        free_turns.drain(..free_turns.len().saturating_sub(max_count));
         state.unchecked_turns.due_time = Instant::now() + duration * CHECK_INTERVAL_FACTOR;
         Ok(state)
     }

@@ -54,6 +54,8 @@ pub(super) struct WorkerMonitor {
     /// Odd during a slice or a slow turn. Changes only while the state is locked.
     slice_number: AtomicU64,
     should_yield: AtomicBool,
+    /// Whether the last call has several turns.
+    pub is_batched: AtomicBool,
     /// Set only in turns outside the loop.
     pub is_waiting_for_lock: Arc<AtomicBool>,
     /// Of the thread that has the index now.
@@ -200,9 +202,14 @@ fn check_worker(runtime: &Arc<Runtime>, index: usize, sample: &mut Sample) -> Re
         OVERDUE_PERIOD_COUNT => None,
         _ => return Ok(()),
     };
+    // Under a global lock, a second thread would only alternate with the first, on another core.
+    let is_serialized_batch = || {
+        Ok(monitor.is_batched.load(Relaxed) && runtime.lock_state()?.scheduler.has_global_lock())
+    };
     if workload == Some(Workload::Computing)
         && sample.preempted_count < MAX_PREEMPTED_PERIOD_COUNT
-        && monitor.read_cpu_time() < sample.cpu_time + MIN_STALL_CPU_TIME
+        && (monitor.read_cpu_time() < sample.cpu_time + MIN_STALL_CPU_TIME
+            || is_serialized_batch()?)
     {
         (sample.period_count, sample.preempted_count) = (0, sample.preempted_count + 1);
         return Ok(());

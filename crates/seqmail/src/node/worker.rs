@@ -1,6 +1,7 @@
 //! A worker thread: it runs the loop or one slow turn, as the scheduler decides, and otherwise parks.
 
 use std::ops::ControlFlow;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, TryLockError};
 use std::time::{Duration, Instant};
 
@@ -216,6 +217,7 @@ impl<'a> Worker<'a> {
 
     #[inline]
     fn run_batch(&self, batch: &mut TurnBatch) {
+        self.monitor.is_batched.store(batch.get_length() > 1, Ordering::Relaxed);
         match batch.get_length() {
             1 => self.marker.begin_turn(batch.get_first_actor(), batch.get_source()),
             _ => self.marker.begin_batch(batch.get_first_actor()),
