@@ -5,6 +5,7 @@ use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::{PyBool, PyFloat, PyInt, PyString, PyTuple};
+use seqmail_core::format::append_value;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -65,7 +66,7 @@ impl Event<Vec<u8>> {
         let event =
             Event::<EventBytes> { is_stacked: self.is_stacked, arguments: arguments.collect() };
         output.clear();
-        postcard::to_io(&event, output).expect("a Vec accepts every write");
+        append_value(output, &event);
     }
 }
 

@@ -144,9 +144,14 @@ impl Memory {
         assert!(self.is_aligned());
         let count = self.length / size_of::<T>();
         // SAFETY: the extent is aligned and alive, any bits are a `T`, and no Python code runs.
-        let elements = unsafe { std::slice::from_raw_parts_mut(self.start.as_ptr().cast(), count) };
-        // Unlike `any`, the fold is vectorized.
-        if elements.iter().fold(false, |is_found, it| is_found | is_selected(*it)) {
+        let elements: &mut [T] =
+            unsafe { std::slice::from_raw_parts_mut(self.start.as_ptr().cast(), count) };
+        // One instruction tests a vector of each half for NaN, and a mask of `u32` needs no packing.
+        let (left, right) = (&elements[..count.div_ceil(2)], &elements[count / 2..]);
+        let masks = left.iter().zip(right).map(|(left, right)| {
+            u32::from(is_selected(*left) | is_selected(*right)).wrapping_neg()
+        });
+        if masks.fold(0, |bits, mask| bits | mask) != 0 {
             elements
                 .iter_mut()
                 .for_each(|it| *it = if is_selected(*it) { replacement } else { *it });
