@@ -65,7 +65,7 @@ _CSV_WRITER_TYPE = type(csv.writer(io.StringIO()))
 # caches, so `LibraryObject` compares them.
 _DATA_MODULES = (
     *("abc", "argparse", "builtins", "collections", "networkx", "sklearn", "types", "typing"),
-    *("torch.nn", "torch.optim", "scipy.stats._qmc"),
+    *("torch.nn", "torch.optim", "scipy.stats._qmc", "seqmail._recorders", "seqmail._start"),
 )
 # Their objects are constants, or belong to the process.
 _UNCOMPARED_PACKAGES = {

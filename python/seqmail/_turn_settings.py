@@ -64,6 +64,24 @@ def _write_torch_values(torch: Any, values: Values) -> None:
     torch.set_flush_denormal(values["flush_denormal"])
 
 
+def _read_torch_modes() -> tuple[object, ...] | None:
+    """These can change a result too, but belong to a `with` statement or to the process."""
+    if (torch := sys.modules.get("torch")) is None:
+        return None
+    precision = None
+    # PyTorch refuses this call after a use of its newer interface for each backend.
+    with contextlib.suppress(RuntimeError):
+        precision = torch.get_float32_matmul_precision()
+    return (
+        precision,
+        torch.is_inference_mode_enabled(),
+        torch._C._len_torch_function_stack(),
+        torch._C._len_torch_dispatch_stack(),
+        torch._C._get_mkldnn_enabled(),
+        torch.get_num_threads(),
+    )
+
+
 def _write_numpy_error_values(_: Any, values: Values) -> None:
     np.seterr(**{name: value for name, value in values.items() if name != "call"})
     np.seterrcall(values["call"])
@@ -105,16 +123,17 @@ _context = contextvars.Context()
 _script_context = contextvars.Context()
 # What a copy of `_script_context` does not provide
 _script_context_values: dict[str, Values] = {}
+_script_torch_modes: tuple[object, ...] | None = None
 
 
 def capture_script_context() -> None:
-    global _script_context
+    global _script_context, _script_torch_modes
     context, decimal = contextvars.Context(), sys.modules.get("decimal")
     for variable, value in contextvars.copy_context().items():
         # That of `decimal` is mutable, so a handler's changes would reach the events.
         if not isinstance(value, getattr(decimal, "Context", ())):
             context.run(variable.set, value)
-    _script_context = context
+    _script_context, _script_torch_modes = context, _read_torch_modes()
     for name, library in _LIBRARIES.items():
         if library.module_name in sys.modules and (name == "decimal" or not library.uses_context):
             _script_context_values[name] = _read_values(name)
@@ -177,6 +196,12 @@ def collect_settings() -> None:
         streams.settings = settings
 
 
+def enter_event_settings() -> tuple[contextlib.ExitStack, bool]:
+    """Also returns whether the modes that it cannot replace are the script's."""
+    stack = enter_script_settings()
+    return stack, _script_torch_modes is None or _script_torch_modes == _read_torch_modes()
+
+
 def enter_script_settings() -> contextlib.ExitStack:
     """Call it in a copy of the script's context. Closing the result restores the settings."""
     settings = {name: _script_values[name] for name in list(_explicit_names)}
@@ -227,6 +252,9 @@ def _set_variables(values: Values) -> None:
 
 
 def _add_libraries(module_names: set[str], context: contextvars.Context) -> None:
+    global _script_torch_modes
+    if "torch" in module_names:
+        _script_torch_modes = _read_torch_modes()
     for name, library in _LIBRARIES.items():
         if library.module_name in module_names:
             _script_values[name] = context.run(_read_values, name)

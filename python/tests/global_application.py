@@ -200,6 +200,7 @@ VECTORIZER, round_all = HashingVectorizer(), np.vectorize(round, otypes=[int])
 DATASET, NEIGHBORS = np.zeros((2000, 2000)), {key: list(range(25)) for key in range(4000)}
 LARGE_TABLE = pd.DataFrame({"score": np.zeros(50_000), "count": pd.array([0] * 50_000, "Int64")})
 LARGE_SPARSE, LARGE_BUFFER = scipy.sparse.eye_array(50_000, format="csr"), bytearray(100_000)
+RECORDING = seqmail.Recording(np.arange(1), np.zeros(1, np.uint64), {"loss": np.zeros((1, 1))})
 seqmail.declare_cache("CACHE", "MODEL", "Shape.memo")
 seqmail.declare_external("QUEUE", "get_pool")
 
@@ -231,3 +232,24 @@ class Contributor:
 
 
 TOTAL = app.add_reduction(3, Contributor, combine=lambda *values: sum(values) + next(IDS))
+
+
+@app.actor(4)
+class Reporter:
+    def __init__(self, key: int) -> None:
+        self.step_count = 0
+
+    @property
+    def seen_count(self) -> int:
+        SEEN.add(self.step_count)
+        return len(SEEN)
+
+    def handle(self, context: Context, sender: Address, message: None) -> None:
+        context.set_voters({Reporter: [context.key]})
+        context.send_vote(Reporter, [context.key], 0)
+
+    def handle_step(self, context: Context, votes: seqmail.Batch) -> None:
+        self.step_count += 1
+
+
+app.add_recorder("seen", Reporter, ["seen_count"])

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 import seqmail
-from global_application import CACHE, TOTAL, Contributor, Interpreter, app
+from global_application import CACHE, TOTAL, Contributor, Interpreter, Reporter, app
 from node_support import Node, iterate_unused_nodes
 from seqmail import Address
 from seqmail._global_scan import Global, GlobalScan
@@ -76,6 +76,7 @@ CHANGES = {
     "SPLINE.extrapolate = False": "SPLINE",
     "TEXT.readline()": "TEXT",
     "next(SOURCE)": "SOURCE",
+    "RECORDING['loss'][0] = 1": "RECORDING.arrays['loss']",
 }
 LARGE_CHANGES = {
     "DATASET[1000, 0] = 1": "DATASET",
@@ -157,6 +158,17 @@ def test_global_that_init_changes_is_reported(unused_nodes: Iterator[Node]) -> N
     assert "global_application.OPTIONS.key was changed" in get_first_error(
         unused_nodes, "pass", 10_000
     )
+
+
+def test_global_that_a_recorded_property_changes_fails_its_step(
+    unused_nodes: Iterator[Node],
+) -> None:
+    node = next(unused_nodes)
+    client, address = node.cluster.connect(), Address(Reporter, node.find_key(Reporter))
+    client.send(address, None)
+    error = node.cluster.wait_until(lambda: client.get_failures().get(address), allow_failures=True)
+    assert "global_application.SEEN was changed" in error
+    assert client.read(address).step_count == 0
 
 
 def test_global_of_a_module_that_a_handler_imports_is_watched(unused_nodes: Iterator[Node]) -> None:

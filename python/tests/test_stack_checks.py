@@ -123,6 +123,13 @@ class DistinctNormalizer(Caller):
         state.value *= 1 / float(state.value.std())
 
 
+@app.actor(6, vote=VOTE, stacked=["value"])
+class RowCounter(Caller):
+    @classmethod
+    def handle_steps(cls, context: StackContext, state: Any, votes: StackedVotes) -> None:
+        state.value[:] = len(context)
+
+
 def run_callers(call_name: str, is_mixing: bool) -> None:
     edges = [(key, key) for key in range(300)]
     with Simulation(app) as simulation:
@@ -158,9 +165,17 @@ def test_a_handler_that_raises_in_each_repetition_gets_single_rows(
 ) -> None:
     with Simulation(app) as simulation:
         simulation.start_model(DistinctNormalizer, [(key, key) for key in range(300)])
-        with pytest.raises((RuntimeError, ZeroDivisionError)):
+        with pytest.raises(ZeroDivisionError):
             simulation.run_to_step(1)
     assert "an exception depends on the number of actors" in capfd.readouterr().err
+
+
+def test_a_simulation_continues_with_single_rows() -> None:
+    with Simulation(app) as simulation:
+        simulation.start_model(RowCounter, [(key, key) for key in range(300)])
+        simulation.run_to_step(1)
+        actors = [simulation.read(Address(RowCounter, key)) for key in range(300)]
+        assert {float(it.value) for it in actors} == {1}
 
 
 def send_in_one_turn(messages: list[str]) -> Any:

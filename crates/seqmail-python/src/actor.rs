@@ -212,17 +212,10 @@ impl DynamicActor for PythonActor {
         })?;
         if !self.loader.get_type().recorders.is_empty() {
             attach_worker(|py| {
-                record_step(self.loader.get_type(), self.state.object.bind(py), context).map_err(
-                    |error| {
-                        let step = context.get_step().unwrap_or_default();
-                        self.loader.describe_failure(
-                            py,
-                            self.key,
-                            step,
-                            Failure::new(RECORDING, error),
-                        )
-                    },
-                )
+                record_step(py, self.loader.get_type(), &mut self.state, context).map_err(|error| {
+                    let step = context.get_step().unwrap_or_default();
+                    self.loader.describe_failure(py, self.key, step, Failure::new(RECORDING, error))
+                })
             })?;
         }
         self.state.count_step();

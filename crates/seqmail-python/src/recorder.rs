@@ -9,7 +9,9 @@ use seqmail::{ElementType, Recorder, RowWriter};
 use crate::address::extract_keys;
 use crate::application::ActorType;
 use crate::array::{self, Array};
+use crate::globals::{begin_turns, check_globals};
 use crate::interpreter::import_cached;
+use crate::state::ActorState;
 use crate::streams::lend_streams;
 
 /// The native form of an `App.add_recorder` call.
@@ -44,6 +46,17 @@ impl AttributeRecorder {
 }
 
 impl AttributeRecorder {
+    /// A stacked attribute is a plain one, so reading it runs none of the actor's code.
+    fn reads_only_stacked(&self, actor_type: &ActorType) -> bool {
+        actor_type.stack.as_ref().is_some_and(|stack| {
+            // Both names are interned.
+            let is_stacked = |name: &Py<PyString>| stack.names.iter().any(|it| it.is(name));
+            self.attributes
+                .iter()
+                .all(|(_, parts)| matches!(&parts[..], [name] if is_stacked(name)))
+        })
+    }
+
     fn write_row(&self, actor: &Bound<'_, PyAny>, row: &mut RowWriter) -> PyResult<()> {
         for (name, parts) in &self.attributes {
             let value = parts.iter().try_fold(actor.clone(), |value, part| value.getattr(part))?;
@@ -58,35 +71,35 @@ impl AttributeRecorder {
     }
 }
 
-/// Call it after each step of `actor`. Returns whether it has read an attribute that is not stacked,
-/// which may have run code that changes the actor.
+/// Call it after each step of the actor. A property is the actor's code, so its changes are saved and
+/// checked like a handler's.
 #[inline]
 pub fn record_step(
+    py: Python<'_>,
     actor_type: &ActorType,
-    actor: &Bound<'_, PyAny>,
+    state: &mut ActorState,
     context: &mut seqmail::Context<'_>,
-) -> PyResult<bool> {
-    let (py, id, mut has_run_code) = (actor.py(), context.get_actor(), false);
-    let stacked_names = actor_type.stack.as_ref().map_or(&[][..], |stack| &stack.names);
-    // Both kinds of names are interned.
-    let is_stacked = |parts: &[Py<PyString>]| {
-        parts.len() == 1 && stacked_names.iter().any(|it| it.is(&parts[0]))
-    };
-    for recorder in actor_type.recorders.iter().map(Py::get) {
-        let mut streams = None;
+) -> PyResult<()> {
+    actor_type.recorders.iter().map(Py::get).try_for_each(|recorder| {
+        let (id, mut streams) = (context.get_actor(), None);
         let result = recorder.recorder.record_step(context, |row| {
-            has_run_code |= !recorder.attributes.iter().all(|(_, parts)| is_stacked(parts));
+            if recorder.reads_only_stacked(actor_type) {
+                return recorder.write_row(state.object.bind(py), row);
+            }
+            state.unbind_stacked();
+            begin_turns(&[id])?;
+            let actor = state.object.bind(py);
             // The actor's own streams would make its results depend on what is recorded.
-            lend_streams(py, 0, id, &mut streams, || recorder.write_row(actor, row))?;
+            let result = lend_streams(py, 0, id, &mut streams, || recorder.write_row(actor, row));
+            check_globals(py, &[id]).and(result)?;
             streams.map_or(Ok(()), |streams| {
                 import_cached!(py, "seqmail._recorders", "check_streams")?
                     .call1((streams,))
                     .map(drop)
             })
         });
-        result.map_err(PyRuntimeError::new_err)??;
-    }
-    Ok(has_run_code)
+        result.map_err(PyRuntimeError::new_err)?
+    })
 }
 
 /// Returns false if `value` needs a conversion. `None` is a missing value.

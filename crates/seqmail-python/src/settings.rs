@@ -4,6 +4,7 @@
 #![allow(unsafe_code)]
 
 use std::ffi::c_int;
+use std::hint::black_box;
 use std::sync::{Mutex, PoisonError};
 
 use pyo3::prelude::*;
@@ -61,10 +62,11 @@ pub fn run_with_settings<R>(
     result
 }
 
-/// Suspends the settings of the running actor, if any.
+/// Suspends the settings of the running actor or of the caller. The argument of `run` is false if a
+/// library is in a mode that cannot be suspended, so that a replay may give another result.
 pub fn run_with_script_settings<R>(
     py: Python<'_>,
-    run: impl FnOnce() -> PyResult<R>,
+    run: impl FnOnce(bool) -> PyResult<R>,
 ) -> PyResult<R> {
     let (template, needs_hooks) = match get_template(py) {
         Some(template) => template,
@@ -74,24 +76,40 @@ pub fn run_with_script_settings<R>(
     };
     let _context = EnteredContext::enter_copy(&template)?;
     if !needs_hooks {
-        return run();
+        return run(true);
     }
-    let exit_stack =
-        import_cached!(py, "seqmail._turn_settings", "enter_script_settings")?.call0()?;
-    let result = run();
+    let enter = import_cached!(py, "seqmail._turn_settings", "enter_event_settings")?;
+    let (exit_stack, is_reproducible): (Bound<'_, PyAny>, bool) = enter.call0()?.extract()?;
+    let result = run(is_reproducible);
     exit_stack.call_method0(intern!(py, "close"))?;
     result
 }
 
 /// Runs `run` with rounding to nearest and with denormal numbers, whatever the thread has set.
+#[inline]
 pub fn run_with_default_float_mode<R>(run: impl FnOnce() -> R) -> R {
-    let mut environment = FloatEnvironment::default();
-    // SAFETY: the buffer holds a `fenv_t`, and Rust code assumes the default environment.
-    unsafe { (fegetenv(&mut environment), fesetenv(DEFAULT_FLOAT_ENVIRONMENT)) };
+    let outer = (!has_default_float_mode()).then(|| {
+        let mut environment = FloatEnvironment::default();
+        // SAFETY: the buffer holds a `fenv_t`, and Rust code assumes the default environment.
+        unsafe { (fegetenv(&mut environment), fesetenv(DEFAULT_FLOAT_ENVIRONMENT)) };
+        environment
+    });
     let result = run();
-    // SAFETY: `fegetenv` has filled the buffer.
-    unsafe { fesetenv(&environment) };
+    if outer.is_some() || !has_default_float_mode() {
+        // SAFETY: `fegetenv` has filled the buffer.
+        unsafe { fesetenv(outer.as_ref().map_or(DEFAULT_FLOAT_ENVIRONMENT, std::ptr::from_ref)) };
+    }
     result
+}
+
+/// Tests the mode by its results, because saving and restoring the environment takes 400 ns.
+#[inline]
+fn has_default_float_mode() -> bool {
+    let add = |left: f64, right: f64| black_box(black_box(left) + right).to_bits();
+    let (one, denormal) = (1_f64.to_bits(), f64::from_bits(1));
+    add(denormal, denormal) == 2
+        && add(1.0, 0.25 * f64::EPSILON) == one
+        && add(1.0, 0.75 * f64::EPSILON) == one + 1
 }
 
 #[inline]

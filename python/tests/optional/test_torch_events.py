@@ -22,6 +22,14 @@ def add_noise(value: NDArray[Any]) -> None:
     torch.from_numpy(value).add_(torch.randn(value.shape))
 
 
+class DoublingMode(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
+    def __torch_function__(
+        self, function: Any, types: Any, args: Any = (), kwargs: Any = None
+    ) -> Any:
+        result = function(*args, **kwargs or {})
+        return 2 * result if function.__name__ == "matmul" else result
+
+
 def multiply_by(value: NDArray[Any], factor: float) -> None:
     value *= factor
 
@@ -70,6 +78,16 @@ def test_autocast_does_not_reach_an_event() -> None:
         record_event(recorder, *draw_event())
         assert (torch.ones(2, 2) @ torch.ones(2, 2)).dtype == torch.bfloat16
     assert_same_after_reload(recorder)
+
+
+def test_an_event_in_a_mode_that_cannot_be_suspended_gets_its_bytes_recorded() -> None:
+    event = draw_event()
+    recorder = create_recorder(add_matrix_product, *event)
+    for _ in range(5):
+        with DoublingMode():
+            recorder.actor.weights.apply(*event)
+        recorder.save()
+        assert_same_after_reload(recorder)
 
 
 def test_an_optimizer_on_a_view_fails_the_save() -> None:

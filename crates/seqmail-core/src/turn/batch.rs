@@ -7,6 +7,8 @@ use super::input_buffers::InputBuffers;
 use super::{Application, BatchHandler, Turn, TurnKind, catch_panic};
 use crate::id::ActorId;
 
+/// Ends the error of a batch handler that has not failed, but needs smaller batches.
+pub const SPLIT_REQUEST: &str = "the batch is split";
 /// Only the first turn of a batch keeps larger buffers between two series of turns.
 const MAX_IDLE_BUFFER_BYTES: usize = 256 << 10;
 
@@ -77,7 +79,7 @@ impl TurnBatch {
         let has_refusal = turns.iter().any(is_refused);
         let mut turns = turns.iter().rev();
         let turn = turns.find(|turn| {
-            turn.error.is_some()
+            turn.error.as_ref().is_some_and(|error| !error.ends_with(SPLIT_REQUEST))
                 && !if turn.failed_batch_length > 1 { has_refusal } else { is_refused(turn) }
         })?;
         Some((turn.get_actor(), turn.error.as_deref()?))

@@ -28,7 +28,7 @@ use bytes::Bytes;
 
 pub(crate) use admission::{Admission, Backlogs, GroupRule};
 pub use application::{Application, BatchHandler, Behavior, Group, Placement, SaveFormat};
-pub use batch::TurnBatch;
+pub use batch::{SPLIT_REQUEST, TurnBatch};
 pub(crate) use batch_watch::BatchWatch;
 pub(crate) use call::prefetch_message;
 pub use call::{Call, Input, MessageCursor, Messages};

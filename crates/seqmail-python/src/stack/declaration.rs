@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use pyo3::types::PyString;
+use seqmail_core::turn::SPLIT_REQUEST;
 
 use super::StackContext;
 use crate::budget::Budget;
@@ -122,5 +123,7 @@ impl StackDeclaration {
 }
 
 fn build_row_count_error() -> PyErr {
-    PyRuntimeError::new_err("the results of handle_steps depend on the number of actors")
+    PyRuntimeError::new_err(format!(
+        "the results of handle_steps depend on the number of actors, so {SPLIT_REQUEST}"
+    ))
 }

@@ -168,13 +168,10 @@ fn run_stack(
         input: votes.getattr("values").ok().map(|values| (values.unbind(),)),
         ..Failure::new("handle_steps", error)
     })?;
-    for member in members {
-        let result = record_step(actor_type, member.state.object.bind(py), member.context);
-        if result.map_err(|error| Failure::new(RECORDING, error))? {
-            member.state.unbind_stacked();
-        }
-    }
-    Ok(())
+    members.iter_mut().try_for_each(|member| {
+        record_step(py, actor_type, member.state, member.context)
+            .map_err(|error| Failure::new(RECORDING, error))
+    })
 }
 
 fn call_handler<'py>(

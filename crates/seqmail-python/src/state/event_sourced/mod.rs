@@ -97,7 +97,9 @@ impl EventSourced {
     fn apply(&self, event: &Bound<'_, PyTuple>) -> PyResult<()> {
         let (py, mut bytes) = (event.py(), Vec::new());
         Event::copy_arguments(event, None)?.encode_row(0, &mut bytes);
-        run_with_script_settings(py, || self.apply_event(&self.get_memory(py), &bytes))
+        run_with_script_settings(py, |is_reproducible| {
+            self.apply_event(&self.get_memory(py), &bytes, is_reproducible)
+        })
     }
 
     fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<impl IntoPyObject<'py> + use<'py>> {
@@ -141,8 +143,13 @@ impl EventSourced {
     }
 
     /// Applies the encoded `event` to `memory`, which is the value or its copy in a stack, and
-    /// records it. The script's settings must be in effect.
-    fn apply_event(&self, memory: &Bound<'_, Memory>, event: &[u8]) -> PyResult<()> {
+    /// records it. Call it inside `run_with_script_settings`, which provides `is_reproducible`.
+    fn apply_event(
+        &self,
+        memory: &Bound<'_, Memory>,
+        event: &[u8],
+        is_reproducible: bool,
+    ) -> PyResult<()> {
         let function = self.function(memory.py())?;
         self.check_bytes(&self.lock_content().log, memory.get().get_bytes())?;
         let (start_time, draw_count) = (Instant::now(), get_draw_count());
@@ -152,7 +159,7 @@ impl EventSourced {
         log.update_checksum(bytes);
         // A replay cannot repeat a draw or an exception, which a handler may catch. The next save
         // then has the value as the function has left it.
-        if result.is_ok() && get_draw_count() == draw_count {
+        if is_reproducible && result.is_ok() && get_draw_count() == draw_count {
             log.end_event(start, event, bytes.len(), start_time.elapsed());
         }
         result
@@ -183,7 +190,7 @@ impl EventSourced {
         let value = Self::from_memory(py, name.clone(), array_type.clone(), memory)?;
         let mut memory = value.get_memory(py);
         let replay_event = |memory: &mut Bound<'_, Memory>, event: &[u8]| {
-            let run = || run_event(&value.function(py)?, memory, array_type, event);
+            let run = |_| run_event(&value.function(py)?, memory, array_type, event);
             run_with_script_settings(py, run).map_err(|error| error.to_string())
         };
         let log = saved.replay_events(name, &mut memory, |it| it.get().get_bytes(), replay_event);

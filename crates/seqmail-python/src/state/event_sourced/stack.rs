@@ -51,13 +51,14 @@ impl EventSourcedStack {
         let (py, stack) = (event.py(), self.memory.bind(event.py()));
         let event = Event::copy_arguments(event, Some(self.values.len()))?;
         let (row_bytes, mut bytes) = (self.values[0].get().get_byte_count(), Vec::new());
-        let apply_row = |(index, value): (usize, &Py<EventSourced>)| {
-            event.encode_row(index, &mut bytes);
-            let row = Bound::new(py, Memory::slice_row(stack, index, row_bytes))?;
-            value.get().apply_event(&row, &bytes)
-        };
-        let results = self.values.iter().enumerate().map(apply_row);
-        run_with_script_settings(py, || results.reduce(Result::and).unwrap_or(Ok(())))
+        run_with_script_settings(py, |is_reproducible| {
+            let apply_row = |(index, value): (usize, &Py<EventSourced>)| {
+                event.encode_row(index, &mut bytes);
+                let row = Bound::new(py, Memory::slice_row(stack, index, row_bytes))?;
+                value.get().apply_event(&row, &bytes, is_reproducible)
+            };
+            self.values.iter().enumerate().map(apply_row).reduce(Result::and).unwrap_or(Ok(()))
+        })
     }
 
     /// Returns a stack of `values`, which belong to no actor, for a call without effects.
