@@ -61,13 +61,8 @@ pub fn run_rack_seed(seed: u64) -> SeedReport {
         run_random_faults(world)?;
         world.set_operator(false);
         if rng.draw_bool(0.3) {
-            world.set_load(true);
-            world.set_racks(draw_racks(&mut rng, machine_count));
-            for node in Vec::from_iter(world.iter_surviving_nodes()) {
-                world.restart_with_timeouts(node, None)?;
-                world.run_for(rng.draw_duration(millis(10), millis(500)))?;
-            }
-            world.check_convergence()?;
+            let racks = draw_racks(&mut rng, machine_count);
+            change_labels(world, racks, &mut rng)?;
         }
         world.set_load(true);
         world.run_for(rng.draw_duration(millis(100), millis(2000)))?;
@@ -75,9 +70,73 @@ pub fn run_rack_seed(seed: u64) -> SeedReport {
         RackFault::ALL[rng.usize(..RackFault::ALL.len())].inject(world, &machines)?;
         world.run_for(rng.draw_duration(millis(100), millis(3000)))?;
         world.wait_until_delivered()?;
-        world.check_convergence()
+        world.check_convergence()?;
+        if rng.draw_bool(0.3) { restore_old_rack(world, &mut rng) } else { Ok(()) }
     };
     SeedReport { seed, ..run_scenario(config, script) }
+}
+
+fn change_labels(world: &mut World, racks: Vec<usize>, rng: &mut Rng) -> Result<(), Violation> {
+    world.set_load(true);
+    world.set_racks(racks);
+    for node in Vec::from_iter(world.iter_surviving_nodes()) {
+        world.restart_with_timeouts(node, None)?;
+        world.run_for(rng.draw_duration(millis(10), millis(500)))?;
+    }
+    world.check_convergence()
+}
+
+/// Brings a rack that the table lists as survived back on old disks, after a total power loss. One
+/// other machine stays away, and the members or the labels change meanwhile.
+fn restore_old_rack(world: &mut World, rng: &mut Rng) -> Result<(), Violation> {
+    if world.get_config().racks.is_empty() || rng.bool() {
+        // One large rack, beside one or two that are barely large enough to count.
+        let mut racks = vec![0; world.get_node_count()];
+        for _ in 0..rng.usize(2..=5) {
+            racks[rng.usize(..world.get_node_count())] = 1 + usize::from(rng.draw_bool(0.2));
+        }
+        change_labels(world, racks, rng)?;
+    }
+    let nodes = Vec::from_iter(world.iter_surviving_nodes());
+    let get_rack = |world: &World, node| world.get_config().get_rack(world.get_machine(node));
+    let is_survived = |world: &World, node| {
+        let critical_racks = world.get_table().compute_failure_tolerance().critical_racks;
+        get_rack(world, node).is_some_and(|rack| !critical_racks.contains(&rack))
+    };
+    let targets = Vec::from_iter(nodes.iter().copied().filter(|node| is_survived(world, *node)));
+    let Some(target) = rng.choice(targets) else { return Ok(()) };
+    let (inside, outside): (Vec<_>, Vec<_>) =
+        nodes.iter().partition(|node| get_rack(world, **node) == get_rack(world, target));
+    let absent_machine = world.get_machine(outside[rng.usize(..outside.len())]);
+    let copies = Vec::from_iter(inside.iter().map(|node| (*node, world.copy_disk(*node))));
+    // The fewer nodes hear of the last commits, the more depends on the witnesses.
+    let pause_probability = [0.0, 0.7, 1.0][rng.usize(..3)];
+    for &node in &outside {
+        if world.get_machine(node) != absent_machine && rng.draw_bool(pause_probability) {
+            world.inject(Fault::Pause(node))?;
+        }
+    }
+    world.set_load(true);
+    world.run_for(rng.draw_duration(millis(100), millis(2000)))?;
+    if is_survived(world, target) {
+        let machines = BTreeSet::from_iter(nodes.iter().map(|node| world.get_machine(*node)));
+        world.inject_all(machines.iter().copied().map(Fault::PowerLoss))?;
+        copies.into_iter().for_each(|(node, copy)| world.restore_disk(node, copy));
+        outside.iter().try_for_each(|node| world.lift(&Fault::Pause(*node)))?;
+        let mut present = machines.into_iter().filter(|machine| *machine != absent_machine);
+        present.try_for_each(|machine| world.lift(&Fault::PowerLoss(machine)))?;
+        world.run_for(rng.draw_duration(millis(10), millis(5000)))?;
+        match rng.u8(..3) {
+            0 => (0..3).try_for_each(|_| world.add_node(world.get_node_count()).map(drop))?,
+            1 => world.inject(Fault::Drain(target))?,
+            _ => {
+                world.set_racks(Vec::new());
+                inside.iter().try_for_each(|node| world.restart_with_timeouts(*node, None))?;
+            }
+        }
+        world.run_for(rng.draw_duration(millis(2000), millis(10_000)))?;
+    }
+    world.check_convergence()
 }
 
 /// Returns no labels, or racks of nearly equal size that are unrelated to the names.
@@ -98,6 +157,11 @@ fn draw_domain(world: &World, rng: &mut Rng) -> Vec<usize> {
     let target = world.get_machine(node.unwrap_or_else(|| nodes[rng.usize(..nodes.len())]));
     let machines: BTreeSet<_> = nodes.iter().map(|node| world.get_machine(*node)).collect();
     let config = world.get_config();
+    let racks: BTreeSet<_> = machines.iter().map(|machine| config.get_rack(*machine)).collect();
+    // Of two domains, one has at least half of the controller.
+    if (if config.racks.is_empty() { machines.len() } else { racks.len() }) < 3 {
+        return Vec::new();
+    }
     if config.racks.is_empty() {
         let all_machines = (0..world.get_node_count()).map(|node| world.get_machine(node));
         let mut fifths = list_fifths(&all_machines.collect(), &machines);
@@ -116,7 +180,7 @@ fn list_fifths(all_machines: &BTreeSet<usize>, survivors: &BTreeSet<usize>) -> V
     let destroyed_count = all_machines.len() - survivors.len();
     let are_destroyed_counted = destroyed_count <= all_machines.len().div_ceil(5);
     let machines = Vec::from_iter(if are_destroyed_counted { all_machines } else { survivors });
-    let size = machines.len().div_ceil(5).min((survivors.len() - 1) / 2).max(1);
+    let size = machines.len().div_ceil(5).min((survivors.len() - 1) / 2);
     let list_survivors = |window: &[&usize]| {
         window.iter().map(|machine| **machine).filter(|it| survivors.contains(it)).collect()
     };

@@ -11,7 +11,7 @@
 use super::eviction::is_admitted;
 use crate::format::peer::ControlReport;
 use crate::id::{NodeId, Position};
-use crate::placement::{Assignment, FailureDomains, Fork, Table};
+use crate::placement::{Assignment, Fork, Table};
 
 /// `next` is the plan that follows `table`, complete in every other respect.
 pub(super) fn confirm_replicas(table: &Table, next: &mut Table, reports: &[&ControlReport]) {
@@ -53,9 +53,8 @@ pub(super) fn halt_below_floor(assignment: &mut Assignment, floor: Position) {
 
 fn decide_on_all_reports(table: &mut Table) {
     let is_every_shard_heard = table.assignments.iter().all(|entry| entry.primary.is_some());
-    let has_racks = FailureDomains::new(table).has_separate_racks();
     let has_evidence =
-        |entry: &Assignment| is_every_shard_heard && are_witnesses_heard(entry, table, has_racks);
+        |entry: &Assignment| is_every_shard_heard && are_witnesses_heard(entry, table);
     let is_gone = |node_id: NodeId| !table.is_up(node_id) && table.is_lost(node_id);
     let (mut is_blocked, mut is_undecided) = (false, false);
     for entry in &table.assignments {
@@ -93,25 +92,28 @@ fn decide_on_all_reports(table: &mut Table) {
 
 /// Any one witness may be the only one to know of a commit. A disk fault may hit every node of one
 /// machine, or of one rack.
-fn are_witnesses_heard(assignment: &Assignment, table: &Table, has_racks: bool) -> bool {
+fn are_witnesses_heard(assignment: &Assignment, table: &Table) -> bool {
     let is_heard = |node_id| {
         let members = table.members.get(&node_id).zip(table.members.get(&assignment.primary?));
         members.map(|(witness, primary)| {
             (witness.is_up || planted_bug!(ConfirmationWithoutWitness))
                 && witness.machine != primary.machine
-                && !(has_racks && witness.rack.is_some() && witness.rack == primary.rack)
         })
     };
     let witnesses = &assignment.witnesses;
-    witnesses.is_complete && witnesses.iter_all().all(|node_id| is_heard(node_id) == Some(true))
+    witnesses.is_complete
+        && assignment.primary.is_none_or(|id| !witnesses.unconfirmable_replicas.contains(&id))
+        && witnesses.iter_all().all(|node_id| is_heard(node_id) == Some(true))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::controller::witnesses::update_witnesses;
     use crate::format::handshake::NodeHello;
     use crate::format::peer::FloorReport;
     use crate::id::{Incarnation, ShardId};
+    use crate::placement::ring::Ring;
     use crate::placement::{Witnesses, build_genesis_table};
 
     /// Five machines. The one shard's primary has restarted, and its other replica is down.
@@ -155,6 +157,11 @@ mod tests {
         next.assignments.remove(0)
     }
 
+    fn record_witnesses(table: &mut Table) {
+        let (previous, ring) = (table.assignments[0].clone(), Ring::new(table));
+        update_witnesses(&previous, &mut table.assignments[0], &ring, &Default::default(), 2);
+    }
+
     #[test]
     fn replica_is_confirmed_only_at_or_above_every_reported_floor() {
         assert_eq!(plan_assignment(&build_table(), 5).forks.len(), 1);
@@ -189,6 +196,11 @@ mod tests {
                 };
                 member.rack = Some(rack.to_owned());
             }
+            record_witnesses(&mut table);
+            assert_eq!(plan_assignment(&table, 5).forks.len(), fork_count);
+            // Neither new labels nor a rack that has become too small to count make it evidence.
+            table.members.values_mut().for_each(|member| member.rack = None);
+            record_witnesses(&mut table);
             assert_eq!(plan_assignment(&table, 5).forks.len(), fork_count);
         }
     }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use crate::id::NodeId;
 use crate::placement::ring::Ring;
-use crate::placement::{Assignment, CopyCount, ReplicaSet, Witnesses};
+use crate::placement::{Assignment, CopyCount, FailureDomains, ReplicaSet, Witnesses};
 
 /// Later witnesses are at most this far after the first suitable node, which bounds a plan's time.
 const SEARCH_WIDTH: usize = 16;
@@ -30,6 +30,30 @@ pub(super) fn update_witnesses(
     } else if assignment.is_active() {
         let next = choose_witnesses(assignment.complete, ring);
         assignment.witnesses.replace(next, |node_id| joined.contains(&node_id), version);
+    }
+    record_unconfirmable_replicas(previous, assignment, ring.get_domains());
+}
+
+/// Where labels are ignored, as with one rack, no replica is added: every power loss with a lost
+/// machine would need an operator. `compute_failure_tolerance` then lists the rack as critical.
+///
+/// A replica stays until the shard has a new floor and no witness in its rack, or a new pair.
+fn record_unconfirmable_replicas(
+    previous: &Assignment,
+    assignment: &mut Assignment,
+    domains: &FailureDomains,
+) {
+    let has_same_pair = assignment.complete_epoch == previous.complete_epoch;
+    let witnesses = &mut assignment.witnesses;
+    for replica in assignment.complete {
+        let was_recorded =
+            has_same_pair && previous.witnesses.unconfirmable_replicas.contains(&replica);
+        if (domains.has_separate_racks() || was_recorded)
+            && !witnesses.unconfirmable_replicas.contains(&replica)
+            && witnesses.iter_all().any(|witness| domains.is_same_rack(witness, replica))
+        {
+            witnesses.unconfirmable_replicas.push(replica);
+        }
     }
 }
 

@@ -585,6 +585,7 @@ fn build_table() -> Table {
             released: vec![NODE],
             is_complete: true,
             change_version: Some(5),
+            unconfirmable_replicas: vec![NODE],
         },
         substitute: Some(NodeId(23)),
         unconfirmed_position: Some(END),

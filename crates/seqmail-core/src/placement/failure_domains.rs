@@ -87,6 +87,12 @@ impl FailureDomains {
         self.rack_capacity > 1
     }
 
+    /// Whether both machines have one label, even if the placement ignores labels.
+    pub(crate) fn is_same_rack(&self, left: NodeId, right: NodeId) -> bool {
+        let [left, right] = [left, right].map(|node_id| self.get_location(node_id).rack_index);
+        left.is_some() && left == right
+    }
+
     /// Whether no rack holds both nodes, and no fifth of all machines, rounded down. Unlike
     /// [`Separation::Independent`], that leaves a witness for any two replicas while a fifth is down.
     pub(crate) fn is_outside_fifth(&self, left: NodeId, right: NodeId) -> bool {

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use serde::Serialize;
 
-use super::Table;
 use super::failure_domains::{FailureDomains, Location, compare_names};
+use super::{Assignment, Table};
 use crate::id::NodeId;
 
 /// A failure is survived if each shard keeps a complete replica that is up, the controller keeps a
@@ -61,16 +61,12 @@ impl Table {
             let critical = racks.chunk_by(PartialEq::eq).filter(|run| run.len() > spare_count);
             critical_indexes.extend(critical.map(|run| run[0]));
         }
-        for entry in &self.assignments {
-            for witness in entry.witnesses.iter_all().map(|node_id| domains.get_location(node_id)) {
-                for replica in
-                    entry.complete.into_iter().map(|node_id| domains.get_location(node_id))
-                {
-                    if !domains.has_separate_racks() && replica.rack_index == witness.rack_index {
-                        critical_indexes.extend(replica.rack_index);
-                    }
-                }
-            }
+        for Assignment { complete, witnesses, .. } in &self.assignments {
+            let exposed = complete.into_iter().filter(|replica| {
+                !witnesses.unconfirmable_replicas.contains(replica)
+                    && witnesses.iter_all().any(|witness| domains.is_same_rack(witness, *replica))
+            });
+            critical_indexes.extend(exposed.filter_map(|it| domains.get_location(it).rack_index));
         }
         let rack_indexes: BTreeSet<_> = machines.iter().filter_map(|it| it.rack_index).collect();
         if is_stopped {

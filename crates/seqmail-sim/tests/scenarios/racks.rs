@@ -6,6 +6,8 @@ use seqmail_core::id::ShardId;
 use seqmail_core::placement::{FailureDomains, Separation, ShardHealth, Table};
 use seqmail_sim::{Fault, RackFault, SendOutcome, Violation, World, WorldConfig, run_scenario};
 
+use super::support::{Outcome, Script};
+
 const MAX_STALL: Duration = Duration::from_secs(2);
 
 fn run_script(config: WorldConfig, script: impl FnOnce(&mut World) -> Result<(), Violation>) {
@@ -160,6 +162,57 @@ fn old_disks_of_a_rack_with_two_controller_members_do_not_elect_an_old_table() {
             machines.chain(former).try_for_each(|node| world.lift(&Fault::PowerLoss(node)))?;
             world.run_for(Duration::from_secs(10))?;
             assert_eq!(world.find_leader(), None);
+            world.check_convergence()
+        });
+    }
+}
+
+/// A rack of two beside one of ten is just large enough to count, and each change ends that.
+#[test]
+fn old_disks_of_a_small_rack_are_not_confirmed_after_the_members_change() {
+    const CLIENT_COUNT: usize = 100;
+    let changes: [fn(&mut World) -> Outcome; 3] = [
+        |world| (12..14).try_for_each(|machine| world.add_node(machine).map(drop)),
+        |world| world.inject(Fault::Drain(1)),
+        |world| {
+            world.set_racks(Vec::new());
+            (0..2).try_for_each(|node| world.restart_with_timeouts(node, None))
+        },
+    ];
+    for (change, seed) in changes.into_iter().zip(0..) {
+        let mut config = WorldConfig { client_count: CLIENT_COUNT, ..WorldConfig::new(seed, 12) };
+        config.racks = (0..14).map(|machine| usize::from(machine >= 2)).collect();
+        run_script(config, |world| {
+            world.create_cluster()?;
+            assert_eq!(world.get_table().compute_failure_tolerance().critical_racks, ["rack1"]);
+            let (client, shard, peer) = (0..CLIENT_COUNT)
+                .find_map(|client| {
+                    let shard =
+                        world.get_table().shard_map.get_shard(world.get_client_actor(client));
+                    let [primary, backup, _] = world.get_replicas(shard);
+                    let has_witness = world.list_witnesses(shard).iter().any(|node| *node < 2);
+                    let peer = primary.max(backup)?;
+                    let is_voter = world.get_table().controllers.contains(&world.get_node_id(peer));
+                    (has_witness && primary.min(backup)? < 2 && !is_voter)
+                        .then_some((client, shard, peer))
+                })
+                .expect("a client's shard has a replica and a witness in the small rack");
+            let actor = world.add_actor(shard);
+            world.send_and_wait(client, &[actor])?;
+            let copies = [0, 1].map(|node| world.copy_disk(node));
+            // No other node learns of this commit.
+            world.inject_all((2..12).filter(|node| *node != peer).map(Fault::Pause))?;
+            world.send_and_wait(client, &[actor])?;
+            world.inject_all((0..12).map(Fault::PowerLoss))?;
+            (0..).zip(copies).for_each(|(node, copy)| world.restore_disk(node, copy));
+            for node in (0..12).filter(|node| *node != peer) {
+                world.lift(&Fault::Pause(node))?;
+                world.lift(&Fault::PowerLoss(node))?;
+            }
+            world.run_until("the shard waits", |world| world.get_assignment(shard).is_halted)?;
+            change(world)?;
+            world.run_for(Duration::from_secs(5))?;
+            assert_eq!(world.get_assignment(shard).forks, []);
             world.check_convergence()
         });
     }
