@@ -41,6 +41,8 @@ pub(crate) struct ShardLog {
     inbox_chunk_count: u32,
     /// Something waits for the open record. Cleanup alone can wait for a later one.
     is_awaited: bool,
+    /// The open record removes an inbound pair, so the ack of its close must wait for it.
+    has_removed_sender: bool,
     /// The last record's sizes, so that the next one's buffers rarely grow.
     size_hints: SizeHints,
     pair_indexes: Vec<u32>,
@@ -79,6 +81,12 @@ impl ShardLog {
     /// Returns the index whose commit makes every receipt, state and send so far durable.
     pub fn get_covering_index(&self) -> RecordIndex {
         RecordIndex(self.image.position.index + u64::from(self.is_awaited))
+    }
+
+    /// Like `get_covering_index`, and it also covers every received close.
+    pub fn get_acknowledging_index(&self) -> RecordIndex {
+        let is_open = self.is_awaited || self.has_removed_sender;
+        RecordIndex(self.image.position.index + u64::from(is_open))
     }
 
     /// Asks for the open record to commit soon, even if it is empty.
@@ -156,9 +164,9 @@ impl ShardLog {
         self.operations.write_varint(last_recorded.0);
     }
 
-    /// The last pair takes the removed pair's index.
+    /// The last pair takes the removed pair's index. `request_commit_of_closes` must follow.
     pub fn remove_sender(&mut self, slot: Slot, index: usize) {
-        self.request_commit();
+        self.has_removed_sender = true;
         self.image.modify_actor(slot).remove_sender(index);
         write_tag(&mut self.operations, REMOVE_INBOUND, slot);
         self.operations.write_length(index);
@@ -182,9 +190,10 @@ impl ShardLog {
     }
 
     /// Call once for each tick. A shard with unacknowledged sends is likely to send again, and its
-    /// closes then share that record and its frames.
+    /// sent and received closes then share that record and its frames.
     pub fn request_commit_of_closes(&mut self) {
-        if self.outbox_chunk.get_length() > 0 && self.image.outbox_bytes == 0 {
+        let has_close = self.outbox_chunk.get_length() > 0 || self.has_removed_sender;
+        if has_close && self.image.outbox_bytes == 0 {
             self.request_commit();
         }
     }
@@ -425,7 +434,7 @@ impl ShardLog {
         let operations =
             freeze_buffer(mem::take(&mut self.operations), &mut self.size_hints.operation_bytes);
         self.inbox_chunk_count = 0;
-        self.is_awaited = false;
+        (self.is_awaited, self.has_removed_sender) = (false, false);
         self.image.advance_position(end);
         Update::new(Some(base), end, [operations, chunk])
     }
@@ -538,6 +547,27 @@ mod tests {
         log.remove_recipients(slot, &[0], &[]);
         log.request_commit_of_closes();
         assert!(log.has_open_record() && !log.is_awaited());
+        log.remove_chunk(id);
+        log.request_commit_of_closes();
+        assert!(log.is_awaited());
+    }
+
+    #[test]
+    fn received_close_shares_the_next_record_and_its_ack_waits_for_that() {
+        let (mut log, sender) = (ShardLog::default(), ActorId { group: 1, key: 1 });
+        let slot = log.create_actor(ActorId { group: 1, key: 0 });
+        log.add_sender(slot, sender, SequenceNumber::FIRST);
+        log.insert_send(
+            Message { actor: sender, payload: &[] },
+            [DeliveryTag::default()].into_iter(),
+        );
+        let id = ChunkId { index: log.image.get_open_index(), ordinal: 0 };
+        log.seal_record(Epoch(1));
+        assert_eq!(log.get_acknowledging_index(), id.index);
+        log.remove_sender(slot, 0);
+        log.request_commit_of_closes();
+        assert!(log.has_open_record() && !log.is_awaited());
+        assert_eq!(log.get_acknowledging_index(), id.index.get_next());
         log.remove_chunk(id);
         log.request_commit_of_closes();
         assert!(log.is_awaited());

@@ -262,7 +262,9 @@ impl ShardHost {
                 Origin::Lane(section) if planted_bug!(AcknowledgeBeforeCommit) => {
                     self.inbox.mark_committed(section)
                 }
-                Origin::Lane(section) => self.acks.push_back((log.get_covering_index(), section)),
+                Origin::Lane(section) => {
+                    self.acks.push_back((log.get_acknowledging_index(), section))
+                }
                 Origin::Parked(id) => log.remove_chunk(id),
             }
         }
