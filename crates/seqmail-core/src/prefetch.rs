@@ -59,13 +59,14 @@ pub fn prefetch_range(start: *const u8, length: usize) {
     prefetch_line(start.wrapping_add(last));
 }
 
+/// Loads into the second-level cache, which has room for more outstanding misses than the first.
 #[inline(always)]
 #[cfg(target_arch = "x86_64")]
 #[allow(unsafe_code)]
 pub(crate) fn prefetch_line(address: *const u8) {
-    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+    use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
     // SAFETY: a prefetch never faults and changes no memory, and every x86-64 processor has SSE.
-    unsafe { _mm_prefetch::<_MM_HINT_T0>(address.cast()) }
+    unsafe { _mm_prefetch::<_MM_HINT_T1>(address.cast()) }
 }
 
 #[inline(always)]

@@ -1,8 +1,11 @@
 //! One actor's received messages. They stay until their receipt is recorded, which allows rollback.
 
-use std::collections::VecDeque;
-use std::ops::{Index, RangeBounds};
+mod envelope_queue;
 
+use std::ops::Index;
+use std::slice::SliceIndex;
+
+use self::envelope_queue::EnvelopeQueue;
 use super::inbox::Inbox;
 use crate::format::message::Message;
 use crate::prefetch::{prefetch, prefetch_line, prefetch_range};
@@ -43,7 +46,7 @@ pub(super) struct Mailbox {
     parked_count: u32,
     was_used: bool,
     parked_bytes: usize,
-    envelopes: VecDeque<Envelope>,
+    envelopes: EnvelopeQueue,
     /// Sections with a duplicate of a message in this mailbox. Each may be acknowledged only once
     /// the given number of envelopes at the front are recorded or parked. It is never empty.
     #[expect(clippy::box_collection, reason = "it is rare, and `ActorRuntime` must stay small")]
@@ -70,6 +73,7 @@ impl Mailbox {
     /// A mailbox that a burst has enlarged beyond this is freed when it empties.
     const MAX_IDLE_CAPACITY: usize = 256;
 
+    #[inline(always)]
     pub fn get_length(&self) -> usize {
         self.envelopes.len()
     }
@@ -97,9 +101,9 @@ impl Mailbox {
     #[inline(always)]
     pub fn iter_envelopes(
         &self,
-        indexes: impl RangeBounds<usize>,
-    ) -> std::collections::vec_deque::Iter<'_, Envelope> {
-        self.envelopes.range(indexes)
+        indexes: impl SliceIndex<[Envelope], Output = [Envelope]>,
+    ) -> std::slice::Iter<'_, Envelope> {
+        self.envelopes[indexes].iter()
     }
 
     #[inline(always)]
@@ -109,7 +113,7 @@ impl Mailbox {
 
     /// Removes the envelopes from index `length` onward, none of which may be taken or parked.
     pub fn remove_after(&mut self, length: usize) -> impl Iterator<Item = Envelope> {
-        self.envelopes.drain(length..)
+        self.envelopes.remove_after(length)
     }
 
     /// `is_kept` sees the envelopes in order, and must keep those that are taken or parked.
@@ -124,8 +128,7 @@ impl Mailbox {
     /// Returns the parked and the unparked envelopes for sorting, which must keep each pair's order.
     /// Returns `None` while a held duplicate depends on their order.
     pub fn split_for_sorting(&mut self) -> Option<(&mut [Envelope], &mut [Envelope])> {
-        (self.duplicates.is_none())
-            .then(|| self.envelopes.make_contiguous().split_at_mut(self.parked_count as usize))
+        (self.duplicates.is_none()).then(|| self.envelopes.split_at_mut(self.parked_count as usize))
     }
 
     /// Makes the first unparked envelope refer to its parked copy of `cost` bytes. Returns what it was.
@@ -152,7 +155,7 @@ impl Mailbox {
     #[inline(always)]
     pub fn start_turn(&mut self, count: usize) -> impl ExactSizeIterator<Item = &Envelope> + Clone {
         self.running_count = count as u32;
-        self.envelopes.range(self.handled_count as usize..self.handled_count as usize + count)
+        self.envelopes[self.handled_count as usize..][..count].iter()
     }
 
     /// Marks the first `handled_count` unhandled envelopes as handled.
@@ -168,7 +171,7 @@ impl Mailbox {
 
     #[inline(always)]
     pub fn prefetch_front(&self) {
-        prefetch(self.envelopes.as_slices().0);
+        prefetch(&self.envelopes[..]);
     }
 
     #[inline(always)]
@@ -179,7 +182,7 @@ impl Mailbox {
     /// Loads the memory that the next envelope probably goes to.
     #[inline(always)]
     pub fn prefetch_tail(&self) {
-        let tail = self.envelopes.as_slices().0.as_ptr_range().end;
+        let tail = self.envelopes.get_end_address();
         prefetch_range(tail.cast(), size_of::<Envelope>());
     }
 
@@ -230,7 +233,7 @@ impl Mailbox {
             let distance = rank - front_count;
             get_run(rank).for_each(|index| self.envelopes.swap(index, index - distance));
         }
-        self.envelopes.rotate_right(indexes.len() - front_count);
+        self.envelopes.move_to_front(indexes.len() - front_count);
         self.handled_count = indexes.len() as u32;
         self.update_prefix_lengths(|length| {
             length + (indexes.len() - indexes.partition_point(|index| *index < length)) as u32
@@ -258,15 +261,10 @@ impl Mailbox {
     pub fn remove_handled(&mut self) {
         let count = std::mem::take(&mut self.handled_count);
         self.was_used = true;
-        if count as usize == self.envelopes.len() {
-            // Unlike a drain, this keeps the next messages from wrapping around.
-            self.envelopes.clear();
-        } else {
-            self.envelopes.drain(..count as usize);
-        }
+        self.envelopes.remove_front(count as usize);
         self.update_prefix_lengths(|length| length.saturating_sub(count));
-        if self.envelopes.is_empty() && self.envelopes.capacity() > Self::MAX_IDLE_CAPACITY {
-            self.envelopes = VecDeque::new();
+        if self.envelopes.is_empty() && self.envelopes.get_capacity() > Self::MAX_IDLE_CAPACITY {
+            self.envelopes = EnvelopeQueue::default();
         }
     }
 

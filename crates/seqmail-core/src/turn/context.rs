@@ -55,8 +55,9 @@ pub struct TurnContext {
     has_outbox_reservation: bool,
     /// The turn is rolled back even if it succeeds.
     pub(crate) is_dry_run: bool,
-    /// Every member of this group passes admission. It outlasts the turn if nothing is backlogged.
-    admitted_group: Option<GroupId>,
+    /// Every member of these groups passes admission. They outlast the turn if nothing is backlogged.
+    /// A step often has two: it votes, and contributes to a reduction.
+    admitted_groups: [Option<GroupId>; 2],
     /// The encoded messages, concatenated.
     pub(crate) messages: Vec<u8>,
     pub(crate) recipients: Vec<ActorId>,
@@ -111,11 +112,14 @@ impl TurnContext {
     ) {
         let length = prefix.len() + payload.len();
         let first_index = self.recipients.len();
-        let (admitted_group, mut is_admitted) = (self.admitted_group, length <= MAX_MESSAGE_BYTES);
-        let recipients = recipients.into_iter();
-        self.recipients.extend(
-            recipients.inspect(|recipient| is_admitted &= admitted_group == Some(recipient.group)),
-        );
+        // They are equal if the recipients have one group.
+        let (mut any_bits, mut all_bits) = (0, GroupId::MAX);
+        self.recipients.extend(recipients.into_iter().inspect(|recipient| {
+            (any_bits, all_bits) = (any_bits | recipient.group, all_bits & recipient.group);
+        }));
+        let is_admitted = length <= MAX_MESSAGE_BYTES
+            && any_bits == all_bits
+            && self.admitted_groups.contains(&Some(any_bits));
         let overhead_bytes = (self.recipients.len() - first_index) * DELIVERY_OVERHEAD_BYTES;
         if is_admitted && overhead_bytes <= self.room_bytes {
             self.room_bytes -= overhead_bytes;
@@ -191,7 +195,7 @@ impl TurnContext {
         self.actor = actor;
         if !self.admission.as_ref().is_some_and(|current| Arc::ptr_eq(current, admission)) {
             self.admission = Some(admission.clone());
-            self.admitted_group = None;
+            self.admitted_groups = [None; 2];
         }
         self.room_bytes = room_bytes.min(MAX_TURN_SEND_BYTES);
         self.messages.clear();
@@ -205,7 +209,9 @@ impl TurnContext {
         self.backlogged_recipients.clear();
         (self.is_paced, self.exempt_recipients) = (false, None);
         (self.has_outbox_reservation, self.is_dry_run) = (false, false);
-        self.admitted_group.take_if(|_| admission.backlogs.is_some());
+        if admission.backlogs.is_some() {
+            self.admitted_groups = [None; 2];
+        }
     }
 
     /// No backlog refuses the later sends of the turn, so the caller must bound them.
@@ -271,7 +277,11 @@ impl TurnContext {
                 continue;
             }
             // Without backlogs, the verdict on a recipient holds for its whole group.
-            self.admitted_group = (!has_backlogs).then_some(recipient.group);
+            if has_backlogs {
+                self.admitted_groups = [None; 2];
+            } else if !self.admitted_groups.contains(&Some(recipient.group)) {
+                self.admitted_groups = [Some(recipient.group), self.admitted_groups[0]];
+            }
             self.room_bytes = self.room_bytes.saturating_sub(DELIVERY_OVERHEAD_BYTES);
             self.recipients[end] = recipient;
             end += 1;
