@@ -9,6 +9,7 @@ mod clock_offsets;
 mod edges;
 mod operation;
 mod pair_counters;
+mod pair_set;
 mod pending;
 mod record;
 mod send_pattern;
