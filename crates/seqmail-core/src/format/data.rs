@@ -367,21 +367,6 @@ impl<'a> RunReader<'a> {
 }
 
 impl Part<'_> {
-    /// Returns a bit for each of up to 64 `ranks` whose message is present. No branch depends on one.
-    #[inline(always)]
-    pub fn match_ranks(
-        self,
-        ranks: impl DoubleEndedIterator<Item = u32> + ExactSizeIterator,
-    ) -> u64 {
-        let Some(presence) = self.presence else {
-            return !u64::MAX.unbounded_shl(ranks.len() as u32);
-        };
-        ranks.rev().fold(0, |bits, rank| {
-            let word = presence.get(rank as usize / 32).copied().map_or(0, u64::from_le_bytes);
-            bits << 1 | word >> (rank % 32) & 1
-        })
-    }
-
     /// Returns the index from `first_message` of the message with `rank`, if it is present.
     #[inline(always)]
     pub fn find_message_index(self, rank: u32) -> Option<u32> {

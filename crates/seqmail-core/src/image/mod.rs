@@ -9,7 +9,6 @@ mod clock_offsets;
 mod edges;
 mod operation;
 mod pair_counters;
-mod pair_set;
 mod pending;
 mod record;
 mod send_pattern;

@@ -7,7 +7,6 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use super::pair_counters::{PairCounters, ReceivedCount};
-use super::pair_set::PairSet;
 use super::{ActorImage, ChunkId, ClockOffsets, ShardImage, TimerSet};
 use crate::format::codec::{Reader, Writer};
 use crate::format::{DecodeError, append_value};
@@ -381,17 +380,14 @@ fn apply_increments<T: ReceivedCount>(
     total: &mut u64,
     reader: &mut Reader<'_>,
 ) -> Result<(), DecodeError> {
-    let mut pairs = PairSet::default();
-    while let code = reader.read_integer::<usize>()?
-        && let Some(start) = (code >> 1).checked_sub(1)
-    {
+    loop {
+        let code: usize = reader.read_integer()?;
+        let Some(start) = (code >> 1).checked_sub(1) else { return Ok(()) };
         let end = start.saturating_add(if code & 1 == 0 { 1 } else { reader.read_integer()? });
         if end > table.get_length() {
             return Err(UNKNOWN_PAIR);
         }
         *total = total.wrapping_add((end - start) as u64);
-        pairs.add_or_restart(start as u32..end as u32, |pairs| table.increment_set(pairs));
+        table.increment_range(start..end);
     }
-    table.increment_set(pairs);
-    Ok(())
 }

@@ -6,17 +6,17 @@
 //! The methods that change a recorded number are private to `image`, which also writes each change
 //! to the open record. The others change only volatile fields.
 //!
-//! An actor in a regular mesh increments the same set of pairs in each turn. The table counts those
+//! An actor in a regular mesh increments the same range of pairs in each turn. The table counts those
 //! increments once, and adds them to its entries only before a change that needs them there.
 
 use std::hash::BuildHasher;
 use std::mem;
+use std::ops::Range;
 
 use hashbrown::HashTable;
 use rustc_hash::FxBuildHasher;
 use wide::u8x32;
 
-use super::pair_set::PairSet;
 use crate::id::{ActorId, SequenceNumber};
 use crate::prefetch::{prefetch, prefetch_line};
 
@@ -44,7 +44,7 @@ pub(crate) type InboundPairs = PairCounters<u32>;
 pub(crate) struct PairCounters<T> {
     entries: Vec<Entry<T>>,
     /// The pairs whose counters lack `increment_count` increments.
-    incremented: PairSet,
+    incremented: Range<u32>,
     increment_count: u32,
     /// How many of those `Entry::received` lacks too, since their messages were never pending.
     unqueued_count: u32,
@@ -111,7 +111,7 @@ impl<T: ReceivedCount> PairCounters<T> {
         prefetch(&self.entries[..self.entries.len().min(MAX_SCANNED_PAIRS)]);
     }
 
-    /// An increment of the pending set touches no entry.
+    /// An increment of the pending range touches no entry.
     #[inline(always)]
     pub(super) fn prefetch_unless_repeating(&self) {
         if self.increment_count <= 1 {
@@ -130,7 +130,7 @@ impl<T: ReceivedCount> PairCounters<T> {
         prefetch_line(self.entries.as_ptr().wrapping_add(index).cast());
     }
 
-    /// Returns a number that changes when pairs move, or change other than by the pending set.
+    /// Returns a number that changes when pairs move, or change other than by the pending range.
     #[inline(always)]
     pub(super) fn get_version(&self) -> u32 {
         self.version
@@ -171,38 +171,23 @@ impl<T: ReceivedCount> PairCounters<T> {
         self.get_last_recorded(index)
     }
 
-    /// Touches no entry if `pairs` are the pending set. They become it unless they are much fewer.
+    /// Touches no entry if `indexes` are the pending range. They become it unless they are much shorter.
     #[inline(always)]
-    pub(super) fn increment_set(&mut self, pairs: PairSet) {
-        if pairs == self.incremented && self.increment_count < u32::MAX {
-            self.increment_count += 1;
-        } else if pairs != PairSet::default() {
-            self.increment_other_set(pairs);
+    pub(super) fn increment_range(&mut self, indexes: Range<usize>) {
+        if indexes != self.get_incremented() || self.increment_count == u32::MAX {
+            if 2 * indexes.len() <= self.incremented.len() {
+                self.version = self.version.wrapping_add(1);
+                return self.entries[indexes].iter_mut().for_each(|entry| entry.add_count(1));
+            }
+            self.set_pending_range(indexes);
         }
+        self.increment_count += 1;
     }
 
-    #[inline(never)]
-    fn increment_other_set(&mut self, pairs: PairSet) {
-        if 2 * pairs.get_length() <= self.incremented.get_length() {
-            self.version = self.version.wrapping_add(1);
-            pairs.iter_indexes().for_each(|index| self.entries[index].add_count(1));
-        } else {
-            self.set_pending_set(pairs);
-            self.increment_count = 1;
-        }
-    }
-
-    /// Increments the pending set.
-    #[inline(always)]
-    pub(super) fn repeat_increment(&mut self) {
-        self.increment_set(self.incremented);
-    }
-
-    pub(super) fn set_pending_set(&mut self, pairs: PairSet) {
-        let end = pairs.iter_runs().last().map_or(0, |run| run.end as usize);
-        assert!(end <= self.entries.len(), "{pairs:?} exceeds {} pairs", self.entries.len());
+    pub(super) fn set_pending_range(&mut self, indexes: Range<usize>) {
+        assert!(indexes.end <= self.entries.len(), "pairs {indexes:?} are not in the table");
         self.apply_increments();
-        self.incremented = pairs;
+        self.incremented = indexes.start as u32..indexes.end as u32;
         self.version = self.version.wrapping_add(1);
     }
 
@@ -300,7 +285,7 @@ impl<T: ReceivedCount> PairCounters<T> {
 
     /// Removes a pair. The last pair takes its index.
     pub(super) fn swap_remove(&mut self, index: usize) {
-        self.set_pending_set(PairSet::default());
+        self.set_pending_range(0..0);
         let last_index = self.entries.len() - 1;
         let [removed_hash, moved_hash] =
             [index, last_index].map(|index| FxBuildHasher.hash_one(self.get_peer(index)));
@@ -328,26 +313,29 @@ impl<T: ReceivedCount> PairCounters<T> {
     }
 
     pub(super) fn clear(&mut self) {
-        self.set_pending_set(PairSet::default());
+        self.set_pending_range(0..0);
         self.entries.clear();
         self.extension = None;
     }
 
     #[inline(always)]
+    fn get_incremented(&self) -> Range<usize> {
+        self.incremented.start as usize..self.incremented.end as usize
+    }
+
+    #[inline(always)]
     fn get_increment_count(&self, index: usize) -> u32 {
-        if self.incremented.contains(index) { self.increment_count } else { 0 }
+        if self.get_incremented().contains(&index) { self.increment_count } else { 0 }
     }
 
     #[inline]
     fn apply_increments(&mut self) {
-        let count = mem::take(&mut self.increment_count);
+        let (indexes, count) = (self.get_incremented(), mem::take(&mut self.increment_count));
         if count > 0 {
             let unqueued_count = mem::take(&mut self.unqueued_count);
-            for run in self.incremented.iter_runs() {
-                for entry in &mut self.entries[run.start as usize..run.end as usize] {
-                    entry.add_count(count);
-                    entry.received = { entry.received }.add_count(unqueued_count);
-                }
+            for entry in &mut self.entries[indexes] {
+                entry.add_count(count);
+                entry.received = { entry.received }.add_count(unqueued_count);
             }
         }
     }
@@ -412,7 +400,7 @@ impl InboundPairs {
     /// Moves the pair, with its pending messages, to the numbers after `last_recorded`.
     pub(super) fn restart_pair(&mut self, index: usize, last_recorded: SequenceNumber) {
         let pending_count = self.get_pending_count(index);
-        self.set_pending_set(self.incremented);
+        self.set_pending_range(self.get_incremented());
         let entry = &mut self.entries[index];
         let peer_bits = entry.count_and_group & (WIDE_FLAG | u64::from(u16::MAX));
         entry.count_and_group = last_recorded.0 << COUNT_SHIFT | peer_bits;
@@ -435,18 +423,18 @@ impl InboundPairs {
     #[inline(always)]
     fn get_received_base(&self, index: usize) -> u32 {
         let count = (self.entries[index].count_and_group >> COUNT_SHIFT) as u32;
-        let is_incremented = self.incremented.contains(index);
+        let is_incremented = self.get_incremented().contains(&index);
         count.wrapping_add(u32::from(is_incremented) * (self.increment_count - self.unqueued_count))
     }
 
-    /// Like `increment_set`, for messages that were never counted as pending.
+    /// Like `increment_range`, for messages that were never counted as pending.
     #[inline(always)]
-    pub(super) fn increment_unqueued(&mut self, pairs: PairSet) {
-        self.increment_set(pairs);
-        if pairs == self.incremented {
+    pub(super) fn increment_unqueued(&mut self, indexes: Range<usize>) {
+        self.increment_range(indexes.clone());
+        if indexes == self.get_incremented() {
             self.unqueued_count += 1;
         } else {
-            pairs.iter_indexes().for_each(|index| self.add_pending(index));
+            indexes.for_each(|index| self.add_pending(index));
         }
     }
 
@@ -550,7 +538,6 @@ mod tests {
     #[derive(Clone, Debug)]
     enum Change {
         IncrementRange(usize, usize),
-        IncrementBits(u8),
         Increment(usize),
         Sweep,
         Restart(usize),
@@ -561,8 +548,6 @@ mod tests {
         prop_oneof![
             4 => Just(Change::IncrementRange(1, 7)),
             2 => (0..4_usize, 4..=8_usize).prop_map(|(start, end)| Change::IncrementRange(start, end)),
-            3 => Just(Change::IncrementBits(0b1011_0110)),
-            1 => any::<u8>().prop_map(Change::IncrementBits),
             1 => (0..8_usize).prop_map(Change::Increment),
             2 => Just(Change::Sweep),
             1 => (0..8_usize).prop_map(Change::Restart),
@@ -584,14 +569,8 @@ mod tests {
             for change in changes {
                 match change {
                     Change::IncrementRange(start, end) => {
-                        table.increment_set(PairSet::from_range(start as u32..end as u32));
+                        table.increment_range(start..end);
                         expected[start..end].iter_mut().for_each(|pair| *pair = (pair.0 + 1, 0));
-                    }
-                    Change::IncrementBits(bits) => {
-                        table.increment_set(PairSet::from_low_bits(bits.into()));
-                        for index in (0..8).filter(|index| bits >> index & 1 == 1) {
-                            expected[index] = (expected[index].0 + 1, 0);
-                        }
                     }
                     Change::Increment(index) => {
                         expected[index] = (expected[index].0 + 1, 0);

@@ -13,7 +13,6 @@ use super::operation::{
     SET_INBOUND, STANDBY_INDEX, STATE, STEP_PROGRESS, TIMER_CHANGES, VOTERS, write_clock_offsets,
     write_pairs, write_put_chunk, write_remove_chunk, write_reset_actor, write_tag, write_value,
 };
-use super::pair_set::PairSet;
 use super::send_pattern::TurnSends;
 use super::{
     ActorImage, ActorMut, ChunkId, ClockOffsets, EdgeChange, PendingTransfer, ShardImage, Update,
@@ -219,21 +218,17 @@ impl ShardLog {
             }
             first_pairs | bit
         });
-        let (mut first_pairs, mut unqueued_pairs) = (queued_pairs, PairSet::default());
+        let mut first_pairs = queued_pairs;
         for Range { start, end } in unqueued_ranges {
-            unqueued_pairs.add_or_restart(start..end, |pairs| inbound.increment_unqueued(pairs));
+            inbound.increment_unqueued(start as usize..end as usize);
             *handled_total += u64::from(end - start);
             first_pairs |= u64::MAX.unbounded_shl(start) ^ u64::MAX.unbounded_shl(end);
             self.pair_runs.extend((end > u64::BITS).then_some(start.max(u64::BITS)..end));
         }
-        if unqueued_pairs != PairSet::default() {
-            inbound.increment_unqueued(unqueued_pairs);
-        }
-        if queued_pairs != 0 {
-            inbound.increment_set(PairSet::from_low_bits(queued_pairs));
-        }
+        iter_runs(queued_pairs)
+            .for_each(|run| inbound.increment_range(run.start as usize..run.end as usize));
         let mut increments = IncrementWriter::new(&mut self.operations, RECEIPTS, slot);
-        PairSet::from_low_bits(first_pairs).iter_runs().for_each(|run| increments.add_range(run));
+        iter_runs(first_pairs).for_each(|run| increments.add_range(run));
         self.pair_runs.iter().for_each(|run| increments.add_range(run.clone()));
         self.pair_runs.clear();
         for &index in &self.pair_indexes {
@@ -257,20 +252,19 @@ impl ShardLog {
         let actor = self.image.modify_actor(slot);
         actor.accepted_total += context.recipients.len() as u64;
         let sends = TurnSends { recipients: &context.recipients, send_ends: &context.send_ends };
-        if actor.send_pattern.try_repeat(sends, &mut actor.outbound, chunk) {
-            let mut increments = IncrementWriter::new(&mut self.operations, SENDS, slot);
-            actor.send_pattern.visit_runs(|run| increments.add_range(run));
-            increments.finish();
-        } else {
-            self.number_deliveries(slot, context);
-        }
+        let last_run = (actor.send_pattern.try_repeat(sends, &mut actor.outbound, chunk))
+            .unwrap_or_else(|| self.number_deliveries(slot, context));
+        let mut increments = IncrementWriter::new(&mut self.operations, SENDS, slot);
+        self.pair_runs.drain(..).chain([last_run]).for_each(|run| increments.add_range(run));
+        increments.finish();
         // The next turn's sends are likely as long. A store that misses the cache would hold up the
         // next atomic operation, which is the release of the node's lock.
         prefetch_range(self.outbox_chunk.messages.as_ptr_range().end, context.messages.len());
     }
 
-    /// Finds or adds each delivery's pair, writes its tag, and records the pairs' increments.
-    fn number_deliveries(&mut self, slot: Slot, context: &TurnContext) {
+    /// Finds or adds each delivery's pair, and writes its tag. Returns the last run of consecutive
+    /// pairs, and leaves the others in `pair_runs`.
+    fn number_deliveries(&mut self, slot: Slot, context: &TurnContext) -> Range<u32> {
         let (actor, chunk) = (&mut self.image.actors[slot], &mut self.outbox_chunk);
         let sends = TurnSends { recipients: &context.recipients, send_ends: &context.send_ends };
         // Actors usually send to their neighbors in the same order every time.
@@ -298,11 +292,9 @@ impl ShardLog {
             }
             message_offset += length as u32;
         }
-        self.pair_runs.push(run);
-        actor.send_pattern.record_turn(&self.pair_runs, &mut actor.outbound);
-        let mut increments = IncrementWriter::new(&mut self.operations, SENDS, slot);
-        self.pair_runs.drain(..).for_each(|run| increments.add_range(run));
-        increments.finish();
+        let is_one_run = self.pair_runs.iter().all(Range::is_empty);
+        actor.send_pattern.record_turn(is_one_run.then(|| run.clone()), &mut actor.outbound);
+        run
     }
 
     /// Records the byte ranges in which `state` differs from the last appended state.
@@ -516,6 +508,17 @@ impl ShardImage {
         actor.modified_index = modified_index;
         actor
     }
+}
+
+/// Iterates over the runs of set bits.
+#[inline(always)]
+fn iter_runs(mut bits: u64) -> impl Iterator<Item = Range<u32>> {
+    std::iter::from_fn(move || {
+        let start = (bits != 0).then(|| bits.trailing_zeros())?;
+        let end = start + (bits >> start).trailing_ones();
+        bits &= u64::MAX.unbounded_shl(end);
+        Some(start..end)
+    })
 }
 
 /// Freezes `buffer` without much unused capacity, and updates the estimate for its successor.

@@ -3,33 +3,23 @@
 //!
 //! A pattern is volatile. The record has the same bytes with and without it.
 
-use std::hash::{Hash, Hasher};
-use std::mem;
 use std::ops::Range;
 
-use rustc_hash::FxHasher;
-use smallvec::SmallVec;
-
 use super::pair_counters::OutboundPairs;
-use super::pair_set::PairSet;
 use crate::format::chunk::ChunkWriter;
 use crate::format::tag::{DeliveryKind, DeliveryTag, ShortTag};
 use crate::id::ActorId;
 use crate::prefetch::prefetch;
 
 /// Fewer pairs share a cache line or two, so a pattern would save nothing.
-const MIN_PATTERN_LENGTH: u32 = 4;
+const MIN_PATTERN_LENGTH: usize = 4;
 
-/// The recipients of an actor's last turns, if their pairs were distinct and fit in a `PairSet`.
+/// The recipients of an actor's last turn, if they were consecutive pairs.
 #[derive(Default)]
 pub(super) struct SendPattern {
-    /// Of the last turn's pair indexes. It only decides when the pattern is encoded.
-    turn_hash: u32,
-    first_index: u32,
-    /// Each recipient's pair index, unless they are consecutive.
-    scattered_indexes: Option<Box<SmallVec<[u32; 32]>>>,
-    /// One for each recipient, or empty until two turns in a row have had them. `ShortTag::NONE` for a
-    /// pair whose group or number differs from its predecessor's.
+    indexes: Range<u32>,
+    /// One for each of `indexes`, or empty until two turns in a row have had them. `ShortTag::NONE` for a pair
+    /// whose group or number differs from its predecessor's.
     tags: Box<[ShortTag]>,
     /// How many tags after the first are short. They take one comparison and one copy.
     short_count: u32,
@@ -48,59 +38,48 @@ pub(super) struct TurnSends<'a> {
 impl SendPattern {
     #[inline]
     pub fn prefetch(&self, pairs: &OutboundPairs) {
-        prefetch(&*self.tags);
-        self.scattered_indexes.as_deref().into_iter().for_each(prefetch);
-        if self.tags.len() == self.short_count as usize + 1 {
-            pairs.prefetch_pair(self.first_index as usize);
-        } else {
+        if self.tags.is_empty() {
             pairs.prefetch();
+        } else {
+            prefetch(&*self.tags);
+            pairs.prefetch_pair(self.indexes.start as usize);
         }
     }
 
-    /// Call after a turn that `try_repeat` has refused, with the runs of its pairs' indexes.
+    /// Call after a turn that `try_repeat` has refused, with its pairs if they were consecutive.
     #[inline]
-    pub fn record_turn(&mut self, runs: &[Range<u32>], pairs: &mut OutboundPairs) {
-        let mut hasher = FxHasher::default();
-        runs.iter()
-            .for_each(|run| (u64::from(run.start) << 32 | u64::from(run.end)).hash(&mut hasher));
-        let turn_hash = hasher.finish() as u32;
-        if mem::replace(self, Self { turn_hash, ..Self::default() }).turn_hash == turn_hash {
-            self.encode_tags(runs, pairs);
+    pub fn record_turn(&mut self, indexes: Option<Range<u32>>, pairs: &mut OutboundPairs) {
+        let indexes = indexes.filter(|it| it.len() >= MIN_PATTERN_LENGTH).unwrap_or_default();
+        if indexes.is_empty() || indexes != self.indexes {
+            *self = Self { indexes, ..Self::default() };
+        } else {
+            self.encode_tags(pairs);
         }
     }
 
-    /// Calls `visit` with the runs of the pairs' indexes, in the order of the recipients.
-    #[inline(always)]
-    pub fn visit_runs(&self, mut visit: impl FnMut(Range<u32>)) {
-        match &self.scattered_indexes {
-            None => visit(self.first_index..self.first_index + self.tags.len() as u32),
-            Some(indexes) => indexes.iter().for_each(|index| visit(*index..*index + 1)),
-        }
-    }
-
-    /// If `sends` match, counts them, writes their directory entries, and returns true.
+    /// If `sends` match, counts them, writes their directory entries, and returns their pairs.
     #[inline]
     pub fn try_repeat(
         &mut self,
         sends: TurnSends<'_>,
         pairs: &mut OutboundPairs,
         chunk: &mut ChunkWriter,
-    ) -> bool {
+    ) -> Option<Range<u32>> {
         if !self.has_recipients(sends.recipients, pairs) {
-            return false;
+            return None;
         }
         self.repeat_count = self.repeat_count.wrapping_add(1);
         // The check takes a vanishing share of a release build's turns.
         let expected = (cfg!(debug_assertions) || self.repeat_count.is_power_of_two())
             .then(|| encode_expected_directory(sends, pairs, chunk));
-        let old_length = chunk.get_directory().len();
-        pairs.repeat_increment();
+        let (first_index, old_length) = (self.indexes.start as usize, chunk.get_directory().len());
+        pairs.increment_range(first_index..self.indexes.end as usize);
         for (length, positions) in sends.iter_messages() {
             chunk.write_entry(length, positions.len());
             let mut position = positions.start;
             while position < positions.end {
                 if self.tags[position] == ShortTag::NONE {
-                    chunk.write_tag(get_last_tag(pairs, self.get_pair_index(position)));
+                    chunk.write_tag(get_last_tag(pairs, first_index + position));
                     position += 1;
                 } else {
                     let end = positions.end.min(position.max(self.short_count as usize) + 1);
@@ -116,15 +95,7 @@ impl SendPattern {
                 "a send pattern must write the same directory as the general path"
             );
         }
-        true
-    }
-
-    #[inline(always)]
-    fn get_pair_index(&self, position: usize) -> usize {
-        match &self.scattered_indexes {
-            None => self.first_index as usize + position,
-            Some(indexes) => indexes[position] as usize,
-        }
+        Some(self.indexes.clone())
     }
 
     #[inline]
@@ -138,8 +109,9 @@ impl SendPattern {
                 recipient.key ^ tag.get_key() | u64::from(recipient.group ^ group)
             });
         let has_short_tags = differences.fold(0, |bits, difference| bits | difference) == 0;
-        let has_peer =
-            |position| pairs.has_peer_at(self.get_pair_index(position), recipients[position]);
+        let has_peer = |position| {
+            pairs.has_peer_at(self.indexes.start as usize + position, recipients[position])
+        };
         let is_equal = |position: usize| match self.tags[position] {
             ShortTag::NONE => {
                 group = recipients[position].group;
@@ -150,26 +122,18 @@ impl SendPattern {
         has_short_tags && has_peer(0) && (end..recipients.len()).all(is_equal)
     }
 
-    fn encode_tags(&mut self, runs: &[Range<u32>], pairs: &mut OutboundPairs) {
-        let mut set = PairSet::default();
-        if !runs.iter().all(|run| set.try_add(run.clone())) || set.get_length() < MIN_PATTERN_LENGTH
-        {
-            return;
-        }
-        pairs.set_pending_set(set);
-        let indexes: SmallVec<[u32; 32]> = runs.iter().cloned().flatten().collect();
+    fn encode_tags(&mut self, pairs: &mut OutboundPairs) {
+        let indexes = self.indexes.start as usize..self.indexes.end as usize;
+        pairs.set_pending_range(indexes.clone());
         let mut previous = None;
-        let encode_tag = |index: &u32| {
-            let tag = get_last_tag(pairs, *index as usize);
+        let encode_tag = |index| {
+            let tag = get_last_tag(pairs, index);
             previous.replace(tag).and_then(|it| tag.shorten_after(it)).unwrap_or(ShortTag::NONE)
         };
-        self.tags = indexes.iter().map(encode_tag).collect();
-        self.first_index = indexes[0];
-        let is_consecutive = indexes.is_sorted_by(|left, right| left + 1 == *right);
-        self.scattered_indexes = (!is_consecutive).then(|| Box::new(indexes));
+        self.tags = indexes.map(encode_tag).collect();
         self.short_count =
             self.tags[1..].iter().take_while(|tag| **tag != ShortTag::NONE).count() as u32;
-        self.version = pairs.get_version();
+        (self.version, self.repeat_count) = (pairs.get_version(), 0);
     }
 }
 
@@ -178,7 +142,7 @@ impl TurnSends<'_> {
     #[inline(always)]
     pub fn iter_messages(self) -> impl Iterator<Item = (usize, Range<usize>)> {
         self.send_ends.iter().scan((0, 0), |starts, &ends| {
-            let (message_start, recipient_start) = mem::replace(starts, ends);
+            let (message_start, recipient_start) = std::mem::replace(starts, ends);
             Some(((ends.0 - message_start) as usize, recipient_start as usize..ends.1 as usize))
         })
     }

@@ -370,33 +370,3 @@ fn replica_shares_an_outbox_chunk_only_with_an_update_of_similar_length() {
         assert_eq!(!operations.is_unique(), should_share);
     }
 }
-
-#[test]
-fn pattern_of_scattered_pairs_gives_the_record_and_the_counters_of_the_general_path() {
-    let edits = [None, Some((2, 9)), Some((0, 10)), Some((2, 2)), Some((4, 3))];
-    let [with_patterns, without_patterns] = [true, false].map(|has_patterns| {
-        let (mut log, mut backup) = (ShardLog::default(), ShardImage::default());
-        let (slot, mut recipients, mut records) =
-            (log.create_actor(get_actor(0)), vec![0, 1, 2, 3, 4, 5], Vec::new());
-        for edit in edits {
-            edit.into_iter().for_each(|(position, key)| recipients[position] = key);
-            for _ in 0..4 {
-                if !has_patterns {
-                    log.image.actors[slot].send_pattern = Default::default();
-                }
-                record_step(&mut log, &mut [], Step::Send { slot, recipients: recipients.clone() });
-            }
-            // A pattern's increments leave the version alone. The last edit repeats a recipient.
-            let version = log.image.actors[slot].outbound.get_version();
-            record_step(&mut log, &mut [], Step::Send { slot, recipients: recipients.clone() });
-            let is_repeat = log.image.actors[slot].outbound.get_version() == version;
-            assert_eq!(is_repeat, has_patterns && edit != edits[4], "after {edit:?}");
-            let record = log.seal_record(Epoch(1));
-            records.push(record.clone().take_fragment(usize::MAX).1.concat());
-            apply_in_fragments(&mut backup, record);
-            assert_eq!(describe_image(&backup), describe_image(&log.image));
-        }
-        records
-    });
-    assert_eq!(with_patterns, without_patterns);
-}

@@ -25,8 +25,6 @@ use crate::time::Instant;
 
 /// The `Target::get_next_sequence` that no delivery has.
 const UNBOUND: u64 = u64::MAX >> 8;
-/// The targets that `iter_matches` takes at once.
-const BLOCK_LENGTH: usize = u64::BITS as usize;
 
 pub(super) struct LinkRoute {
     pub peer: PeerIndex,
@@ -52,9 +50,6 @@ struct Target {
     fields: u64,
     pair: u32,
     send: u32,
-    /// The number of the link's earlier sends, and of its lane's earlier targets.
-    rank: u32,
-    lane_index: u32,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -62,7 +57,6 @@ struct Installation {
     /// The opening of the lane whose receiver has the targets, or 0 if all are unbound.
     lane_id: LaneId,
     used_at: Instant,
-    target_count: u32,
     /// Of the last run.
     delivery_count: u32,
     checksum: RunChecksum,
@@ -78,8 +72,9 @@ pub(super) struct Share {
 
 /// One lane's routed run so far.
 #[derive(Clone, Copy, Default)]
-#[repr(align(8))]
+#[repr(align(16))]
 pub(super) struct RunTotals {
+    target_count: u32,
     delivery_count: u32,
     checksum: RunChecksum,
 }
@@ -139,11 +134,8 @@ impl LinkRoute {
             // Links are numerous and long-lived, so they do not double.
             self.targets.reserve_exact(4 + self.targets.len() / 4);
         }
+        self.targets.push(Target { fields: UNBOUND << 8 | lane as u64, pair, send });
         self.installations.resize(self.installations.len().max(lane + 1), Installation::default());
-        let (rank, lane_index) = (self.send_count - 1, self.installations[lane].target_count);
-        self.installations[lane].target_count += 1;
-        let fields = UNBOUND << 8 | lane as u64;
-        self.targets.push(Target { fields, pair, send, rank, lane_index });
     }
 
     #[inline]
@@ -172,15 +164,13 @@ impl LinkRoute {
     #[inline(always)]
     pub fn measure_share(&self, round: &Round, get_length: impl Fn(&u32) -> u32) -> Share {
         let (mut share, mut last_send) = (Share::default(), u32::MAX);
-        for block in self.targets.chunks(BLOCK_LENGTH) {
-            let is_present = |target: &Target| is_routed(round.sequences[target.pair as usize]);
-            for target in iter_matches(block, is_present).map(|index| &block[index]) {
-                let is_new_message = std::mem::replace(&mut last_send, target.send) != target.send;
-                let length = get_length(&round.send_messages[target.send as usize]);
-                share.message_bytes += length * u32::from(is_new_message);
-                share.delivery_count += 1;
-                share.lane_set.insert(target.get_lane());
-            }
+        for target in self.targets.iter().filter(|it| is_routed(round.sequences[it.pair as usize]))
+        {
+            let is_new_message = std::mem::replace(&mut last_send, target.send) != target.send;
+            share.message_bytes +=
+                get_length(&round.send_messages[target.send as usize]) * u32::from(is_new_message);
+            share.delivery_count += 1;
+            share.lane_set.insert(target.get_lane());
         }
         share
     }
@@ -233,7 +223,7 @@ impl LinkRoute {
         }
         *writer.routed_messages = messages;
         for lane in lane_set.iter() {
-            let RunTotals { delivery_count, checksum } = writer.run_totals[lane];
+            let RunTotals { delivery_count, checksum, .. } = writer.run_totals[lane];
             writer.counts[Work::RoutedDelivery] += u64::from(delivery_count);
             writer.sections[lane].add_deliveries(delivery_count);
             let runs = &mut writer.sections[lane].runs;
@@ -244,13 +234,7 @@ impl LinkRoute {
             let installation = &mut self.installations[lane];
             runs.write_routed_run(part_index, installation.lane_id == 0, checksum);
             let lane_id = input.lanes[lane].get_id().expect("the lane is open");
-            *installation = Installation {
-                lane_id,
-                used_at: input.now,
-                delivery_count,
-                checksum,
-                ..*installation
-            };
+            *installation = Installation { lane_id, used_at: input.now, delivery_count, checksum };
         }
         writer.counts[Work::RoutedDelivery] -= binding_count;
     }
@@ -325,73 +309,48 @@ impl LinkRoute {
             writer.routed_messages.resize(self.targets.len(), RoutedMessage::default());
         }
         let messages = &mut writer.routed_messages[..];
-        let (mut message_count, mut binding_count, mut last_present_send) = (0, 0, u32::MAX);
-        // The route may have grown since the round.
-        let is_in_round = |target: &Target| (target.pair as usize) < round.sequences.len();
-        let targets = match self.targets.last().is_some_and(is_in_round) {
-            true => &mut self.targets[..],
-            false => {
-                let count = self.targets.partition_point(is_in_round);
-                &mut self.targets[..count]
+        let (mut rank_count, mut message_count, mut binding_count) = (0, 0, 0);
+        let (mut last_send, mut last_present_send) = (u32::MAX, u32::MAX);
+        for target in &mut self.targets {
+            // The route may have grown since the round.
+            let Some(&sequence) = round.sequences.get(target.pair as usize) else { break };
+            let (lane, send) = (target.get_lane(), target.send);
+            rank_count += u32::from(std::mem::replace(&mut last_send, send) != send);
+            let (rank, totals) = (rank_count - 1, &mut writer.run_totals[lane]);
+            totals.target_count += 1;
+            if !lane_set.contains(lane) {
+                continue;
             }
-        };
-        let rank_count = targets.last().map_or(0, |target| target.rank + 1);
-        let has_message = |target: &Target| {
-            (round.send_messages[target.send as usize] != ABSENT_MESSAGE)
-                & lane_set.contains(target.get_lane())
-        };
-        for block in targets.chunks_mut(BLOCK_LENGTH) {
-            for index in iter_matches(block, has_message) {
-                let target = &mut block[index];
-                let Target { pair, send, rank, lane_index, .. } = *target;
-                let (lane, sequence) = (target.get_lane(), round.sequences[pair as usize]);
-                let is_predicted = sequence == target.get_next_sequence()
-                    || (planted_bug!(RouteIgnoresListedDelivery)
-                        && is_routed(sequence)
-                        && target.get_next_sequence() != UNBOUND);
-                if !is_predicted {
-                    let runs = &mut writer.sections[lane].runs;
-                    if !is_routed(sequence) {
-                        if target.get_next_sequence() != UNBOUND && !planted_bug!(RouteOmitsAbsence)
-                        {
-                            runs.add_exception(lane_index, Exception::Absent);
-                        }
-                        continue;
+            let is_predicted = sequence == target.get_next_sequence()
+                || (planted_bug!(RouteIgnoresListedDelivery)
+                    && is_routed(sequence)
+                    && target.get_next_sequence() != UNBOUND);
+            if !is_predicted {
+                let (index, runs) = (totals.target_count - 1, &mut writer.sections[lane].runs);
+                if !is_routed(sequence) {
+                    if round.send_messages[send as usize] != ABSENT_MESSAGE
+                        && target.get_next_sequence() != UNBOUND
+                        && !planted_bug!(RouteOmitsAbsence)
+                    {
+                        runs.add_exception(index, Exception::Absent);
                     }
-                    let tag = build_tag(pairs[pair as usize], sequence);
-                    runs.add_exception(lane_index, Exception::Binding(tag, rank));
-                    target.set_next_sequence(sequence);
-                    binding_count += 1;
+                    continue;
                 }
-                let sequence = target.get_next_sequence();
-                target.set_next_sequence(sequence + 1);
-                // Whether the peer has the message already is not predictable, so nothing branches on it.
-                messages[message_count] = RoutedMessage { send, rank, lane: lane as u32 };
-                message_count +=
-                    usize::from(std::mem::replace(&mut last_present_send, send) != send);
-                let totals = &mut writer.run_totals[lane];
-                totals.delivery_count += 1;
-                totals.checksum.add_delivery(SequenceNumber(sequence), message_count as u32 - 1);
+                let tag = build_tag(pairs[target.pair as usize], sequence);
+                runs.add_exception(index, Exception::Binding(tag, rank));
+                target.set_next_sequence(sequence);
+                binding_count += 1;
             }
+            let sequence = target.get_next_sequence();
+            target.set_next_sequence(sequence + 1);
+            // Whether the peer has the message already is not predictable, so nothing branches on it.
+            messages[message_count] = RoutedMessage { send, rank, lane: lane as u32 };
+            message_count += usize::from(std::mem::replace(&mut last_present_send, send) != send);
+            totals.delivery_count += 1;
+            totals.checksum.add_delivery(SequenceNumber(sequence), message_count as u32 - 1);
         }
         ((message_count, rank_count), binding_count)
     }
-}
-
-/// Iterates over the indexes in `block` that match. In a round of some of the actors, a branch on each
-/// target would be unpredictable.
-#[inline(always)]
-fn iter_matches<F: Fn(&Target) -> bool>(
-    block: &[Target],
-    is_match: F,
-) -> impl Iterator<Item = usize> + use<F> {
-    let mut bits =
-        block.iter().rev().fold(0, |bits, target| bits << 1 | u64::from(is_match(target)));
-    std::iter::from_fn(move || {
-        let index = (bits != 0).then(|| bits.trailing_zeros() as usize)?;
-        bits &= bits - 1;
-        Some(index)
-    })
 }
 
 #[inline(always)]

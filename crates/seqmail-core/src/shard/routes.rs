@@ -298,23 +298,17 @@ fn deliver_targets(
     checksum: &mut RunChecksum,
     sink: &mut impl DeliverySink,
 ) {
-    for (block, block_index) in targets.chunks_mut(64).zip((first_index..).step_by(64)) {
-        let mut present_bits = part.match_ranks(block.iter().map(|target| target.rank));
-        while present_bits != 0 {
-            let position = present_bits.trailing_zeros();
-            present_bits &= present_bits - 1;
-            let target = &mut block[position as usize];
-            prefetch_line(std::ptr::from_ref(target).wrapping_add(TARGET_PREFETCH_DISTANCE).cast());
-            let Target { slot, rank, fields, .. } = target;
-            if *slot != UNBOUND.slot
-                && let Some(index) = part.find_message_index(*rank)
-            {
-                let offset = reader.get_offset(part.first_message.wrapping_add(index));
-                let sequence = SequenceNumber(*fields >> 16);
-                sink.add_routed(*slot, offset, sequence, TargetIndex(block_index + position));
-                checksum.add_delivery(sequence, index);
-                *fields = fields.wrapping_add(1 << 16);
-            }
+    for (target, target_index) in targets.iter_mut().zip(first_index..) {
+        prefetch_line(std::ptr::from_ref(target).wrapping_add(TARGET_PREFETCH_DISTANCE).cast());
+        let Target { slot, rank, fields, .. } = target;
+        if *slot != UNBOUND.slot
+            && let Some(index) = part.find_message_index(*rank)
+        {
+            let offset = reader.get_offset(part.first_message.wrapping_add(index));
+            let sequence = SequenceNumber(*fields >> 16);
+            sink.add_routed(*slot, offset, sequence, TargetIndex(target_index));
+            checksum.add_delivery(sequence, index);
+            *fields = fields.wrapping_add(1 << 16);
         }
     }
 }
