@@ -26,6 +26,8 @@ const LISTED: u64 = u64::MAX - 1;
 const MAX_PAIRS_PER_DIRECTORY_BYTE: usize = 8;
 /// How many messages ahead their senders are loaded, if all have one length.
 const MESSAGE_PREFETCH_DISTANCE: usize = 24;
+/// A message that opens this many pairs for each of its others is not learned.
+const MIN_OPENED_PAIR_FACTOR: usize = 3;
 const LINK_PREFETCH_DISTANCE: usize = 4;
 /// The most deliveries for which a builder keeps memory.
 const MAX_RETAINED_COUNT: usize = 1 << 13;
@@ -290,9 +292,23 @@ impl RoundBuilder {
                     route.difference_count += self.new_pairs.len() - old_new_count;
                     self.new_pairs.truncate(old_new_count);
                 }
+            } else if self.new_pairs.len() > old_new_count {
+                self.skip_partial_send(old_new_count, delivery_count as usize);
             }
         }
         cursor.directory = directory;
+    }
+
+    /// Forgets the new pairs from `start` onward, if their message of `delivery_count` listed deliveries
+    /// has opened many more. Its next one is then learned whole. Otherwise a few pairs that an earlier
+    /// message has opened would be a send of their own, and no later round would be complete.
+    #[inline(never)]
+    fn skip_partial_send(&mut self, start: usize, delivery_count: usize) {
+        let deliveries = self.listed.iter().rev().take(delivery_count);
+        let opened_count = deliveries.filter(|it| it.tag.get_kind() == DeliveryKind::First).count();
+        if opened_count >= MIN_OPENED_PAIR_FACTOR * (self.new_pairs.len() - start) {
+            self.new_pairs.truncate(start);
+        }
     }
 
     /// Routes all of a message's deliveries with one comparison, if they are those of its send and have

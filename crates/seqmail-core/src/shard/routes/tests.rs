@@ -393,6 +393,15 @@ fn regular_traffic_is_routed_from_its_fourth_round() {
 }
 
 #[test]
+fn earlier_message_to_one_recipient_does_not_split_a_multicast() {
+    let (mut cluster, graph) =
+        (Cluster::new(4, 8, Limits::default()), build_graph(&mut Rng::with_seed(1), 20, 25, false));
+    cluster.run_tick(&Vec::from_iter(graph.iter().map(|(sender, keys)| (*sender, vec![keys[3]]))));
+    (0..3).for_each(|_| cluster.run_tick(&graph));
+    assert_eq!(cluster.measure_listed_share(2, || graph.clone()), 0.0);
+}
+
+#[test]
 fn skipped_sends_and_split_rounds_are_absent_and_not_listed() {
     let (mut cluster, graph) = build_sparse_cluster(false);
     let rng = &mut Rng::with_seed(2);
