@@ -64,6 +64,8 @@ const SYNC_GROWTH_DIVISOR: u32 = 8;
 const GROUP_COMMIT_DELAY: Duration = Duration::from_millis(5);
 /// The same while a shard's own turns of a round run.
 const MAX_ROUND_SEAL_DELAY: Duration = Duration::from_millis(100);
+/// A step that has all its votes within this fraction of its period has waited for that period.
+const PUNCTUAL_PERIOD_DIVISOR: u64 = 16;
 /// A record that holds only cleanup waits this long for a turn to share it with.
 const CLEANUP_SEAL_DELAY: Duration = Duration::from_millis(500);
 /// How long background entries wait for the next round's write.
@@ -279,7 +281,9 @@ impl Schedule {
 
     /// Returns when cohort `id` runs, if it stays in `state`.
     pub fn poll_cohort_start(&mut self, now: Now, id: CohortId, state: CohortState) -> Instant {
-        if state.deferred_until > now.wall {
+        // Actors that have their votes early are not held before their period, and then all at once.
+        let tolerance = if state.is_complete() { id.period / PUNCTUAL_PERIOD_DIVISOR } else { 0 };
+        if state.deferred_until.saturating_add(tolerance) > now.wall {
             self.rate_limited_until = now.monotonic + Duration::from_micros(id.period) * 2;
         }
         self.steps.poll_start(now, id, state, self.get_step_timeouts())
@@ -384,6 +388,7 @@ impl Schedule {
         received_count: u64,
     ) -> bool {
         let is_due = self.is_step_round
+            && now >= self.rate_limited_until
             && byte_count >= MIN_EARLY_RECORD_BYTES
             && !self.unfinished_shards.is_empty()
             && !self.unfinished_shards.contains(&shard)

@@ -140,6 +140,20 @@ fn only_large_steps_that_wait_for_no_period_are_limited_by_their_turns() {
 }
 
 #[test]
+fn step_that_is_complete_when_its_period_starts_is_not_limited_by_its_turns() {
+    for (time, state, expected) in
+        [(1101, COMPLETE, false), (1101, INCOMPLETE, true), (1120, COMPLETE, true)]
+    {
+        let mut schedule = build_schedule();
+        start_step(&mut schedule, 1000, 0);
+        record_turn(&mut schedule, 50_000, true);
+        let state = CohortState { deferred_until: 1_100_000, ..state };
+        poll_cohort_time(&mut schedule, time, CohortId { period: 100_000, ..COHORT }, state);
+        assert_eq!(schedule.is_step_rate_limited_by_turns(to_instant(time)), expected, "at {time}");
+    }
+}
+
+#[test]
 fn large_record_of_a_step_is_sealed_once_its_own_shard_has_finished() {
     let (mut schedule, other) = (build_schedule(), ShardId(1));
     schedule.start_step_round(to_instant(1000), COHORT, 0, 100, &[SHARD, other]);
