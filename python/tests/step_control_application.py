@@ -134,11 +134,13 @@ def supply_input(run: Run) -> None:
     parameters = run.parse_parameters(Parameters)
     run.pause_steps()
     run.start_reduction(TOTAL, KEYS, delay=REDUCTION_DELAY)
-    send_gain(run, None, "start")
+    if parameters.mistake != "input for missing cells":
+        send_gain(run, None, "start")
     run.set_step_limit(FIRST_PAUSE_STEP)
     if parameters.mistake != "missing input":
         # How much of a burst the queues take depends on timing, so this input has no end.
-        send_frames(run, 0, sys.maxsize if parameters.mistake == "input beyond limit" else 40)
+        is_endless = parameters.mistake in ("input beyond limit", "input for missing cells")
+        send_frames(run, 0, sys.maxsize if is_endless else 40)
     run.run_to_step(FIRST_PAUSE_STEP)
     # No message follows these reads until the last one.
     values = [run.read(Address(Cell, 0)).value]

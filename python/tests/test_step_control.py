@@ -202,6 +202,7 @@ def test_pause_of_a_client_outlasts_the_driver_and_the_nodes(tmp_path: Path) -> 
         ("input in pause", "to actor Sensor/0 that was sent or caused in the pause waits for room"),
         ("input beyond limit", "input for actor Sensor/0 waits for room"),
         ("missing input", "has not run step 0: it lacks the vote of Sensor/0"),
+        ("input for missing cells", "votes of Sensor/0 for steps before the limit, and no voters"),
         ("passed", "cannot limit Cell to 20 steps, because it has run"),
         ("no release", "step limit keeps actor Cell/"),
     ],
@@ -211,5 +212,6 @@ def test_mistake_of_a_hook_fails_with_its_cause(
 ) -> None:
     padding_bytes, timeout = 8000 * mistake.startswith("input"), 10 if "missing" in mistake else 60
     settings = [f"mistake={mistake}", f"{padding_bytes=}", f"launch.client_timeout={timeout}s"]
+    settings += ["limits.shard_inbox_bytes=512KiB"] * mistake.endswith("cells")
     output = create_workspace(tmp_path).launch_run("run", 1, *(f"--set={it}" for it in settings))
     assert expected in output

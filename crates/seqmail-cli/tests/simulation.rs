@@ -97,6 +97,47 @@ fn panic_fails_the_call_and_leaves_the_states_readable() {
     assert_eq!(read_values(&simulation).len() as u64, KEY_COUNT);
 }
 
+#[derive(Serialize, Deserialize)]
+struct Parameters {
+    gain: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Gain(u64);
+
+impl Actor for Gain {
+    const GROUP: u16 = 3;
+    type Message = u64;
+
+    fn create(_: u64) -> Self {
+        Self(0)
+    }
+
+    fn handle(&mut self, _: &mut Context, _: ActorId, gain: &u64) {
+        self.0 += gain;
+    }
+}
+
+#[test]
+fn message_from_the_configuration_is_sent_only_in_a_pause() {
+    let address = Address::<Gain>::new(0);
+    let program = Program::new(build_app().register::<Gain>()).on_start(move |run| {
+        let send_gain = || {
+            run.send_with_config(address, |config| {
+                Ok(config.parse_parameters::<Parameters>()?.gain)
+            })
+        };
+        assert!(send_gain().unwrap_err().to_string().contains("needs a pause"));
+        run.pause_steps()?;
+        send_gain()
+    });
+    let config = Config::parse("[application]\ngain = 5").unwrap();
+    let program = program.finish_when(|_| Ok(true));
+    let simulation = Simulation::start(program, config, None, PathBuf::new()).unwrap();
+    simulation.finish().unwrap();
+    assert_eq!(simulation.read(address).unwrap().unwrap().0, 5);
+}
+
 /// Counts its steps, and votes for itself.
 #[derive(Serialize, Deserialize)]
 struct BatchedCounter(u32);
