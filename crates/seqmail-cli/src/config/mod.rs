@@ -73,7 +73,9 @@ impl Config {
         let mut options = NodeOptions::new(data_directory);
         options.parameters.clone_from(&self.document.application);
         for (name, Size(bytes)) in &self.document.limits {
-            options.set_limit(name, *bytes)?;
+            if !REMOVED_LIMITS.contains(&&*name.trim().to_lowercase().replace('-', "_")) {
+                options.set_limit(name, *bytes)?;
+            }
         }
         for (name, Interval(timeout)) in &self.document.timeouts {
             options.set_timeout(name, *timeout)?;
@@ -144,6 +146,8 @@ impl Default for LaunchSettings {
 }
 
 const MAX_FILE_BYTES: u64 = 16 << 20;
+/// They have no effect, but run directories hold the configurations of earlier releases.
+const REMOVED_LIMITS: [&str; 2] = ["batching_messages_per_second", "min_route_length"];
 
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]

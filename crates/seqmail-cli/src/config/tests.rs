@@ -31,6 +31,14 @@ fn every_section_is_applied() {
 }
 
 #[test]
+fn stored_configuration_with_removed_settings_loads() {
+    let text = "launch.verify_input = true\n[limits]\nmin_route_length = 8\n\
+                Batching-Messages-Per-Second = 1000\npart_bytes = 4096";
+    let options = Config::parse(text).unwrap().build_node_options("data".into()).unwrap();
+    assert_eq!(options.limits.part_bytes, 4096);
+}
+
+#[test]
 fn errors_name_the_key_and_the_value() {
     for (text, expected) in [
         ("[limit]", "unknown field `limit`"),
