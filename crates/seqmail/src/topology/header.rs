@@ -5,7 +5,7 @@ use super::direction::{find_directed_columns, find_named_columns, has_reversed_d
 use super::fields::{DELIMITERS, Splitter, WHITESPACE, has_delimiter, is_attributes, parse_number};
 use super::lines::{Line, quote_text};
 use super::numbers::{is_missing_value, may_be_number};
-use super::{RowOptions, TopologyError};
+use super::{EdgeColumn, RowOptions, TopologyError};
 
 /// The first lines of a file that are not blank.
 pub struct Head<'a> {
@@ -59,8 +59,18 @@ impl Head<'_> {
     }
 
     /// Takes the last comment above `edge` if it has a name for each field, as `numpy.savetxt` writes it.
+    /// An earlier one must also name the source and the target, or the weight.
     pub fn find_commented_header(&self, edge: &Row) -> Option<Row> {
-        let index = edge.index.checked_sub(1)?;
+        let is_header = |row: &Row| {
+            row.index + 1 == edge.index
+                || self.has_direction(&row.fields)
+                || matches!(EdgeColumn::find_weight_index(None, &row.fields), Ok(Some(_)))
+        };
+        (0..edge.index).rev().filter_map(|index| self.split_comment(index, edge)).find(is_header)
+    }
+
+    /// Returns `None` unless the line is a comment with a name for each field of `edge`.
+    fn split_comment(&self, index: usize, edge: &Row) -> Option<Row> {
         let text = self.lines[index].get_comment()?;
         // It may have a prefix such as `columns:`.
         let text = memchr::memmem::find(text, b": ")
@@ -76,14 +86,14 @@ impl Head<'_> {
             .then_some(Row { index, delimiter, fields })
     }
 
-    /// Without a header the source is first, which a comment must not contradict.
-    pub fn check_comments(&self, edge: &Row) -> Result<(), TopologyError> {
+    /// A comment from `start_index` on that is no header must not put the target first.
+    pub fn check_comments(&self, start_index: usize, edge: &Row) -> Result<(), TopologyError> {
         let is_reversed = |line: &&Line| {
             self.options.columns.is_none()
                 && has_reversed_direction(&String::from_utf8_lossy(&line.text))
         };
         let reason = "it names the target before the source, but is not a header; set `columns`";
-        (self.lines[..edge.index].iter().find(is_reversed))
+        (self.lines[start_index..edge.index].iter().find(is_reversed))
             .map_or(Ok(()), |line| Err(line.build_error(reason.to_owned())))
     }
 
@@ -128,7 +138,7 @@ impl Head<'_> {
         let has_other_header = (!is_numbered || fields.iter().all(|field| may_be_number(field)))
             && self
                 .find_commented_header(row)
-                .is_some_and(|header| self.has_direction(&header.fields));
+                .is_some_and(|it| it.index + 1 == row.index && self.has_direction(&it.fields));
         let is_header = match is_numbered {
             // Only a header has no value in the column of the row index.
             true => fields[0].is_empty() && has_number(next, 0),

@@ -46,10 +46,12 @@ impl Layout {
             (layout.header_index, layout.start_index) = (Some(header.index), header.index + 1);
             (line_index, layout.names) = (header.index, align_names(head, header, &edge)?);
         } else if let Some(header) = head.find_commented_header(&edge) {
-            layout.start_index = if head.has_direction(&header.fields) { edge.index } else { 0 };
+            let next_index = header.index + 1;
+            head.check_comments(next_index, &edge)?;
+            layout.start_index = if head.has_direction(&header.fields) { next_index } else { 0 };
             (line_index, layout.names) = (header.index, header.fields);
         } else {
-            head.check_comments(&edge)?;
+            head.check_comments(0, &edge)?;
         }
         layout.has_attributes = layout.header_index.is_none()
             && matches!(&edge.fields[..], [_, _, last] if is_attributes(last.as_bytes()));

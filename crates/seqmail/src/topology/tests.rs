@@ -41,6 +41,7 @@ fn every_form_gives_the_same_edges_in_every_encoding() {
         ("", "{s} {t} 7.0"),
         ("", "{s},{t},gap"),
         ("Edges from layer 1 to layer 2\nfrom to\n", "{s} {t}"),
+        ("# post pre\n# seed 3\n", "{t},{s}"),
         ("", "{s}.0,{t}.0"),
         ("", "\"{s}\", \"{t}\""),
         ("", "{s},{t} # a note, with a comma"),
@@ -119,6 +120,7 @@ fn header_gives_the_direction_or_an_error_that_names_the_setting() {
         ("{1}\t{0}\n", "{t}\t{s}"),
         ("# {1} {0}\n", "{t} {s}"),
         ("# Run 7\n# {1},{0}\n", "{t},{s}"),
+        ("# {1},{0},weight\n# exported by the lab\n", "{t},{s},0.5"),
     ] {
         let format = |[source, target]: [&str; 2]| {
             format_file(&preamble.replace("{0}", source).replace("{1}", target), row)
@@ -179,7 +181,8 @@ fn errors_name_the_line_and_the_cause() {
         ("1,2\nsource,target\n3,4\n", "line 1: \"1,2\" is above the header"),
         ("a,b,c\n1,2,3\nsource,target\n3,4\n", "line 2: \"1,2,3\" is above the header"),
         ("a,b,start,end\n1,2,3,4\n1,3,3,4\n", "not 4 columns"),
-        ("# post pre\n# seed 3\n1,2\n", "line 1: it names the target before the source"),
+        ("# post pre, seed 3\n# x\n1,2\n", "line 1: it names the target before the source"),
+        ("# pre,post\n# post, then pre, seed 3\n1,2\n", "line 2: it names the target before"),
         ("Receiver ID Sender ID\n1 2\n", "line 2: expected 4 fields"),
         ("layer,a,b\n1,5,6\n1,5,7\n", "cannot tell the source and the target"),
         ("target,node\n1,5\n", "cannot tell the source and the target"),
