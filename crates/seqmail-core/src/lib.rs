@@ -8,31 +8,6 @@
 #[macro_use]
 pub mod planted_bugs;
 
-/// Temporary. `SEQMAIL_X` lists sets of bits, each of which applies for 3 s of the wall clock in turn.
-#[allow(clippy::all)]
-pub fn get_experiment_bits() -> u64 {
-    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-    static BITS: AtomicU64 = AtomicU64::new(0);
-    static START: std::sync::Once = std::sync::Once::new();
-    START.call_once(|| {
-        let Ok(text) = std::env::var("SEQMAIL_X") else { return };
-        let list: Vec<u64> = text.split(',').map(|it| it.parse().unwrap()).collect();
-        BITS.store(list[0], Relaxed);
-        std::thread::spawn(move || {
-            loop {
-                let millis = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
-                BITS.store(list[(millis / 3000) as usize % list.len()], Relaxed);
-                std::thread::sleep(std::time::Duration::from_millis(3001 - millis % 3000));
-            }
-        });
-    });
-    BITS.load(Relaxed)
-}
-
-pub fn experiment(bit: u64) -> bool {
-    get_experiment_bits() & bit != 0
-}
-
 pub mod checkpoint;
 pub mod client;
 pub mod config;

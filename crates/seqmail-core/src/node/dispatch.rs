@@ -210,10 +210,8 @@ impl Node {
     fn release_arrivals(&mut self) {
         self.subtract_early_votes();
         let has_ordinary_message = self.iter_active_hosts().any(ShardHost::has_ordinary_arrival);
-        // A lent shard has not reported which of its votes are for later steps.
-        let is_unknown = crate::experiment(2) && self.shards.has_loan();
-        let received_count = if is_unknown { 0 } else { self.received_count };
-        let deadline = self.schedule.get_arrival_deadline(received_count, has_ordinary_message);
+        let deadline =
+            self.schedule.get_arrival_deadline(self.received_count, has_ordinary_message);
         let is_urgent = match has_ordinary_message {
             true => self.iter_active_hosts().any(ShardHost::is_congested),
             false => self.has_blocked_sender(),

@@ -85,11 +85,6 @@ impl WitnessRequests {
         self.held.is_empty() && self.uncommitted.is_empty()
     }
 
-    /// Returns when the record of the oldest held position was sealed.
-    pub fn get_held_seal_time(&self) -> Instant {
-        self.held_sealed_at
-    }
-
     /// Releases the held positions unless their round has a record that is expected soon. `unreplicated`
     /// has the seal time of each shard's oldest record that lacks a disk, and `round_seals` those of
     /// a round that seals its records one by one. Returns when to call again.
@@ -132,7 +127,7 @@ impl WitnessRequests {
                 if witness.sent_times.front().is_some_and(|sent_at| now >= *sent_at + timeout) {
                     witness.hedged_count = HEDGED_REQUEST_COUNT;
                 }
-                if witness.hedged_count == 0 && !crate::experiment(2048) {
+                if witness.hedged_count == 0 {
                     break;
                 }
             }

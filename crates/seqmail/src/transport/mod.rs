@@ -107,7 +107,6 @@ pub struct Transport {
     unadopted: Vec<usize>,
     scratch: Scratch,
     bytes_sent: u64,
-    has_long_timeout: bool,
     saturation: Saturation,
     /// Exists while connections may be lent, or are.
     pool: Option<JobPool<Exchange>>,
@@ -148,7 +147,6 @@ impl Transport {
             unadopted: Vec::new(),
             scratch: Scratch::default(),
             bytes_sent: 0,
-            has_long_timeout: false,
             saturation: Saturation::new(core_count, Instant::now(), read_cpu_time()),
             pool: None,
         })
@@ -216,14 +214,6 @@ impl Transport {
         events: &mut impl EventSink,
     ) -> io::Result<()> {
         let timeout = timeout.into_iter().chain(self.get_max_wait()).min();
-        let is_long = seqmail_core::experiment(16384);
-        if std::mem::replace(&mut self.has_long_timeout, is_long) != is_long {
-            for (_, connection) in &self.connections {
-                if let State::Connected(stream) = &connection.state {
-                    stream.set_min_timeout(is_long);
-                }
-            }
-        }
         let wait_start = Instant::now();
         let start = self.poller.wait(wait_start, timeout)?;
         if timeout != Some(Duration::ZERO) {

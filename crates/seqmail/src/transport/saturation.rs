@@ -53,8 +53,7 @@ impl Saturation {
         let used_cores = (self.start_cpu_time - last.start_cpu_time).div_duration_f64(elapsed);
         let demand = busy_share + last.offloaded_time.div_duration_f64(elapsed);
         let gets_cores = used_cores >= MIN_CORE_SHARE * demand;
-        self.should_offload = (seqmail_core::experiment(32) && demand > 0.25)
-            || (gets_cores || seqmail_core::experiment(512))
+        self.should_offload = gets_cores
             && match last.should_offload {
                 true => demand > STOP_BUSY_SHARE,
                 false => {

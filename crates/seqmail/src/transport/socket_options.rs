@@ -26,10 +26,6 @@ pub fn configure_socket(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)
 }
 
-pub fn set_min_timeout(socket: &TcpStream, is_long: bool) {
-    set_tcp_option(socket, TCP_RTO_MIN_US, if is_long { 200_000 } else { 48_000 });
-}
-
 /// Returns the minimum retransmission timeouts to try. A link carries one short burst for each round,
 /// so a lost packet is often the last and waits for that timeout, by default at least 200 ms.
 #[cfg(target_os = "linux")]

@@ -81,10 +81,6 @@ pub struct Stream {
 }
 
 impl Stream {
-    pub fn set_min_timeout(&self, is_long: bool) {
-        super::socket_options::set_min_timeout(&self.socket, is_long);
-    }
-
     pub fn new(socket: CloseOnFork<TcpStream>, mut session: Session) -> Result<Self, CloseReason> {
         configure_socket(&socket).map_err(describe_error)?;
         let mut client_hello = Vec::new();

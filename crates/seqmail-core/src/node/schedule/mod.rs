@@ -125,9 +125,6 @@ pub(super) struct Schedule {
     /// A round has committed since the last transmission.
     has_unsent_round: bool,
     transmit_pending_since: Option<Instant>,
-    round_starts: [Instant; 7],
-    round_sent_at: Instant,
-    is_behind: bool,
     pub counts: WorkCounts,
 }
 
@@ -158,9 +155,6 @@ impl Schedule {
             uncommitted_rounds: VecDeque::new(),
             has_unsent_round: false,
             transmit_pending_since: None,
-            round_starts: [Instant(0); 7],
-            round_sent_at: Instant(0),
-            is_behind: false,
             counts: WorkCounts::default(),
         }
     }
@@ -172,7 +166,6 @@ impl Schedule {
 
     pub fn is_step_rate_limited_by_turns(&self, now: Instant) -> bool {
         self.is_step_round
-            && !crate::experiment(16)
             && now >= self.rate_limited_until
             && self.round_sizes[0].max(self.round_sizes[1]) >= MIN_PARALLEL_ROUND_SIZE
     }
@@ -293,17 +286,7 @@ impl Schedule {
         if state.deferred_until.saturating_add(tolerance) > now.wall {
             self.rate_limited_until = now.monotonic + Duration::from_micros(id.period) * 2;
         }
-        let start = self.steps.poll_start(now, id, state, self.get_step_timeouts());
-        let is_large = self.round_sizes[0] >= MIN_PARALLEL_ROUND_SIZE;
-        let is_spaced = crate::experiment(64)
-            || (crate::experiment(8) && !self.uncommitted_rounds.is_empty());
-        if is_spaced && is_large && self.is_step_round && self.round_shards.is_empty() {
-            let [a, b, c, d, e, f, g] = self.round_starts;
-            let cycle = [c - a, d - b, e - c, f - d, g - e].into_iter().min().unwrap();
-            let share = if crate::experiment(256) { 0.45 } else { 0.35 };
-            return start.max(g + cycle.mul_f64(share));
-        }
-        start
+        self.steps.poll_start(now, id, state, self.get_step_timeouts())
     }
 
     /// Call before the held actors of cohort `id` run. Returns their rank in the next cohort.
@@ -335,14 +318,6 @@ impl Schedule {
         shards: &[ShardId],
     ) {
         self.counts[Work::StepRound] += u64::from(self.round_shards.is_empty());
-        if std::env::var_os("SEQMAIL_X").is_some() {
-            tracing::info!(target: "x", "{} {}", id.step.0, crate::get_experiment_bits());
-        }
-        if self.round_shards.is_empty() {
-            self.is_behind = now - self.round_sent_at < self.commit_latency;
-        }
-        self.round_starts.rotate_left(1);
-        self.round_starts[6] = now;
         tracing::trace!(target: STEP_TRACE, now = now.0, step = id.step.0, "round");
         self.steps.add_threshold(now, id.get_next(), next_rank, threshold);
         self.is_step_round = true;
@@ -367,8 +342,6 @@ impl Schedule {
         let is_first_step = self.round_started_at == self.round_opened_at;
         self.is_step_round
             && (self.is_round_short(now) || (is_first_step && self.was_last_round_short))
-            && !crate::experiment(128)
-            && (self.is_behind || !crate::experiment(8192))
             && self.steps.may_have_all_votes(received_count)
     }
 
@@ -433,16 +406,9 @@ impl Schedule {
         self.early_seals.clone()
     }
 
-    /// Returns the end of the round of steps that has sealed a record at `sealed_at`.
-    pub fn find_round_end(&self, sealed_at: Instant) -> Instant {
-        let mut ends = self.uncommitted_rounds.iter().map(|round| round.ended_at);
-        let end = ends.find(|end| *end >= sealed_at);
-        end.filter(|_| self.is_step_round && crate::experiment(4)).unwrap_or(Instant::NEVER)
-    }
-
     /// Whether records of `byte_count` bytes get a journal write without waiting for others.
     pub fn is_write_large(&self, byte_count: usize) -> bool {
-        self.is_step_round && (byte_count >= MAX_WAITING_WRITE_BYTES || crate::experiment(2048))
+        self.is_step_round && byte_count >= MAX_WAITING_WRITE_BYTES
     }
 
     pub fn record_write_duration(&mut self, duration: Duration) {
@@ -452,9 +418,6 @@ impl Schedule {
 
     /// Returns how long a step's commit waits to share a write. A later entry would find the disk idle.
     pub fn get_sharing_wait(&self) -> Duration {
-        if self.is_step_round && crate::experiment(2048) {
-            return Duration::ZERO;
-        }
         if self.is_step_round { (self.sync_latency * 2).max(MIN_WAIT) } else { Duration::MAX }
     }
 
@@ -509,7 +472,7 @@ impl Schedule {
                 break;
             }
             self.uncommitted_rounds.pop_front();
-            (self.has_unsent_round, self.round_sent_at) = (true, now);
+            self.has_unsent_round = true;
         }
         if !has_data {
             (self.has_unsent_round, self.transmit_pending_since) = (false, None);
