@@ -77,6 +77,9 @@ const ROUND_EXPECTATION_TIME: Duration = Duration::from_millis(250);
 const DEFERRALS: [(usize, u64); 3] = [(64, 4), (32, 2), (16, 1)];
 /// A round of this many deliveries takes several milliseconds, and so repays waking other threads.
 const MIN_PARALLEL_ROUND_SIZE: usize = 16_000;
+/// With fewer deliveries for each peer, turns are a small part of a step, and each of its many passes
+/// would wake those threads.
+const MIN_PARALLEL_SIZE_PER_PEER: usize = 2000;
 /// Nothing of an older round is remembered.
 const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -165,9 +168,11 @@ impl Schedule {
     }
 
     pub fn is_step_rate_limited_by_turns(&self, now: Instant) -> bool {
+        let min_size =
+            MIN_PARALLEL_ROUND_SIZE.max(MIN_PARALLEL_SIZE_PER_PEER * self.get_peer_count());
         self.is_step_round
             && now >= self.rate_limited_until
-            && self.round_sizes[0].max(self.round_sizes[1]) >= MIN_PARALLEL_ROUND_SIZE
+            && self.round_sizes[0].max(self.round_sizes[1]) >= min_size
     }
 
     /// Returns the number of peers that have sent data recently.

@@ -154,6 +154,17 @@ fn step_that_is_complete_when_its_period_starts_is_not_limited_by_its_turns() {
 }
 
 #[test]
+fn step_with_few_deliveries_for_each_peer_is_not_limited_by_its_turns() {
+    for (peer_count, expected) in [(20, true), (200, false)] {
+        let mut schedule = build_schedule();
+        receive_frames(&mut schedule, 999, 0..peer_count);
+        start_step(&mut schedule, 1000, 0);
+        record_turn(&mut schedule, 60_000, true);
+        assert_eq!(schedule.is_step_rate_limited_by_turns(to_instant(1000)), expected);
+    }
+}
+
+#[test]
 fn large_record_of_a_step_is_sealed_once_its_own_shard_has_finished() {
     let (mut schedule, other) = (build_schedule(), ShardId(1));
     schedule.start_step_round(to_instant(1000), COHORT, 0, 100, &[SHARD, other]);
