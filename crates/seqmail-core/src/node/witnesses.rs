@@ -18,8 +18,11 @@ impl Node {
         self.witness_deadline = write_at;
         let table = self.tables.table.as_ref().filter(|_| self.is_joined);
         let Some(table) = table.filter(|_| !witness_requests.is_idle()) else { return };
+        // With a vote delay, waiting for the next step's records would make both commit together.
+        let step_end = self.schedule.find_step_end(witness_requests.get_held_seal_time());
         let unreplicated = (self.shards.iter_present().filter(|_| may_wait))
-            .filter_map(|local| Some((local.id, local.replica.get_unreplicated_since()?)));
+            .filter_map(|local| Some((local.id, local.replica.get_unreplicated_since()?)))
+            .filter(|(_, sealed_at)| *sealed_at <= step_end);
         let release_at =
             witness_requests.release_positions(*now, self.schedule.get_early_seals(), unreplicated);
         for (witness, floors) in witness_requests.poll_requests(*now, table) {

@@ -85,6 +85,11 @@ impl WitnessRequests {
         self.held.is_empty() && self.uncommitted.is_empty()
     }
 
+    /// Returns when the record of the oldest held position was sealed.
+    pub fn get_held_seal_time(&self) -> Instant {
+        self.held_sealed_at
+    }
+
     /// Releases the held positions unless their round has a record that is expected soon. `unreplicated`
     /// has the seal time of each shard's oldest record that lacks a disk, and `round_seals` those of
     /// a round that seals its records one by one. Returns when to call again.

@@ -4,7 +4,7 @@
 //! A *round* is the turns of a cohort of step actors, or of the due timers. Each stage starts when it
 //! has its whole input of the round, or after the timeout for a late peer. A round therefore costs one
 //! record for each shard and one frame for each link. Other work is committed in one group when no turn
-//! is ready, and waits for nothing else. With a vote delay, a short round also takes the next step if
+//! is ready, and waits for nothing else. With a vote delay, a small round also takes the next step if
 //! that is ready, so a node that is behind does less work for each step.
 
 mod barrier;
@@ -80,6 +80,8 @@ const MIN_PARALLEL_ROUND_SIZE: usize = 16_000;
 /// With fewer deliveries for each peer, turns are a small part of a step, and each of its many passes
 /// would wake those threads.
 const MIN_PARALLEL_SIZE_PER_PEER: usize = 2000;
+/// A round of this many deliveries takes no further step, whose turns overlap its commit instead.
+const MAX_EXTENDED_ROUND_SIZE: usize = 16_000;
 /// Nothing of an older round is remembered.
 const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -341,11 +343,12 @@ impl Schedule {
     }
 
     /// Whether the round should also take the next step, which may be ready. That delays its frames by
-    /// about the round's duration, and saves a commit and a frame on each link.
+    /// a step's work, and saves a commit and a frame on each link. A large step costs far more than those.
     pub fn should_extend_round(&self, now: Instant, received_count: u64) -> bool {
         // One long step among short ones was preempted, and the next will be short again.
         let is_first_step = self.round_started_at == self.round_opened_at;
         self.is_step_round
+            && self.round_sizes[0] < MAX_EXTENDED_ROUND_SIZE
             && (self.is_round_short(now) || (is_first_step && self.was_last_round_short))
             && self.steps.may_have_all_votes(received_count)
     }
@@ -409,6 +412,12 @@ impl Schedule {
     /// Returns the times at which a round seals its records, if they differ. Those share a witness request.
     pub fn get_early_seals(&self) -> Option<RangeInclusive<Instant>> {
         self.early_seals.clone()
+    }
+
+    /// Returns the time after which a record is of a later step than one that was sealed at `sealed_at`.
+    pub fn find_step_end(&self, sealed_at: Instant) -> Instant {
+        let mut ends = self.uncommitted_rounds.iter().map(|round| round.ended_at);
+        ends.find(|end| self.is_step_round && *end >= sealed_at).unwrap_or(Instant::NEVER)
     }
 
     /// Whether records of `byte_count` bytes get a journal write without waiting for others.

@@ -366,6 +366,28 @@ fn only_a_short_round_takes_the_next_step_and_only_if_its_votes_may_be_complete(
 }
 
 #[test]
+fn large_round_does_not_take_the_next_step() {
+    for (sent_count, expected) in [(5000, true), (37_500, false)] {
+        let mut schedule = build_schedule();
+        start_step(&mut schedule, 1000, 500);
+        record_turn(&mut schedule, sent_count, true);
+        assert_eq!(schedule.should_extend_round(to_instant(1001), 500), expected);
+    }
+}
+
+#[test]
+fn records_of_overlapping_steps_belong_to_their_own_rounds() {
+    let mut schedule = build_schedule();
+    for time in [1000, 1004] {
+        start_step(&mut schedule, time, 0);
+        end_round(&mut schedule, time + 4);
+    }
+    start_step(&mut schedule, 1008, 0);
+    let ends = [1002, 1004, 1006, 1009].map(|time| schedule.find_step_end(to_instant(time)));
+    assert_eq!(ends, [to_instant(1004), to_instant(1004), to_instant(1008), Instant::NEVER]);
+}
+
+#[test]
 fn write_waits_for_the_records_of_its_round_and_never_with_a_witness_entry() {
     let mut schedule = build_schedule();
     for (time, expected) in [(1000, 1002), (1100, 1116)] {
