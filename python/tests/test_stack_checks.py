@@ -130,6 +130,16 @@ class RowCounter(Caller):
         state.value[:] = len(context)
 
 
+@app.actor(7, vote=VOTE, stacked=["value"])
+class VectorizedRounder(Caller):
+    """Like a vectorized loop, it treats its last rows as it does a single one."""
+
+    @classmethod
+    def handle_steps(cls, context: StackContext, state: Any, votes: StackedVotes) -> None:
+        state.value[:] = 1
+        state.value[:-5] += 1e-15
+
+
 def run_callers(call_name: str, is_mixing: bool) -> None:
     edges = [(key, key) for key in range(300)]
     with Simulation(app) as simulation:
@@ -170,11 +180,12 @@ def test_a_handler_that_raises_in_each_repetition_gets_single_rows(
     assert "an exception depends on the number of actors" in capfd.readouterr().err
 
 
-def test_a_simulation_continues_with_single_rows() -> None:
+@pytest.mark.parametrize("cls", [RowCounter, VectorizedRounder])
+def test_a_simulation_continues_with_single_rows(cls: type) -> None:
     with Simulation(app) as simulation:
-        simulation.start_model(RowCounter, [(key, key) for key in range(300)])
+        simulation.start_model(cls, [(key, key) for key in range(300)])
         simulation.run_to_step(1)
-        actors = [simulation.read(Address(RowCounter, key)) for key in range(300)]
+        actors: list[Any] = [simulation.read(Address(cls, key)) for key in range(300)]
         assert {float(it.value) for it in actors} == {1}
 
 
