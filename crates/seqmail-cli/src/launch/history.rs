@@ -19,6 +19,8 @@ pub struct Request<'a> {
     /// Sorted.
     pub hosts: &'a [String],
     /// The launch whose disks the user has given up.
+    /// A local launch has several on its one host.
+    pub machine_count: usize,
     pub abandoned_launch: Option<u32>,
     /// `None` keeps that of the previous launch, or of the run in `origin_directory`.
     pub copy_count: Option<CopyCount>,
@@ -121,7 +123,7 @@ fn publish_plan(
 ) -> Result<Plan> {
     let copies = request.copy_count.unwrap_or(previous_copies);
     if cluster_launch == number {
-        GenesisError::check_machine_count(request.hosts.len(), copies)
+        GenesisError::check_machine_count(request.machine_count, copies)
             .context("launch on more hosts, or pass --copies 2")?;
     }
     let launch = LaunchDirectory::new(request.run_directory, number);

@@ -170,6 +170,7 @@ impl LaunchArguments {
         let (directory, plan) = history::choose_launch(&history::Request {
             run_directory: &self.run_directory,
             hosts: &hosts.names,
+            machine_count: hosts.list_machines().len(),
             abandoned_launch: self.abandoned_launch,
             copy_count: self.copy_count,
             origin_directory: self.origin_directory.as_deref(),
