@@ -106,8 +106,8 @@ impl Node {
             self.tables.conflicts.send_reports(now, table, &mut self.links, &self.storage);
         }
         self.request_voter_group_record();
-        let (slow_nodes, round_time) = (self.speed.get_slow_nodes(), self.speed.get_round_time());
-        let speed = SpeedInput { slow_nodes, round_time };
+        let (slow_nodes, round) = (self.speed.get_slow_nodes(), self.speed.get_round_times());
+        let speed = SpeedInput { slow_nodes, round };
         self.controller.handle_tick(now, &self.tables, speed, &self.config, &mut self.links);
         self.schedule.handle_tick(now);
         self.links.sender.max_deferred_bytes =

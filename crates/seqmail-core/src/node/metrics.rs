@@ -14,6 +14,7 @@ use crate::metrics::{Activity, Phase, PhaseClock, RefusalCounts, Work, WorkCount
 use crate::metrics::{Counters, MAX_LISTED_ACTORS, MissingVote, NodeMetrics, SlowTurn};
 use crate::replication::CommitTimes;
 use crate::shard::summarize_groups;
+use crate::speed::RoundTimes;
 use crate::time::Instant;
 use crate::turn::TurnContext;
 
@@ -146,8 +147,12 @@ impl Meter {
     }
 
     /// Returns the total time in which the node has not waited for input.
-    pub fn get_path_time(&self) -> Duration {
-        self.phases.get_totals().durations[..Phase::Waiting as usize].iter().sum()
+    pub fn get_round_times(&self) -> RoundTimes {
+        let durations = self.phases.get_totals().durations;
+        RoundTimes {
+            path_time: durations[..Phase::Waiting as usize].iter().sum(),
+            turn_time: durations[Phase::Turns as usize],
+        }
     }
 
     pub fn record_commit(&mut self, now: Instant, times: &CommitTimes) {

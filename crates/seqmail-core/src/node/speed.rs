@@ -39,7 +39,7 @@ impl Node {
                     || self.outbox.iter_awaited_peers().next().is_some(),
                 has_replica: self.shards.iter_ids().next().is_some(),
                 round_totals: RoundTotals {
-                    path_time: self.meter.get_path_time(),
+                    times: self.meter.get_round_times(),
                     step_round_count: self.schedule.counts[Work::StepRound],
                 },
                 pending_write: self.storage.get_pending_write(),

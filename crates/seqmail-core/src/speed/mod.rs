@@ -90,23 +90,34 @@ pub(crate) struct PeriodInput {
     pub pending_write: Option<(Instant, usize)>,
 }
 
-#[derive(Clone, Copy)]
-pub(crate) struct RoundTotals {
+#[derive(Clone, Copy, Default)]
+pub(crate) struct RoundTimes {
     /// The time in which the node has not waited for input.
     pub path_time: Duration,
+    /// The part of it in which a turn was ready.
+    pub turn_time: Duration,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct RoundTotals {
+    pub times: RoundTimes,
     pub step_round_count: u64,
 }
 
 impl SpeedMonitor {
-    /// Returns the node's recent path in a round of steps, or zero without steps. A mean would include
-    /// the pauses and the slow backups whose cost is compared with it.
-    pub fn get_round_time(&self) -> Duration {
-        let window_ends = self.round_totals.iter().skip(PERIOD_COUNT);
+    /// Returns the node's times in a round of steps in its fastest recent window, or zero without steps.
+    /// A mean would include the pauses and the slow backups whose cost is compared with them.
+    pub fn get_round_times(&self) -> RoundTimes {
         let compute_mean = |(first, last): (&RoundTotals, &RoundTotals)| {
-            let round_count = last.step_round_count - first.step_round_count;
-            (last.path_time - first.path_time).checked_div(round_count as u32)
+            let round_count = (last.step_round_count - first.step_round_count) as u32;
+            Some(RoundTimes {
+                path_time: (last.times.path_time - first.times.path_time)
+                    .checked_div(round_count)?,
+                turn_time: (last.times.turn_time - first.times.turn_time) / round_count,
+            })
         };
-        self.round_totals.iter().zip(window_ends).filter_map(compute_mean).min().unwrap_or_default()
+        let windows = self.round_totals.iter().zip(self.round_totals.iter().skip(PERIOD_COUNT));
+        windows.filter_map(compute_mean).min_by_key(|times| times.path_time).unwrap_or_default()
     }
 
     pub fn get_own_speed(&self) -> NodeSpeed {

@@ -16,10 +16,6 @@ const ROUND_HOP_COUNT: u32 = 5;
 const MAX_LOAD_DELAY: Duration = Duration::from_millis(5);
 /// On 200 machines, 20% of loss on one added about 400 ms to a step.
 const DELAY_PER_LOSS_PERCENT: Duration = Duration::from_millis(20);
-/// The share of a step's path that does not depend on the node's shards: a frame for each peer, and the commit.
-const FIXED_STEP_SHARE: f64 = 0.45;
-/// Without steps nobody waits for the slowest node, so a node only has to keep up. This share of its CPU time is fixed.
-const FIXED_CPU_SHARE: f64 = 0.25;
 /// The share of a path that is the work of the backup and the witness.
 const REPLICA_SHARE: f64 = 0.25;
 /// A node whose path is longer by less counts as fast.
@@ -85,9 +81,8 @@ impl PathCost {
         self.cpu_factor + self.delay
     }
 
-    /// `load` is 1 for the node's own shards.
-    pub fn predict_path(self, load: f64, has_steps: bool) -> f64 {
-        let fixed_share = if has_steps { FIXED_STEP_SHARE } else { FIXED_CPU_SHARE };
+    /// `load` is 1 for the node's own shards, and `fixed_share` of the path does not depend on it.
+    pub fn predict_path(self, load: f64, fixed_share: f64) -> f64 {
         match load > 0.0 {
             true => self.cpu_factor * (fixed_share + (1.0 - fixed_share) * load) + self.delay,
             false => 0.0,

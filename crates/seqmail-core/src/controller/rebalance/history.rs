@@ -53,6 +53,11 @@ impl NodeHistory {
         self.absent_count > 0
     }
 
+    /// Whether the node may seem fast only because it has lost shards.
+    pub fn is_load_suspect(&self) -> bool {
+        self.held_cost.is_some()
+    }
+
     pub fn add_sample(
         &mut self,
         now: Instant,

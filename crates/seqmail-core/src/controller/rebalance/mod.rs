@@ -11,6 +11,7 @@ mod batch_cost;
 mod congestion;
 mod history;
 mod homes;
+mod policy;
 mod primaries;
 mod regret;
 mod shares;

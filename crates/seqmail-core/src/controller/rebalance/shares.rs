@@ -3,23 +3,19 @@
 use std::collections::BTreeMap;
 
 use super::BUDGET_DIVISOR;
+use super::policy::Policy;
 use crate::id::NodeId;
 use crate::placement::{FailureDomains, Table};
 use crate::speed::PathCost;
 
-/// From this multiple of the median slowdown on, a node that gives up a primary loses its other roles too.
-const RELIEF_SLOWDOWN: f64 = 1.4;
-/// Below this multiple it gets them back, and below this slowdown all of its shards.
+/// Below this slowdown, a node gets all of its shards back.
 pub(super) const RETURN_SLOWDOWN: f64 = 1.25;
 /// A node replaces a relieved one only if it is this many times slower, since the shards of both move.
 const REPLACEMENT_FACTOR: f64 = 1.4;
 /// A shard has a primary, a backup and two witnesses.
 const MIN_UNRELIEVED_COUNT: usize = 4;
-/// The share of the mean number of primaries that a plan adds to a node. A machine can look fast and have
-/// little capacity to spare. With too low a limit, the slowest nodes have nobody to give their shards to.
-const MAX_ADDED_LOAD: f64 = 0.625;
-/// A smaller fraction of its shards is not worth a node's frames to every peer.
-const MIN_SHARE_DIVISOR: usize = 4;
+/// A node on probation runs this fraction of its shards.
+const PROBATION_DIVISOR: usize = 4;
 const BISECTION_COUNT: usize = 20;
 
 /// A node's part of a plan.
@@ -38,6 +34,7 @@ pub(super) struct Candidate {
     pub cost: PathCost,
     /// Whether it may get back what it has lost.
     pub may_return: bool,
+    pub is_load_suspect: bool,
     /// Whether it may be without other roles. Set by `select_relievable`.
     pub is_relievable: bool,
 }
@@ -46,7 +43,7 @@ pub(super) struct Candidates {
     /// In the order of ids.
     pub nodes: Vec<Candidate>,
     shard_count: usize,
-    has_steps: bool,
+    policy: Policy,
     /// Set by `select_relievable`.
     median_slowdown: f64,
 }
@@ -64,7 +61,7 @@ impl Candidate {
 
 impl Candidates {
     /// Every node is fast.
-    pub fn new(table: &Table, has_steps: bool) -> Self {
+    pub fn new(table: &Table, policy: Policy) -> Self {
         let eligible = table.members.iter().filter(|(node_id, _)| table.is_eligible(**node_id));
         let nodes = eligible.map(|(&node_id, member)| Candidate {
             node_id,
@@ -72,10 +69,11 @@ impl Candidates {
             current: Share { primary_count: 0, is_relieved: member.relief.is_some() },
             cost: PathCost::FAST,
             may_return: false,
+            is_load_suspect: false,
             is_relievable: false,
         });
         let mut candidates =
-            Self { nodes: nodes.collect(), shard_count: 0, has_steps, median_slowdown: 1.0 };
+            Self { nodes: nodes.collect(), shard_count: 0, policy, median_slowdown: 1.0 };
         for entry in &table.assignments {
             let Some(home) = candidates.find_index(entry.home) else { continue };
             candidates.shard_count += 1;
@@ -99,20 +97,20 @@ impl Candidates {
     pub fn predict_step_time(&self, costs: &[PathCost], shares: &[Share]) -> f64 {
         let paths = self.nodes.iter().zip(costs).zip(shares).map(|((node, cost), share)| {
             let partner_path = if share.is_relieved { 0.0 } else { cost.predict_partner_path() };
-            cost.predict_path(self.get_load(node, share.primary_count), self.has_steps)
+            cost.predict_path(self.get_load(node, share.primary_count), self.policy.fixed_share)
                 .max(partner_path)
         });
         paths.fold(1.0, f64::max)
     }
 
     pub fn predict_path(&self, node: &Candidate, primary_count: usize) -> f64 {
-        node.cost.predict_path(self.get_load(node, primary_count), self.has_steps)
+        node.cost.predict_path(self.get_load(node, primary_count), self.policy.fixed_share)
     }
 
     pub fn may_end_relief(&self, node: &Candidate) -> bool {
         node.may_return
             && !node.needs_probation()
-            && node.cost.get_slowdown() < RETURN_SLOWDOWN * self.median_slowdown
+            && node.cost.get_slowdown() < self.policy.return_factor * self.median_slowdown
     }
 
     /// Selects the slowest nodes: any fifth, and beyond that up to half of each failure domain. Otherwise
@@ -128,7 +126,7 @@ impl Candidates {
         slowdowns.sort_by(f64::total_cmp);
         self.median_slowdown =
             slowdowns.get(node_count.saturating_sub(1) / 2).copied().unwrap_or(1.0);
-        let min_slowdown = RELIEF_SLOWDOWN * self.median_slowdown;
+        let min_slowdown = self.policy.relief_factor * self.median_slowdown;
         let get_priority = |node: &Candidate| {
             node.cost.get_slowdown()
                 * if node.current.is_relieved { REPLACEMENT_FACTOR } else { 1.0 }
@@ -154,7 +152,7 @@ impl Candidates {
         let partners = self.nodes.iter().filter(|node| !node.is_relievable);
         let mut low = partners.map(|node| node.cost.predict_partner_path()).fold(1.0, f64::max);
         let slowdowns = self.nodes.iter().map(|node| node.cost.get_slowdown());
-        let mut high = slowdowns.fold(low, f64::max) * (1.0 + MAX_ADDED_LOAD);
+        let mut high = slowdowns.fold(low, f64::max) * (1.0 + self.policy.max_added_load);
         for _ in 0..BISECTION_COUNT {
             let path = (low + high) / 2.0;
             let counts = self.nodes.iter().map(|node| self.count_fitting_shards(node, path));
@@ -166,16 +164,28 @@ impl Candidates {
     /// Returns the most primaries with which `node` stays within `path`.
     pub fn count_fitting_shards(&self, node: &Candidate, path: f64) -> usize {
         let fits = |count: &usize| self.predict_path(node, *count) <= path;
-        (get_min_count(node)..=self.get_max_count(node)).take_while(fits).last().unwrap_or(0)
+        (self.get_min_count(node)..=self.get_max_count(node)).take_while(fits).last().unwrap_or(0)
     }
 
     pub fn get_max_count(&self, node: &Candidate) -> usize {
         match (node.has_lost_roles(), node.may_return) {
             (true, false) => node.current.primary_count,
-            (true, true) if node.needs_probation() => get_min_count(node),
+            (true, true) if node.needs_probation() => self.get_min_count(node),
             _ if node.is_relievable => node.home_count,
-            _ => node.home_count + (MAX_ADDED_LOAD * self.get_mean_count()).ceil() as usize,
+            _ => {
+                node.home_count
+                    + (self.policy.max_added_load * self.get_mean_count()).ceil() as usize
+            }
         }
+    }
+
+    fn get_min_count(&self, node: &Candidate) -> usize {
+        let is_probation = node.is_load_suspect && node.needs_probation();
+        node.home_count.div_ceil(if is_probation {
+            PROBATION_DIVISOR
+        } else {
+            self.policy.min_share_divisor
+        })
     }
 
     /// A node's own shards count as one load, because those of an overloaded node have changed their home.
@@ -188,8 +198,4 @@ impl Candidates {
     fn get_mean_count(&self) -> f64 {
         (self.shard_count as f64 / self.nodes.len() as f64).max(1.0)
     }
-}
-
-fn get_min_count(node: &Candidate) -> usize {
-    node.home_count.div_ceil(MIN_SHARE_DIVISOR)
 }

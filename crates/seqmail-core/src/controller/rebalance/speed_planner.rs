@@ -10,13 +10,14 @@ use std::time::Duration;
 use super::batch_cost::BatchCost;
 use super::congestion::Congestion;
 use super::history::NodeHistory;
+use super::policy::Policy;
 use super::regret::Regret;
 use super::shares::{Candidate, Candidates, RETURN_SLOWDOWN, Share};
 use super::substitutes::Substitution;
 use crate::format::speed::SpeedReport;
 use crate::id::NodeId;
 use crate::placement::{FailureDomains, Relief, Table};
-use crate::speed::{NodeSpeed, PathCost, SPEED_PERIOD, SlowNodes};
+use crate::speed::{NodeSpeed, PathCost, RoundTimes, SPEED_PERIOD, SlowNodes};
 use crate::time::Instant;
 
 /// With fewer nodes, every machine is in most commit paths whatever the plan.
@@ -25,8 +26,8 @@ const MIN_NODE_COUNT: usize = 5;
 /// within these numbers of periods.
 const RETURN_COST_FACTOR: u32 = 20;
 const RETURN_PERIOD_COUNTS: [u32; 2] = [2, 3];
-/// A node may exceed the target path by the share of a period that a pause costs, within these.
-const PATH_TOLERANCES: [f64; 2] = [0.05, 0.15];
+/// A node may exceed the target path by the share of a period that a pause costs, up to this.
+const MAX_PAUSE_TOLERANCE: f64 = 0.15;
 
 #[derive(Default)]
 pub(super) struct SpeedPlanner {
@@ -37,8 +38,9 @@ pub(super) struct SpeedPlanner {
     /// The best shares as of `sampled_at`, for the candidates of that time.
     best_shares: Vec<(NodeId, Share)>,
     sampled_at: Instant,
-    /// When a plan last gave anything back. Returns share a plan, because they cost steps another pause.
+    /// When a plan last gave anything back. Returns share a plan, because they cost another pause.
     returned_at: Option<Instant>,
+    return_interval: Duration,
     /// The home and the planned primary of each shard in the last table.
     placements: Vec<[NodeId; 2]>,
     congestion: Congestion,
@@ -56,8 +58,8 @@ pub(in crate::controller) struct SpeedPlan {
 
 pub(crate) struct SpeedInput<'a> {
     pub slow_nodes: &'a SlowNodes,
-    /// The path of this node, which as a member of the controller is not a slow one.
-    pub round_time: Duration,
+    /// Of this node, which as a member of the controller is not a slow one.
+    pub round: RoundTimes,
 }
 
 impl SpeedPlanner {
@@ -103,23 +105,29 @@ impl SpeedPlanner {
         }
         let elapsed = (now - mem::replace(&mut self.sampled_at, now)).min(2 * SPEED_PERIOD);
         self.record_samples(now, elapsed, table, &input, period);
-        (self.plan, self.round_time) = (None, input.round_time);
+        (self.plan, self.round_time) = (None, input.round.path_time);
         let has_plan = self.nodes.values().any(NodeHistory::has_lost_roles);
         if !has_plan && input.slow_nodes.iter_reports().next().is_none() {
             return (self.regret, self.best_shares) = Default::default();
         }
-        let batch_cost = self.batch_cost.estimate(input.round_time);
+        let batch_cost = self.batch_cost.estimate(input.round.path_time);
         let [min_interval, max_interval] = RETURN_PERIOD_COUNTS.map(|it| period.saturating_mul(it));
-        let return_interval = (batch_cost * RETURN_COST_FACTOR).clamp(min_interval, max_interval);
+        // The cost of a running batch is incomplete.
+        if self.batch_cost.get_running_since(now, period).is_none() {
+            self.return_interval = batch_cost * RETURN_COST_FACTOR;
+        }
+        let return_interval = self.return_interval.clamp(min_interval, max_interval);
         let is_return_time = self.returned_at.is_none_or(|time| now - time >= return_interval);
-        let has_steps = !input.round_time.is_zero();
-        let mut candidates = Candidates::new(table, has_steps);
+        let has_steps = !input.round.path_time.is_zero();
+        let policy = Policy::new(input.round);
+        let mut candidates = Candidates::new(table, policy);
         let is_enabled = period != Duration::MAX && candidates.nodes.len() >= MIN_NODE_COUNT;
         let mut latest_costs = vec![PathCost::FAST; candidates.nodes.len()];
         for (node, latest) in candidates.nodes.iter_mut().zip(&mut latest_costs) {
             node.may_return = node.has_lost_roles();
             if let Some(history) = self.nodes.get(&node.node_id).filter(|_| is_enabled) {
                 let held_cost = history.get_held_cost(now, period, return_interval);
+                node.is_load_suspect = history.is_load_suspect();
                 *latest = history.latest_cost;
                 node.cost =
                     history.expected_cost.select_slower(held_cost.unwrap_or(PathCost::FAST));
@@ -127,7 +135,7 @@ impl SpeedPlanner {
                     *latest = node.cost;
                 }
                 // A share of the CPU time scales with the load, so that node may regain some shards.
-                node.may_return &= (is_return_time || !has_steps)
+                node.may_return &= is_return_time
                     && history.changed_at.is_none_or(|time| now - time >= return_interval)
                     && held_cost.is_none()
                     && 1.0 + node.cost.delay < RETURN_SLOWDOWN;
@@ -135,8 +143,8 @@ impl SpeedPlanner {
         }
         candidates.select_relievable(&FailureDomains::new(table));
         let pause_cost = self.estimate_pause_cost();
-        let [min_tolerance, max_tolerance] = PATH_TOLERANCES;
-        let tolerance = pause_cost.div_duration_f64(period).max(min_tolerance).min(max_tolerance);
+        let tolerance =
+            pause_cost.div_duration_f64(period).min(MAX_PAUSE_TOLERANCE).max(policy.min_tolerance);
         let Substitution { shares, substitutes, .. } =
             Substitution::new(table, &candidates, 1.0 + tolerance);
         self.update_regret(elapsed, &candidates, &latest_costs, &shares);
@@ -154,7 +162,7 @@ impl SpeedPlanner {
                 is_repaid,
                 regret = ?self.regret,
                 ?batch_cost,
-                round_time = ?input.round_time,
+                round_time = ?input.round.path_time,
                 nodes = describe_plan(table, &candidates, &shares, input.slow_nodes),
                 "planned the shares of the nodes"
             );
@@ -188,7 +196,7 @@ impl SpeedPlanner {
                 speed.round_trip = speed.round_trip.min(history.round_trip);
             }
             history.round_trip = report.map_or(Duration::ZERO, |report| report.speed.round_trip);
-            let cost = report.map(|report| PathCost::from_report(&report, input.round_time));
+            let cost = report.map(|report| PathCost::from_report(&report, input.round.path_time));
             history.add_sample(now, cost.unwrap_or(PathCost::FAST), elapsed, period);
         }
     }

@@ -9,11 +9,12 @@ use crate::format::speed::SpeedReport;
 use crate::id::Incarnation;
 use crate::metrics::{NodeSpeed, SlowResource, Slowness};
 use crate::placement::{Member, Separation, Witnesses, build_genesis_table};
-use crate::speed::{PathCost, SlowNodes, is_worth_reporting};
+use crate::speed::{PathCost, RoundTimes, SlowNodes, is_worth_reporting};
 use crate::types::NodeHello;
 
 const TICK: Duration = Duration::from_millis(250);
-const ROUND_TIME: Duration = Duration::from_millis(100);
+const ROUND: RoundTimes =
+    RoundTimes { path_time: Duration::from_millis(100), turn_time: Duration::from_millis(60) };
 
 struct Cluster {
     table: Table,
@@ -24,7 +25,7 @@ struct Cluster {
     factor_percents: BTreeMap<u64, u32>,
     /// By machine number, for the machines without such a factor.
     reports: BTreeMap<u64, SpeedReport>,
-    round_time: Duration,
+    round: RoundTimes,
     /// The table changes that have moved a shard.
     phase_count: usize,
     plan_count: usize,
@@ -71,7 +72,7 @@ impl Cluster {
         let table = build_genesis_table(&hellos).unwrap();
         let (rebalancer, now, factor_percents, reports, phase_count, plan_count) =
             Default::default();
-        let (resource, round_time) = (SlowResource::Cpu, ROUND_TIME);
+        let (resource, round) = (SlowResource::Cpu, ROUND);
         let mut cluster = Self {
             table,
             rebalancer,
@@ -79,7 +80,7 @@ impl Cluster {
             resource,
             factor_percents,
             reports,
-            round_time,
+            round,
             phase_count,
             plan_count,
         };
@@ -115,7 +116,7 @@ impl Cluster {
                 let report = build_report(self.resource, *factor_percent);
                 slow_nodes.record_report(*now, get_node_id(*number), Some(report));
             }
-            let input = SpeedInput { slow_nodes: &slow_nodes, round_time: self.round_time };
+            let input = SpeedInput { slow_nodes: &slow_nodes, round: self.round };
             rebalancer.handle_tick(*now, table, input, &Timeouts::default());
             let moves = rebalancer.decide_moves(*now, table, &Timeouts::default());
             self.plan_count += usize::from(moves.speed_plan.is_some());
@@ -235,6 +236,20 @@ fn shares_follow_the_speeds_and_only_the_fast_nodes_receive() {
     assert_eq!(counts, [[4, 0, 0], [3, 0, 0], [0; 3]]);
     assert_eq!((cluster.count_roles(6)[0], cluster.count_max_primaries()), (8, 11));
     assert_eq!(cluster.plan_count, 1);
+}
+
+#[test]
+fn with_short_turns_a_machine_runs_all_of_its_shards_or_has_no_role() {
+    let mut cluster = Cluster::new(20, None);
+    let initial_roles = list_roles(&cluster.table);
+    cluster.round.turn_time = Duration::from_millis(20);
+    cluster.factor_percents = [(0, 160), (5, 180), (10, 400), (15, 112)].into();
+    cluster.run_for(60);
+    assert_eq!([0, 5, 10].map(|number| cluster.count_roles(number)), [[0; 3]; 3]);
+    assert_eq!((cluster.count_roles(15)[0], cluster.plan_count), (8, 1));
+    cluster.factor_percents.clear();
+    cluster.run_for(35);
+    assert_eq!(list_roles(&cluster.table), initial_roles);
 }
 
 #[test]
@@ -373,7 +388,7 @@ fn noisy_machines_get_few_plans_that_shorten_the_longest_path() {
         planned_time += costs
             .iter()
             .zip(loads)
-            .map(|(it, load)| it.predict_path(load, true))
+            .map(|(it, load)| it.predict_path(load, 0.45))
             .fold(0.0, f64::max);
         cluster.run_for(1);
     }
@@ -395,7 +410,7 @@ fn draw_factor_percent(random: &mut fastrand::Rng) -> u32 {
 fn machines_that_slow_down_among_many_slow_ones_keep_no_more_than_they_can_run() {
     let mut random = fastrand::Rng::with_seed(1);
     let mut cluster = Cluster::new(100, None);
-    cluster.round_time = Duration::ZERO;
+    cluster.round = RoundTimes::default();
     cluster.factor_percents = (0..100).map(|it| (it, draw_factor_percent(&mut random))).collect();
     for _ in 0..8 {
         cluster.run_for(3);
