@@ -51,7 +51,7 @@ impl BatchCost {
         self.pause_time + round_time * self.pause_count.max(1)
     }
 
-    /// Returns the mean cost of the last batch's pauses. A plan without returns has one or two.
+    /// Returns the mean cost of the last batch's pauses.
     pub fn estimate_pause(&self, round_time: Duration) -> Duration {
         self.estimate(round_time) / self.pause_count.max(1)
     }

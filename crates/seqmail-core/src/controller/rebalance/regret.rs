@@ -5,12 +5,12 @@ use std::time::Duration;
 
 /// A smaller share of the time is within the error of a prediction, and reduces the regret.
 const MIN_GAIN: f64 = 0.08;
-/// A plan needs this multiple of a pause's cost as regret, and at least this fraction of a period,
+/// A plan needs this multiple of its cost as regret, and at least this fraction of a period,
 /// which neither one stall nor the skew between the reports of equally slow nodes reaches.
 const REPAYMENT_FACTOR: f64 = 1.5;
 const MIN_REGRET_DIVISOR: u32 = 8;
 /// Noise rarely explains a plan that would save this share of the time, so it needs half of the regret.
-const LARGE_GAIN: f64 = 0.5;
+const LARGE_GAIN: f64 = 0.6;
 /// Each useless plan in a row doubles the regret that the next one needs.
 const MAX_DOUBLING_COUNT: u32 = 6;
 
@@ -45,24 +45,24 @@ impl Regret {
     }
 
     /// Without steps a late node gathers a backlog, which makes any plan urgent.
-    pub fn is_repaid(&self, pause_cost: Duration, period: Duration, has_steps: bool) -> bool {
+    pub fn is_repaid(&self, plan_cost: Duration, period: Duration, has_steps: bool) -> bool {
         let doubling_count = self.useless_plan_count.min(MAX_DOUBLING_COUNT);
-        let min_seconds = compute_price(pause_cost, period) * f64::from(1 << doubling_count);
+        let min_seconds = compute_price(plan_cost, period) * f64::from(1 << doubling_count);
         let factor = if self.gain >= LARGE_GAIN || !has_steps { 0.5 } else { 1.0 };
         self.gain > MIN_GAIN && self.lost_seconds >= factor * min_seconds
     }
 
     /// Call when the table has a new plan.
-    pub fn handle_plan(&mut self, pause_cost: Duration, period: Duration) {
+    pub fn handle_plan(&mut self, plan_cost: Duration, period: Duration) {
         if self.gain > MIN_GAIN {
             self.previous_step_time = Some(self.step_time);
-            self.awaited_seconds = compute_price(pause_cost, period) / 2.0;
+            self.awaited_seconds = compute_price(plan_cost, period) / 2.0;
             self.useless_plan_count += 1;
         }
         (self.lost_seconds, self.gain) = (0.0, 0.0);
     }
 }
 
-fn compute_price(pause_cost: Duration, period: Duration) -> f64 {
-    pause_cost.mul_f64(REPAYMENT_FACTOR).max(period / MIN_REGRET_DIVISOR).as_secs_f64()
+fn compute_price(plan_cost: Duration, period: Duration) -> f64 {
+    plan_cost.mul_f64(REPAYMENT_FACTOR).max(period / MIN_REGRET_DIVISOR).as_secs_f64()
 }

@@ -26,8 +26,11 @@ const MIN_NODE_COUNT: usize = 5;
 /// within these numbers of periods.
 const RETURN_COST_FACTOR: u32 = 20;
 const RETURN_PERIOD_COUNTS: [u32; 2] = [2, 3];
-/// A node may exceed the target path by the share of a period that a pause costs, up to this.
-const MAX_PAUSE_TOLERANCE: f64 = 0.15;
+/// A plan costs all pauses of the last batch up to this fraction of a period, and at least one. The further
+/// pauses of a large return must not delay the relief of a machine with a fault.
+const MAX_COST_DIVISOR: u32 = 6;
+/// A node may exceed the target path by the share of a period that a plan costs, up to this.
+const MAX_COST_TOLERANCE: f64 = 0.15;
 
 #[derive(Default)]
 pub(super) struct SpeedPlanner {
@@ -84,7 +87,7 @@ impl SpeedPlanner {
             }
         }
         if is_new_plan {
-            self.regret.handle_plan(self.estimate_pause_cost(), period);
+            self.regret.handle_plan(self.estimate_plan_cost(period), period);
             self.best_shares.clear();
             self.returned_at =
                 self.nodes.values().map(|it| it.returned_at).fold(self.returned_at, Ord::max);
@@ -142,9 +145,9 @@ impl SpeedPlanner {
             }
         }
         candidates.select_relievable(&FailureDomains::new(table));
-        let pause_cost = self.estimate_pause_cost();
+        let plan_cost = self.estimate_plan_cost(period);
         let tolerance =
-            pause_cost.div_duration_f64(period).min(MAX_PAUSE_TOLERANCE).max(policy.min_tolerance);
+            plan_cost.div_duration_f64(period).min(MAX_COST_TOLERANCE).max(policy.min_tolerance);
         let Substitution { shares, substitutes, .. } =
             Substitution::new(table, &candidates, 1.0 + tolerance);
         self.update_regret(elapsed, &candidates, &latest_costs, &shares);
@@ -152,7 +155,7 @@ impl SpeedPlanner {
             self.regret.evaluate_last_plan(elapsed);
         }
         // The first plan needs a verdict, so that `status` shows why shards have moved.
-        let is_repaid = self.regret.is_repaid(pause_cost, period, has_steps)
+        let is_repaid = self.regret.is_repaid(plan_cost, period, has_steps)
             && (has_plan || input.slow_nodes.iter().next().is_some());
         let is_return_due = is_return_time
             && candidates.nodes.iter().zip(&shares).any(|(node, share)| is_return(node, *share));
@@ -172,8 +175,10 @@ impl SpeedPlanner {
     }
 
     /// Without steps, a pause delays only the messages of the moved shards.
-    fn estimate_pause_cost(&self) -> Duration {
-        self.batch_cost.estimate_pause(self.round_time) * u32::from(!self.round_time.is_zero())
+    fn estimate_plan_cost(&self, period: Duration) -> Duration {
+        let batch_cost = self.batch_cost.estimate(self.round_time).min(period / MAX_COST_DIVISOR);
+        let cost = batch_cost.max(self.batch_cost.estimate_pause(self.round_time));
+        cost * u32::from(!self.round_time.is_zero())
     }
 
     fn record_samples(
