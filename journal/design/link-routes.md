@@ -79,7 +79,7 @@ On 32 nodes the outbox takes 3.4% of all CPU samples, and lanes and decoding at 
 - An actor that sends twice to one pair in each round has both deliveries listed, because the second breaks the target's count. A stride in the binding would route one of them.
 - A chunk with under 1/32 of its route's pairs is listed, since a round reads the whole route.
 - A lane with any hold is listed as a whole.
-- A received close still asks for a commit at once.
+- A received close still asks for a commit at once. ([cost-accounting](cost-accounting.md) has since changed that.)
 
 ## Checks
 
