@@ -1,4 +1,7 @@
-"""The Python nodes and clients of `seqmail-faults --python-script`. See `docs/internals/fault-testing.md`."""
+"""The Python nodes and clients of `seqmail-faults --python-script`.
+
+See `docs/internals/fault-testing.md`.
+"""
 
 import functools
 import json

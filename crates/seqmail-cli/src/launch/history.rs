@@ -18,9 +18,9 @@ pub struct Request<'a> {
     pub run_directory: &'a Path,
     /// Sorted.
     pub hosts: &'a [String],
-    /// The launch whose disks the user has given up.
     /// A local launch has several on its one host.
     pub machine_count: usize,
+    /// The launch whose disks the user has given up.
     pub abandoned_launch: Option<u32>,
     /// `None` keeps that of the previous launch, or of the run in `origin_directory`.
     pub copy_count: Option<CopyCount>,
