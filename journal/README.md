@@ -76,7 +76,8 @@ describe today's system.
 | [linked-votes](design/linked-votes.md) | A route names each vote's position, a step reads its plane in place, and a link repeats its runs | current |
 | [commit-schedule](design/commit-schedule.md) | One commit schedule for timers and cohorts of step actors | partly superseded by [rounds](design/rounds.md) |
 | [rounds](design/rounds.md) | Each stage of a round starts when its input is complete; why noise caused a collapse | partly superseded by [pipelined-steps](design/pipelined-steps.md) and [step-latency](design/step-latency.md) |
-| [pipelined-steps](design/pipelined-steps.md) | A step stays one round under jitter, and a node that is behind merges steps | current |
+| [pipelined-steps](design/pipelined-steps.md) | A step stays one round under jitter, and a node that is behind merges steps | partly superseded by [vote-delay-schedule](design/vote-delay-schedule.md) |
+| [vote-delay-schedule](design/vote-delay-schedule.md) | Large steps overlap and do not merge; variants of the schedule, compared within one run on 200 machines | current |
 | [flow-control](design/flow-control.md) | Parking, pauses and holds for slow actors | current |
 | [backlog-cost](design/backlog-cost.md) | Why a backlog multiplied journal writes, and the timer throttle | current |
 | [bursts-and-multicasts](design/bursts-and-multicasts.md) | Output bursts, large multicasts and quadratic costs | partly superseded by [bugs/checkpoints/restore-copies-shared-votes](bugs/checkpoints/restore-copies-shared-votes.md) |
@@ -84,7 +85,7 @@ describe today's system.
 | [memory-after-backlog](design/memory-after-backlog.md) | Why resident memory stayed high after a backlog | current |
 | [memory-reserve](design/memory-reserve.md) | A reserve of resident memory against page faults | superseded by [no-memory-reserve](design/no-memory-reserve.md) |
 | [frames](design/frames.md) | Pooled and borrowed frames, shared wake-ups, and the retransmission timeout | partly superseded by [step-latency](design/step-latency.md) |
-| [step-latency](design/step-latency.md) | Early records, parallel turns and bulk frames shorten a step; what a peer still costs | current |
+| [step-latency](design/step-latency.md) | Early records, parallel turns and bulk frames shorten a step; what a peer still costs | partly superseded by [vote-delay-schedule](design/vote-delay-schedule.md) |
 | [no-memory-reserve](design/no-memory-reserve.md) | The reserve caused the stalls of fresh clusters, and is removed | current |
 | [steady-memory](design/steady-memory.md) | Memory growth in a steady run, whose target is not shown | current |
 

@@ -1,3 +1,5 @@
+> Partly superseded by [vote-delay-schedule](vote-delay-schedule.md).
+
 # Steps under jitter: one round at most, and fewer when behind
 
 Supersedes the step timeout and the lifetime of ranks in [rounds](rounds.md).

@@ -1,3 +1,5 @@
+> Partly superseded by [vote-delay-schedule](vote-delay-schedule.md).
+
 # The time from a step's last vote to its last frame
 
 Supersedes the write waits of [rounds](rounds.md), and the borrowed buffers and sweep slices of [frames](frames.md).
