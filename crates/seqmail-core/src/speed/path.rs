@@ -9,6 +9,8 @@ use crate::format::speed::SpeedReport;
 
 /// A shorter round counts as this long, so that the noise in short latencies moves nothing.
 const MIN_ROUND_TIME: Duration = Duration::from_millis(100);
+/// The same with a verdict on the network. Probes see only a part of the queue of a round's frames.
+const MIN_CONFIRMED_ROUND_TIME: Duration = Duration::from_millis(30);
 /// A round waits for so many writes, and round trips or wake-ups.
 const ROUND_WRITE_COUNT: u32 = 4;
 const ROUND_HOP_COUNT: u32 = 5;
@@ -44,7 +46,10 @@ impl PathCost {
     /// `round_time` is the path of a fast node.
     pub fn from_report(report: &SpeedReport, round_time: Duration) -> Self {
         let SpeedReport { speed, baseline } = report;
-        let round_time = round_time.max(MIN_ROUND_TIME);
+        let is_link_slow = speed.slowness.is_some_and(|it| it.resource == SlowResource::Network);
+        let is_confirmed = is_link_slow && !round_time.is_zero();
+        let round_time =
+            round_time.max(if is_confirmed { MIN_CONFIRMED_ROUND_TIME } else { MIN_ROUND_TIME });
         // Among machines that all wait for most of the time, the ratio of what remains is noise.
         let [own_percent, fast_percent] = speed.compare_cpu_losses(baseline);
         let added_percent = own_percent.saturating_sub(fast_percent);

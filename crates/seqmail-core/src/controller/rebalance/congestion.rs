@@ -56,9 +56,10 @@ impl Congestion {
         now: Instant,
         table: &Table,
         reports: &mut BTreeMap<NodeId, SpeedReport>,
+        round_time: Duration,
         period: Duration,
     ) {
-        let congested = reports.iter().filter(|(_, report)| is_congested(report));
+        let congested = reports.iter().filter(|(_, report)| is_congested(report, round_time));
         self.congested_since = congested
             .map(|(id, _)| (*id, self.congested_since.get(id).copied().unwrap_or(now)))
             .collect();
@@ -100,9 +101,9 @@ impl Congestion {
     }
 }
 
-fn is_congested(report: &SpeedReport) -> bool {
+fn is_congested(report: &SpeedReport, round_time: Duration) -> bool {
     let speed = NodeSpeed { retransmission_percent: 0, ..report.speed };
-    let cost = PathCost::from_report(&SpeedReport { speed, ..*report }, Duration::ZERO);
+    let cost = PathCost::from_report(&SpeedReport { speed, ..*report }, round_time);
     speed.slowness.is_some_and(|slowness| slowness.resource == SlowResource::Network)
         && cost.cpu_factor < MAX_CPU_FACTOR
         && cost.delay >= MIN_DELAY

@@ -191,7 +191,7 @@ impl SpeedPlanner {
     ) {
         let running_since = self.batch_cost.get_running_since(now, period);
         let mut reports = input.slow_nodes.iter_comparable_reports().collect();
-        self.congestion.discount_reports(now, table, &mut reports, period);
+        self.congestion.discount_reports(now, table, &mut reports, input.round.path_time, period);
         for (node_id, history) in &mut self.nodes {
             let mut report = reports.remove(node_id);
             // The copies of a batch lengthen the round trips of the nodes that it has not changed.

@@ -459,6 +459,16 @@ fn packet_loss_and_a_slow_disk_are_relieved_during_the_batch_of_another_plan() {
 }
 
 #[test]
+fn slow_link_is_compared_with_a_short_round() {
+    let mut cluster = Cluster::new(12, None);
+    cluster.round = RoundTimes { path_time: Duration::from_millis(20), turn_time: Duration::ZERO };
+    cluster.resource = SlowResource::Network;
+    cluster.factor_percents.insert(3, 170);
+    cluster.run_ticks(5);
+    assert_eq!(cluster.count_roles(3), [0; 3]);
+}
+
+#[test]
 fn drain_takes_one_phase_and_its_end_takes_three() {
     let mut cluster = Cluster::new(20, None);
     let initial_roles = list_roles(&cluster.table);
