@@ -58,7 +58,8 @@ describe today's system.
 | [graph-partitioning](design/graph-partitioning.md) | Partitioning a declared graph with METIS | current |
 | [rebalancing](design/rebalancing.md) | Shard moves by measured load | partly superseded by [placement-by-speed](design/placement-by-speed.md) |
 | [placement-by-speed](design/placement-by-speed.md) | One planner for slow, restarted and overloaded nodes | partly superseded by [shares-by-speed](design/shares-by-speed.md) |
-| [shares-by-speed](design/shares-by-speed.md) | Dividing the primaries by predicted path, when a plan repays its moves, and the cost of a pause | current |
+| [shares-by-speed](design/shares-by-speed.md) | Dividing the primaries by predicted path, when a plan repays its moves, and the cost of a pause | partly superseded by [many-slow-machines](design/many-slow-machines.md) |
+| [many-slow-machines](design/many-slow-machines.md) | Why the planner stalled on 200 busy machines, and emptying against partial shares | current |
 | [three-copies](design/three-copies.md) | The option that survives two disk faults | current |
 | [handover](design/handover.md) | Planned moves in batches, which wait for no slow node | current |
 | [control-plane-scaling](design/control-plane-scaling.md) | The control plane at 2,000 nodes | current |
