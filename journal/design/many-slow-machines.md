@@ -8,7 +8,7 @@ In set 4, `random` had a p99 of 6.8 s, and the tail of a `lock-step` step was 11
 
 | Finding | Evidence |
 |-|-|
-| The planner had no room | 65 nodes were relieved, the others were near their limit of 11 shards, and a node regained nothing above a slowdown of 1.25. Machines with 70% of stolen time kept 12 shards for over 20 s, and those with 25% kept 3. |
+| The planner had no room | 65 nodes were relieved, the others were near their limit of 11 shards, and a node regained nothing above a slowdown of 1.25. Machines with 70% of stolen time kept 12 shards for 20 s, while some with 20% had none. |
 | The nodes behind in `random` were known | The four that were still sending longest after the load had 10 to 12 shards and a predicted slowdown of 2 to 6.6. No plan touched them. |
 | A node's partners were a poor baseline | Machines with 51% and 39% of stolen time counted as 1.23 and 1.0. |
 | A batch rarely ended | No sample was taken for 8 s, and an unjudged plan doubled the price of the next. |
@@ -66,7 +66,7 @@ One slow machine of 12 local processes, by the whole second in which 85% of the 
 | 3rd | 4th | 3rd | 4th or 5th in four runs; before, not within 8 s | 4th or 5th in six runs; before, 5th to over 8 s |
 
 The link's probes saw 20 ms of a queue that added 140 ms to a step, which against a round of at least 100 ms looked mild. With a verdict the round now counts as at least 30 ms.
-In one earlier run of 13, the link got no verdict at all. That is not traced.
+In one of 16 runs, the link got no verdict at all. That is not traced.
 
 ## What stands in the way
 
