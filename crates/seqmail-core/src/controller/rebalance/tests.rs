@@ -458,6 +458,30 @@ fn packet_loss_and_a_slow_disk_are_relieved_during_the_batch_of_another_plan() {
     }
 }
 
+/// Other changes of a backup wait for the next plan while a node is relieved.
+#[test]
+fn standby_on_the_machine_of_its_backup_replaces_that_at_once() {
+    let mut cluster = Cluster::new(12, None);
+    cluster.update_table(|table| {
+        for (node_id, member) in &mut table.members {
+            member.machine = format!("machine{}", (node_id.0 - 1) / 2);
+        }
+    });
+    cluster.factor_percents.insert(0, 1000);
+    cluster.run_for(20);
+    assert_eq!(cluster.list_relieved(), [0]);
+    let is_beside_slow_node = |entry: &Assignment| entry.backup == Some(get_node_id(1));
+    let index = cluster.table.assignments.iter().position(|it| !is_beside_slow_node(it)).unwrap();
+    let planned_backup = cluster.table.assignments[index].backup.unwrap();
+    cluster.update_table(|table| {
+        let entry = &mut table.assignments[index];
+        entry.backup = Some(get_node_id((planned_backup.0 - 1) ^ 1));
+        entry.standby = Some(planned_backup);
+    });
+    cluster.run_for(1);
+    assert_eq!(cluster.table.assignments[index].backup, Some(planned_backup));
+}
+
 #[test]
 fn slow_link_is_compared_with_a_short_round() {
     let mut cluster = Cluster::new(12, None);
