@@ -90,7 +90,7 @@ pub(crate) fn validate_patches(
 
 /// Calls `visit` with the new length and each patch's offset and bytes. Returns the new length.
 #[inline(always)]
-pub(crate) fn visit_patches(
+fn visit_patches(
     old_length: usize,
     reader: &mut Reader<'_>,
     mut visit: impl FnMut(usize, usize, &[u8]),

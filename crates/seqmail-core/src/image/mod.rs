@@ -14,7 +14,6 @@ mod record;
 mod send_pattern;
 mod snapshot;
 mod state;
-mod state_bytes;
 mod steps;
 mod timers;
 mod transfer;

@@ -11,7 +11,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::ShardImage;
-use super::state_bytes::StateBytes;
 use crate::format::DecodeError;
 use crate::format::codec::Reader;
 use crate::format::patch::{apply_patches, validate_patches};
@@ -31,7 +30,7 @@ pub(crate) enum SavedState {
 
 pub(crate) struct LoggedState {
     /// Shared, copy-on-write, with turns that load it and transfers in progress.
-    bytes: Arc<StateBytes>,
+    bytes: Arc<Vec<u8>>,
     /// Encoded patch lists, oldest first.
     patches: Vec<u8>,
     /// The record index and the length of each list.
@@ -54,7 +53,7 @@ pub(super) struct IndexRange {
     pub standby_index: Option<RecordIndex>,
 }
 
-struct SharedBytes(Arc<StateBytes>);
+struct SharedBytes(Arc<Vec<u8>>);
 
 impl Default for SavedState {
     fn default() -> Self {
@@ -169,7 +168,7 @@ impl SavedState {
         } else if bytes.len() >= MIN_LOGGED_STATE_BYTES {
             *self = Self::Logged(Box::new(LoggedState {
                 state_length: bytes.len(),
-                bytes: Arc::new(mem::take(bytes).into()),
+                bytes: Arc::new(mem::take(bytes)),
                 patches: Vec::new(),
                 entries: VecDeque::new(),
                 applied_offset: 0,
@@ -220,7 +219,7 @@ impl LoggedState {
         }
         let bytes = Arc::make_mut(&mut self.bytes);
         while !reader.is_empty() {
-            bytes.apply_patches(&mut reader).expect("logged patches are validated");
+            apply_patches(bytes, &mut reader).expect("logged patches are validated");
         }
         self.applied_offset = self.patches.len();
     }
@@ -228,8 +227,7 @@ impl LoggedState {
     /// For a validated list that no trim would retain, so that logging it would only add a copy.
     fn apply_unlogged(&mut self, patches: &[u8], end_index: RecordIndex) {
         self.apply_log();
-        Arc::make_mut(&mut self.bytes)
-            .apply_patches(&mut Reader::new(patches))
+        apply_patches(Arc::make_mut(&mut self.bytes), &mut Reader::new(patches))
             .expect("the patches are validated");
         self.patches.clear();
         self.entries.clear();
