@@ -147,6 +147,7 @@ describe today's system.
 | [python-large-arrays](design/python-large-arrays.md) | Write tracking for large arrays that seldom change | current |
 | [python-stacks](design/python-stacks.md) | One Python call for the steps of many actors | current |
 | [event-sourced-state](design/event-sourced-state.md) | Recording the events of an array in place of its bytes | current |
+| [learning-costs](design/learning-costs.md) | A learning model's CPU time and memory, by stage | current |
 | [python-failover-state](design/python-failover-state.md) | Random streams for each actor, and the check of globals | current |
 | [python-process-state](design/python-process-state.md) | Explicit rules for opaque globals, process settings and caches | current |
 | [python-threads](design/python-threads.md) | An I/O thread that never waits for the interpreter's lock | partly superseded by [bugs/runtime/computing-turns-overlap](bugs/runtime/computing-turns-overlap.md) |

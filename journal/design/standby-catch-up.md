@@ -53,4 +53,15 @@ A wrong guess: allocating a state without spare capacity at first. States grow b
 
 The goal needs one copy less. A standby that keeps its states only on disk would give that. It was not built: truncation and promotion would both have to read the journal at run time.
 
+A later heap profile of the largest node, whose resident memory was 2,972 MiB, found 2,419 MiB allocated: the actors 501, the primaries' images 508, the other images 1,273
+with the full copies in progress, and patch logs 49. The other nodes had 2,214 to 2,264 MiB, so even an allocator without waste would leave 4.3 to 4.7.
+
+| One run each, with a restart of all nodes | Run | Restart | Stall of the restart | Votes per CPU-second |
+|-|-:|-:|-:|-:|
+| mimalloc | 2,938 MiB | 2,828 MiB | 5.0 s | 320,000 |
+| An anonymous mapping for each image's state of 512 KiB or more | 2,675 MiB | 2,556 MiB | 6.2 s | 282,000 |
+
+The mappings reach 5.2, but have no huge pages. They were dropped, and are in the commit "Give each large saved state a mapping of its own".
+A file mapping for standbys was not built: it would put page faults and writeback under the node's lock.
+
 Replays of 2 GB ended 2 s and more apart, and the controller then moved the slowest node's shards, which raised the others' share by a third. It now adds its own replay's duration to `cold_start`.
