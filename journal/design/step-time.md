@@ -120,3 +120,8 @@ Wrong guesses: that a slow backup was a third of the tail, and that fewer nanose
 
 The questions, which depend on the hosts' noise and on the cost of a frame in the tunnels: does merging two steps gain anything with a vote delay, does the corrected planner
 keep `random` from falling behind, is emptying a slow machine better than shedding part of it, and is a lossy machine now relieved? Fewer machines have fewer frames a step and a shorter tail.
+
+## The final commit
+
+The questions: with emptying, the corrected price of a plan and overlapping steps, what are the rates beside the reference's on the same machines, and do ten minutes with 16 KiB states
+keep 90% of their rate through a power loss, a lossy machine, a slow disk and the loss of a rack?
