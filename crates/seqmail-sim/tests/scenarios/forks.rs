@@ -42,11 +42,14 @@ fn other_replica_continues_after_the_confirmed_disk_fails() {
 fn client_keeps_a_message_that_was_streamed_in_an_unrecorded_epoch() {
     let build_config = |seed| {
         let mut config = WorldConfig::new(seed, 3);
-        config.workload.acknowledgement_batch_bytes = Some(1 << 20);
+        config.workload.acknowledgement_batch_bytes =
+            Some(config.get_max_acknowledgement_batch_bytes());
         config
     };
     assert_scenario(build_config, |world| {
         world.create_cluster()?;
+        // Under load, the client acknowledges only a full batch.
+        world.set_load(true);
         let (client, client_host) = (world.get_client_actor(0), world.get_client_host(0));
         let shard = world.get_table().shard_map.get_shard(client);
         let [primary, backup, standby] = world.get_replicas(shard).map(Option::unwrap);
