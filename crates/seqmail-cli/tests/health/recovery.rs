@@ -67,7 +67,16 @@ pub fn three_copies_survive_two_lost_disks_and_status_counts_them() {
         let output = workspace.run_command("status --json");
         String::from_utf8_lossy(&output.stdout).contains("survives 0 further").then_some(())
     });
-    (0..2).for_each(|index| workspace.start_node(index));
+    // With four machines every shard has its copies, and the controller still lacks a member.
+    workspace.start_node(0);
+    let waiting_client = Client::connect_anonymous(&file).unwrap();
+    waiting_client.set_timeout(std::time::Duration::from_secs(1));
+    wait_until("only the fifth machine is missing", || {
+        let error = waiting_client.wait_until_redundant().unwrap_err();
+        error.to_string().contains("survives 1 lost").then_some(())
+    });
+    workspace.start_node(1);
+    client.wait_until_redundant().unwrap();
     assert_eq!(get_survived_count(workspace.wait_for_status("healthy", 0)), 2);
     assert!(client.audit().unwrap().is_balanced());
 }

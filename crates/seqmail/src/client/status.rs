@@ -20,8 +20,8 @@ use super::{Client, ClientError};
 use crate::events::EventHistory;
 use crate::query::Query;
 use crate::{
-    ActorFault, ActorId, ActorInspection, CodecError, Member, NodeId, NodeStatus, ShardHealth,
-    Table, Usage,
+    ActorFault, ActorId, ActorInspection, CodecError, CopyCount, Member, NodeId, NodeStatus,
+    ShardHealth, Table, Usage,
 };
 
 /// How long `get_status` waits for a silent node.
@@ -175,7 +175,8 @@ impl Client {
 
     /// Waits until every shard has all of its replicas and each of their nodes answers, so that a
     /// failure that the controller has not noticed yet does not pass, and until the controller's
-    /// membership is settled. The cluster then tolerates the loss of another disk.
+    /// membership is settled. The cluster then tolerates the loss of another disk, or of two with three
+    /// copies, which therefore also waits until five machines are up.
     pub fn wait_until_redundant(&self) -> Result<(), ClientError> {
         let deadline = self.shared.start_deadline("wait_until_redundant");
         self.poll_nodes(deadline, |table, answers| self.find_missing_redundancy(table, answers))
@@ -465,10 +466,8 @@ impl Client {
         for status in statuses.clone() {
             if status.is_joined && status.table_version <= table.version {
                 absent.remove(&status.node_id);
-            } else if table.controllers.iter().filter(|id| table.is_up(**id)).count()
-                < 2 * usize::from(table.copy_count) - 1
-            {
-                // The controller tolerates too few losses, so another machine that has started is needed.
+            } else if table.controllers.len() < 3 {
+                // Two machines tolerate no loss, so a third one that has started is needed.
                 absent.insert(status.node_id);
             }
         }
@@ -479,6 +478,14 @@ impl Client {
         if !absent.is_empty() {
             let names = join_limited(names);
             return Some(format!("required nodes are unreachable or not joined: {names}"));
+        }
+        // A replacement that does not listen yet is in no answer, and may be needed as a voter.
+        let survived_count = table.compute_failure_tolerance().machine_count;
+        if table.copy_count == CopyCount::Three && survived_count < 2 {
+            return Some(format!(
+                "the cluster has 3 copies and survives {survived_count} lost machines; it needs 5 \
+                 machines that are up to survive 2"
+            ));
         }
         (!is_controller_settled(table, statuses))
             .then(|| "a controller member is unreachable, or the membership is changing".to_owned())
