@@ -1,0 +1,15 @@
+# A rack returned on disk copies from before its machines were relabeled
+
+**Found by** a model tester, on real processes, with two copies and with three.
+
+**Symptom.** Machines were moved into rack A by a restart with another `--rack`. All of A then returned on copies from before that, beside former controller members.
+Four of the five old members elected a leader, and accepted sends were lost, once with a healthy `status`.
+
+**Cause.** The quorum counts the restarted members of one rack as one fault, and takes the labels from its table. The old table has them in different racks.
+
+| Option | Verdict |
+|-|-|
+| Use the labels with which the nodes start | Rejected: the tester also restored the old labels. Every running node then has exactly the state of an ordinary restart of two racks, with one member away. |
+| Need every member after any two have restarted | Rejected: a power loss with one lost machine would always need an operator. |
+| Never list a rack that has gained a machine by a label | Rejected: a copy can be of any age, so `status` would deny for good that the rack's loss is survived, which it is. |
+| Promise only copies from after the last change of a label | Chosen, and stated in the manual's limits. No code has changed. |
