@@ -157,30 +157,41 @@ fn draw_domain(world: &World, rng: &mut Rng) -> Vec<usize> {
     let target = world.get_machine(node.unwrap_or_else(|| nodes[rng.usize(..nodes.len())]));
     let machines: BTreeSet<_> = nodes.iter().map(|node| world.get_machine(*node)).collect();
     let config = world.get_config();
-    let racks: BTreeSet<_> = machines.iter().map(|machine| config.get_rack(*machine)).collect();
-    // Of two domains, one has at least half of the controller.
-    if (if config.racks.is_empty() { machines.len() } else { racks.len() }) < 3 {
-        return Vec::new();
-    }
+    let tolerance = world.get_table().compute_failure_tolerance();
     if config.racks.is_empty() {
         let all_machines = (0..world.get_node_count()).map(|node| world.get_machine(node));
-        let mut fifths = list_fifths(&all_machines.collect(), &machines);
+        let mut fifths =
+            list_fifths(&all_machines.collect(), &machines, tolerance.adjacent_machine_count);
         fifths.retain(|fifth| fifth.contains(&target));
-        return fifths.swap_remove(rng.usize(..fifths.len()));
+        return rng.choice(fifths).unwrap_or_default();
     }
-    machines.into_iter().filter(|it| config.get_rack(*it) == config.get_rack(target)).collect()
+    let mut racks: BTreeSet<_> = machines.iter().filter_map(|it| config.get_rack(*it)).collect();
+    let mut rack = config.get_rack(target);
+    // Of two racks, one has at least half of the controller.
+    if racks.len() < 3 {
+        racks.retain(|rack| !tolerance.critical_racks.contains(rack));
+        rack = rng.choice(racks);
+    }
+    machines.into_iter().filter(|machine| config.get_rack(*machine) == rack).collect()
 }
 
 /// Returns the surviving machines of each adjacent fifth, rounded up.
 ///
 /// Destroyed machines keep their names, and so are part of a fifth, until they exceed one. The
-/// rounding never takes half of the survivors: whichever of those are controller members, one half has
-/// no majority.
-fn list_fifths(all_machines: &BTreeSet<usize>, survivors: &BTreeSet<usize>) -> Vec<Vec<usize>> {
+/// rounding takes half of the survivors only up to `promised_count`, which `status` shows: two of four
+/// can be half of the controller.
+fn list_fifths(
+    all_machines: &BTreeSet<usize>,
+    survivors: &BTreeSet<usize>,
+    promised_count: usize,
+) -> Vec<Vec<usize>> {
     let destroyed_count = all_machines.len() - survivors.len();
     let are_destroyed_counted = destroyed_count <= all_machines.len().div_ceil(5);
     let machines = Vec::from_iter(if are_destroyed_counted { all_machines } else { survivors });
-    let size = machines.len().div_ceil(5).min((survivors.len() - 1) / 2);
+    let size = machines.len().div_ceil(5).min(promised_count.max((survivors.len() - 1) / 2));
+    if size == 0 {
+        return Vec::new();
+    }
     let list_survivors = |window: &[&usize]| {
         window.iter().map(|machine| **machine).filter(|it| survivors.contains(it)).collect()
     };
@@ -191,21 +202,27 @@ fn list_fifths(all_machines: &BTreeSet<usize>, survivors: &BTreeSet<usize>) -> V
 mod tests {
     use super::*;
 
-    fn find_max_size(all_machines: &[usize], destroyed: &[usize]) -> usize {
+    fn find_max_size(all_machines: &[usize], destroyed: &[usize], promised_count: usize) -> usize {
         let all_machines = BTreeSet::from_iter(all_machines.iter().copied());
         let survivors = all_machines.iter().copied().filter(|it| !destroyed.contains(it)).collect();
-        list_fifths(&all_machines, &survivors).iter().map(Vec::len).max().unwrap()
+        list_fifths(&all_machines, &survivors, promised_count)
+            .iter()
+            .map(Vec::len)
+            .max()
+            .unwrap_or(0)
     }
 
     #[test]
     fn unused_machine_indexes_do_not_enlarge_a_fifth() {
-        assert_eq!(find_max_size(&[0, 1, 2, 3, 4, 5, 6, 9, 10], &[]), 2);
+        assert_eq!(find_max_size(&[0, 1, 2, 3, 4, 5, 6, 9, 10], &[], 0), 2);
     }
 
     #[test]
-    fn fifth_counts_destroyed_machines_and_is_a_minority_of_the_survivors() {
-        assert_eq!(find_max_size(&[0, 1, 2, 3, 4, 5], &[0]), 2);
-        assert_eq!(find_max_size(&[0, 1, 2, 3, 4, 5], &[0, 3]), 1);
-        assert_eq!(find_max_size(&Vec::from_iter(0..11), &[0, 3, 6]), 3);
+    fn fifth_counts_destroyed_machines_and_is_a_minority_of_the_survivors_or_promised() {
+        assert_eq!(find_max_size(&[0, 1, 2, 3, 4, 5], &[0], 0), 2);
+        assert_eq!(find_max_size(&[0, 1, 2, 3, 4, 5], &[0, 3], 0), 1);
+        assert_eq!(find_max_size(&[0, 1, 2, 3, 4, 5], &[0, 3], 3), 2);
+        assert_eq!(find_max_size(&[0, 1, 2], &[0], 0), 0);
+        assert_eq!(find_max_size(&Vec::from_iter(0..11), &[0, 3, 6], 0), 3);
     }
 }

@@ -7,6 +7,6 @@
 In the other two, two of six machines had been destroyed, and the fifth, rounded up, took two of the remaining four. With survivors 1, 2, 4 and 5, no choice of
 controller members survives the loss of either pair. With 1, 3, 4 and 5, three members would. That was rejected: three members need an operator after a power loss with one machine gone, and four do not.
 
-**Fix.** The fault counts existing machines, and takes under half of the survivors. It is left out with under three machines or racks, after a fourth seed lost one of two. The system is unchanged.
+**Fix.** The fault counts existing machines, and takes half of the survivors, or one of two racks, only if `status` lists that as survived. A fourth seed had lost one of two machines. The system is unchanged.
 
 **Tests.** Those of `rack_schedule.rs`.
