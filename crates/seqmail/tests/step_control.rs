@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use seqmail::testing::TestCluster;
+use seqmail::testing::{TestCluster, wait_until};
 use seqmail::{
     Actor, ActorId, Address, App, Client, ClientError, Context, StepActor, StepError, StepLimit,
     Timer, Votes,
@@ -22,6 +22,8 @@ struct Clock {
 
 #[derive(Default, Serialize, Deserialize)]
 struct Fast {
+    /// Whether it has no `Slow` actor to vote for.
+    is_single_rate: bool,
     step_count: u64,
     /// The step before which it has handled each message.
     message_steps: Vec<u64>,
@@ -56,14 +58,16 @@ impl Actor for Clock {
 
 impl Actor for Fast {
     const GROUP: u16 = 2;
-    type Message = ();
+    /// The value of `is_single_rate`.
+    type Message = bool;
 
     fn create(_: u64) -> Self {
         Self::default()
     }
 
-    fn handle(&mut self, context: &mut Context, _: ActorId, (): &()) {
+    fn handle(&mut self, context: &mut Context, _: ActorId, is_single_rate: &bool) {
         context.set_voters([CLOCK]);
+        self.is_single_rate = *is_single_rate;
         self.message_steps.push(self.step_count);
     }
 }
@@ -74,7 +78,7 @@ impl StepActor for Fast {
 
     fn handle_step(&mut self, context: &mut Context, _: &mut Votes<'_, ()>) {
         self.step_count += 1;
-        if self.step_count.is_multiple_of(RATE_RATIO) {
+        if !self.is_single_rate && self.step_count.is_multiple_of(RATE_RATIO) {
             context.send_vote_for_step(self.step_count / RATE_RATIO - 1, [SLOW], &()).unwrap();
         }
     }
@@ -109,12 +113,14 @@ fn build_app() -> App {
         .register_step_actor::<Slow>()
 }
 
-fn send_to_fast_actors(client: &Client) {
-    FAST_KEYS.into_iter().for_each(|key| client.send(Address::<Fast>::new(key), &()).unwrap());
+fn send_to_fast_actors(client: &Client, is_single_rate: bool) {
+    for key in FAST_KEYS {
+        client.send(Address::<Fast>::new(key), &is_single_rate).unwrap();
+    }
 }
 
 fn start_model(client: &Client, tick_count: u64) {
-    send_to_fast_actors(client);
+    send_to_fast_actors(client, false);
     client.send(SLOW, &()).unwrap();
     client.send(CLOCK, &tick_count).unwrap();
 }
@@ -124,13 +130,17 @@ fn build_limit(fast_count: u64, slow_count: u64) -> StepLimit {
 }
 
 fn check_step_counts(client: &Client, fast_count: u64, slow_count: u64) -> Vec<Fast> {
+    assert_eq!(client.read(SLOW).unwrap().unwrap().step_count, slow_count);
+    check_fast_step_counts(client, fast_count)
+}
+
+fn check_fast_step_counts(client: &Client, fast_count: u64) -> Vec<Fast> {
     let states = client.read_many(&FAST_KEYS.map(Address::<Fast>::new)).unwrap();
     let states: Vec<_> = states.into_iter().map(Option::unwrap).collect();
     assert_eq!(
         Vec::from_iter(states.iter().map(|it| it.step_count)),
         [fast_count; FAST_KEYS.len()]
     );
-    assert_eq!(client.read(SLOW).unwrap().unwrap().step_count, slow_count);
     states
 }
 
@@ -144,18 +154,47 @@ fn messages_of_each_pause_precede_its_step_through_crashes() {
         start_model(&client, u64::MAX);
         control.run_to_step(build_limit(12, 2)).unwrap();
         check_step_counts(&client, 12, 2);
-        send_to_fast_actors(&client);
+        send_to_fast_actors(&client, false);
         control.run_to_step(build_limit(30, 4)).unwrap();
         check_step_counts(&client, 30, 4);
         assert_eq!(control.advance_steps(1).unwrap(), 31);
         check_step_counts(&client, 31, 5);
-        send_to_fast_actors(&client);
+        send_to_fast_actors(&client, false);
         control.release_steps().unwrap();
         let step = control.pause_each_type().unwrap();
-        send_to_fast_actors(&client);
+        send_to_fast_actors(&client, false);
         control.run_to_step(build_limit(step + 2, (step + 2) / RATE_RATIO)).unwrap();
         for state in check_step_counts(&client, step + 2, (step + 2) / RATE_RATIO) {
             assert_eq!(state.message_steps, [0, 12, 31, step]);
+        }
+    });
+}
+
+#[test]
+fn running_steps_of_one_rate_pause_and_advance_through_crashes() {
+    let build_app = || App::new("single-rate", 1).register::<Clock>().register_step_actor::<Fast>();
+    let (mut cluster, app) = (TestCluster::start(build_app()), build_app());
+    let client = cluster.connect("driver");
+    let control = client.control_steps(&app);
+    cluster.run_with_crashes(1, || {
+        assert_eq!(control.pause_steps().unwrap(), 0);
+        send_to_fast_actors(&client, true);
+        client.send(CLOCK, &u64::MAX).unwrap();
+        let (mut step, mut expected_steps) = (0, vec![0]);
+        for _ in 0..3 {
+            control.release_steps().unwrap();
+            wait_until("the released steps run", || {
+                client.read(Address::<Fast>::new(0)).unwrap().filter(|it| it.step_count > step)
+            });
+            let pause_step = control.pause_steps().unwrap();
+            check_fast_step_counts(&client, pause_step);
+            send_to_fast_actors(&client, true);
+            expected_steps.push(pause_step);
+            step = control.advance_steps(2).unwrap();
+            assert_eq!(step, pause_step + 2);
+            for state in check_fast_step_counts(&client, step) {
+                assert_eq!(state.message_steps, expected_steps);
+            }
         }
     });
 }
