@@ -143,6 +143,28 @@ def test_numpy_tables(tmp_path: Path, seed: int) -> None:
     check_load(path, frame, must_load=True, weight=2)
 
 
+def test_comments_around_a_header(tmp_path: Path, seed: int) -> None:
+    frame, path = build_frame(seed, ID_LISTS["keys"]), tmp_path / "edges.txt"
+    generator = random.Random(seed)
+    notes = ["exported by lab", "Run 7", "converted from MATLAB", "seed: 3", "made in March 2020"]
+    for _ in range(100):
+        labels = generator.sample(list(frame.columns), 3)
+        columns = (labels.index("source"), labels.index("target"))
+        facts = {"columns": columns, "weight": labels.index("weight")}
+        comments = [" ".join(labels), *generator.sample(notes, generator.randrange(4))]
+        generator.shuffle(comments)
+        np.savetxt(path, frame[labels], fmt="%g", header="\n".join(comments))
+        check_load(path, frame, must_load=labels[1] != "weight", facts=facts)
+        check_load(path, frame, must_load=True, columns=columns)
+        check_load(path, frame, must_load=True, columns=("source", "target"))
+        # An obsolete header may have any order, and be above or below the true one.
+        obsolete_labels = generator.sample(["pre", "post", generator.choice(["weight", "age"])], 3)
+        comments.insert(generator.randint(0, len(comments)), " ".join(obsolete_labels))
+        np.savetxt(path, frame[labels], fmt="%g", header="\n".join(comments))
+        check_load(path, frame, facts=facts)
+        check_load(path, frame, facts=facts, columns=columns)
+
+
 @pytest.mark.parametrize("size", [3, 4, 5, 12])
 def test_matrices(tmp_path: Path, seed: int, size: int) -> None:
     generator = np.random.default_rng(seed)

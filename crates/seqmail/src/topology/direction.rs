@@ -62,16 +62,19 @@ pub fn find_named_columns(names: &[impl AsRef<str>]) -> Option<[usize; 2]> {
     Some([find(SOURCE_WORDS)?, find(TARGET_WORDS)?])
 }
 
-/// Whether `text` has a target word before its first source word. `to` and `from` count only side
-/// by side, since prose such as "converted to CSV from MATLAB" has them too.
-pub fn has_reversed_direction(text: &str) -> bool {
+/// Whether `text` names the source and the target in another order than `columns` has them. `to` and
+/// `from` count only side by side, since prose such as "converted to CSV from MATLAB" has them too.
+pub fn has_opposite_direction(text: &str, [source, target]: [usize; 2]) -> bool {
     let words = split_words(text);
     let find = |direction_words| {
         (words.iter())
             .position(|word| is_among(word, direction_words) && !is_among(word, &["to", "from"]))
     };
-    find(TARGET_WORDS).zip(find(SOURCE_WORDS)).is_some_and(|(target, source)| target < source)
-        || words.windows(2).any(|pair| pair == ["to", "from"])
+    let is_source_first = source < target;
+    let opposite_pair = if is_source_first { ["to", "from"] } else { ["from", "to"] };
+    (find(SOURCE_WORDS).zip(find(TARGET_WORDS)))
+        .is_some_and(|(source, target)| (source < target) != is_source_first)
+        || words.windows(2).any(|pair| pair == opposite_pair)
 }
 
 pub fn has_direction_word(name: &str) -> bool {

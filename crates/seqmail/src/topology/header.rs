@@ -1,7 +1,9 @@
 //! Finds the header of an edge list. `journal/design/edge-lists.md` has the reasons for the rules.
 
 use super::columns::may_be_pandas_header;
-use super::direction::{find_directed_columns, find_named_columns, has_reversed_direction};
+use super::direction::{
+    find_directed_columns, find_direction, find_named_columns, has_opposite_direction,
+};
 use super::fields::{DELIMITERS, Splitter, WHITESPACE, has_delimiter, is_attributes, parse_number};
 use super::lines::{Line, quote_text};
 use super::numbers::{is_missing_value, may_be_number};
@@ -58,15 +60,55 @@ impl Head<'_> {
         }
     }
 
-    /// Takes the last comment above `edge` if it has a name for each field, as `numpy.savetxt` writes it.
-    /// An earlier one must also name the source and the target, or the weight.
-    pub fn find_commented_header(&self, edge: &Row) -> Option<Row> {
-        let is_header = |row: &Row| {
-            row.index + 1 == edge.index
-                || self.has_direction(&row.fields)
-                || matches!(EdgeColumn::find_weight_index(None, &row.fields), Ok(Some(_)))
+    /// Takes a comment above `edge` with a name for each field, as `numpy.savetxt` writes it: the last
+    /// one that names the source and the target, or else the weight, or else the line above `edge`.
+    pub fn find_commented_header(&self, edge: &Row) -> Result<Option<Row>, TopologyError> {
+        let mut rows: Vec<_> =
+            (0..edge.index).filter_map(|index| self.split_comment(index, edge)).collect();
+        rows.sort_by_cached_key(|row| self.rank_header(&row.fields));
+        let is_header =
+            |row: &Row| row.index + 1 == edge.index || self.rank_header(&row.fields) > 0;
+        let Some(header) = rows.pop().filter(is_header) else { return Ok(None) };
+        match rows.iter().find(|other| self.is_conflicting_header(other, &header)) {
+            None => Ok(Some(header)),
+            Some(other) => Err(self.lines[other.index.min(header.index)].build_error(format!(
+                "both it and {} may be the header; delete one, or set `columns` and `weight` to indexes",
+                quote_text(&self.lines[other.index.max(header.index)].text)
+            ))),
+        }
+    }
+
+    /// A higher rank is stronger evidence of a header, and 0 is none.
+    fn rank_header(&self, names: &[String]) -> u8 {
+        let options = self.options;
+        let has_weight = |column| {
+            let find = |names| EdgeColumn::find_weight_index(column, names).ok().flatten();
+            find(names).is_some() && find(&[]).is_none()
         };
-        (0..edge.index).rev().filter_map(|index| self.split_comment(index, edge)).find(is_header)
+        4 * u8::from(options.has_column_names() && options.has_id_names(names))
+            + 2 * u8::from(self.has_direction(names))
+            + u8::from(has_weight(options.weight.as_ref()) || has_weight(None))
+    }
+
+    /// Whether the comment `other` selects other columns than `header` does.
+    fn is_conflicting_header(&self, other: &Row, header: &Row) -> bool {
+        let options = self.options;
+        let [(columns, weight), (header_columns, header_weight)] = [other, header].map(|row| {
+            let (names, is_later) = (&row.fields, row.index > header.index);
+            let columns = match (options.resolve_columns(names), &names[..]) {
+                (Ok(None), [first, second, ..]) if is_later => {
+                    find_directed_columns(names).or_else(|| find_direction([first, second]))
+                }
+                (Ok(None), _) => find_directed_columns(names),
+                (columns, _) => columns.ok().flatten(),
+            };
+            (columns, EdgeColumn::find_weight_index(options.weight.as_ref(), names).ok().flatten())
+        });
+        let has_ids = columns.is_some() && self.has_direction(&other.fields);
+        let may_give_weight = has_ids
+            || (weight.is_some() && (other.index > header.index || header_weight.is_none()));
+        columns.is_some_and(|columns| columns != header_columns.unwrap_or([0, 1]))
+            || (options.reads_weights && may_give_weight && weight != header_weight)
     }
 
     /// Returns `None` unless the line is a comment with a name for each field of `edge`.
@@ -86,14 +128,22 @@ impl Head<'_> {
             .then_some(Row { index, delimiter, fields })
     }
 
-    /// A comment from `start_index` on that is no header must not put the target first.
-    pub fn check_comments(&self, start_index: usize, edge: &Row) -> Result<(), TopologyError> {
-        let is_reversed = |line: &&Line| {
+    /// A comment from `start_index` to `edge` must not contradict the order of `columns`.
+    pub fn check_comments(
+        &self,
+        start_index: usize,
+        edge: &Row,
+        columns: [usize; 2],
+    ) -> Result<(), TopologyError> {
+        let is_opposite = |line: &&Line| {
             self.options.columns.is_none()
-                && has_reversed_direction(&String::from_utf8_lossy(&line.text))
+                && has_opposite_direction(&String::from_utf8_lossy(&line.text), columns)
         };
-        let reason = "it names the target before the source, but is not a header; set `columns`";
-        (self.lines[start_index..edge.index].iter().find(is_reversed))
+        let reason = match columns[0] < columns[1] {
+            true => "it names the target before the source, but is not a header; set `columns`",
+            false => "it names the source before the target, unlike the header; set `columns`",
+        };
+        (self.lines[start_index..edge.index].iter().find(is_opposite))
             .map_or(Ok(()), |line| Err(line.build_error(reason.to_owned())))
     }
 
@@ -136,9 +186,8 @@ impl Head<'_> {
         columns.truncate(2);
         let is_numbered = may_be_pandas_header(fields);
         let has_other_header = (!is_numbered || fields.iter().all(|field| may_be_number(field)))
-            && self
-                .find_commented_header(row)
-                .is_some_and(|it| it.index + 1 == row.index && self.has_direction(&it.fields));
+            && (row.index.checked_sub(1).and_then(|index| self.split_comment(index, row)))
+                .is_some_and(|header| self.has_direction(&header.fields));
         let is_header = match is_numbered {
             // Only a header has no value in the column of the row index.
             true => fields[0].is_empty() && has_number(next, 0),
