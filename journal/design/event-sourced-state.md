@@ -61,6 +61,9 @@ saved. Both now run with the script's settings and the default floating-point en
 After a failed sample or a failed load for a checkpoint, the node saves its live actors with bytes, and the client takes the cut again.
 A final checkpoint cannot do that: its pause allows no turn, and drops the object of each turn that it interrupts. So the client first has every node save its live values as bytes,
 and keep doing so for 30 s. A live cut before the final one was not built: it doubles the time for every application, and misses an event between the two.
+That request first ignored silent primaries, was not repeated after a lapsed pause, and gave up after a 10 s stall, so a long turn still lost its value.
+Now each pause needs a recent answer of every primary. After a stall, and again in the pause, the nodes load the events of their live actors, and a failure refuses the stop.
+Refusing every stall was rejected: a hung turn would prevent the checkpoint even if its events reproduce.
 
 `torch.autocast` in the handler also reached an event and not its replay. Events now run with it disabled. Outside a node they get the script's settings too, which a `Simulation` lacked for `decimal`.
 

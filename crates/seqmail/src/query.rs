@@ -53,8 +53,10 @@ pub(crate) enum Query {
     /// Answered by the result of loading the sample, as `postcard`.
     CheckReplay(SampleQuery),
     /// Has the live actors save their event-sourced values as bytes, now and for a limited time.
-    /// Answered by the number of those that have yet to, as `postcard`.
+    /// Answered by the number of those that have yet to, in an `Ok`, as `postcard`.
     ReplaceEvents,
+    /// Answered by the result of loading the events that live actors have recorded, as `postcard`.
+    CheckEvents,
 }
 
 /// A saved state of `group` with events of the function.

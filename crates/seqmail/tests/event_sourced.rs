@@ -1,5 +1,7 @@
 //! Event-sourced values through failures, checkpoints and changed functions, on in-process nodes.
 
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+
 use seqmail::testing::{TIMEOUT, TestCluster, read_faults, wait_until};
 use seqmail::{
     Actor, ActorFault, ActorId, Address, App, Client, Context, EventFunction, EventSourced, Limits,
@@ -186,8 +188,9 @@ fn an_edited_function_suspends_logging_actors_but_loads_a_checkpoint() {
     });
     assert!(error.contains("The snapshot and the events are intact"), "{error}");
 
-    // A checkpoint keeps the events that its nodes cannot replay.
-    let checkpoint = client.write_checkpoint(directory.path()).unwrap();
+    // A checkpoint keeps the events that its nodes cannot replay, and they do not block a stop.
+    client.write_checkpoint(directory.path()).unwrap();
+    let checkpoint = client.write_checkpoint_and_stop(directory.path()).unwrap();
     let restored = TestCluster::restore(build_app::<0>(), &checkpoint, 3);
     let (client, actor) =
         (restored.connect("test"), Address::<Model<0>>::new(ActorId::from(actor).key));
@@ -197,4 +200,96 @@ fn an_edited_function_suspends_logging_actors_but_loads_a_checkpoint() {
     let mut expected = vec![0; LENGTH];
     model.events.iter().for_each(|event| Mix::<0>::apply_event(&mut expected, event));
     assert!(*model.weights == expected);
+}
+
+/// Hidden input of [`AddIncrement`], by the actor's key. Each test has its own key.
+static INCREMENTS: [AtomicU32; 2] = [const { AtomicU32::new(1) }; 2];
+static IS_TURN_BLOCKED: [AtomicBool; 2] = [const { AtomicBool::new(false) }; 2];
+
+struct AddIncrement;
+
+impl EventFunction for AddIncrement {
+    type Element = u32;
+    type Event = usize;
+
+    fn apply_event(value: &mut [u32], key: &usize) {
+        let increment = INCREMENTS[*key].load(Ordering::SeqCst);
+        value.iter_mut().for_each(|element| *element += increment);
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Accumulator(EventSourced<AddIncrement>);
+
+impl Actor for Accumulator {
+    const GROUP: u16 = 1;
+    /// Whether the turn blocks, in place of an event.
+    type Message = bool;
+
+    fn create(_: u64) -> Self {
+        Self(EventSourced::new(vec![0; LENGTH]))
+    }
+
+    fn handle(&mut self, context: &mut Context, sender: ActorId, should_block: &bool) {
+        let key = context.get_key() as usize;
+        if *should_block {
+            IS_TURN_BLOCKED[key].store(true, Ordering::SeqCst);
+            wait_until("the test unblocks the turn", || {
+                (!IS_TURN_BLOCKED[key].load(Ordering::SeqCst)).then_some(())
+            });
+        } else {
+            self.0.apply(&key);
+        }
+        context.send_to(sender, &()).unwrap();
+    }
+}
+
+fn build_accumulator_app() -> App {
+    App::new("accumulator", 1).register::<Accumulator>()
+}
+
+/// Returns the value of the accumulator `key`, which has logged events and is in a blocked turn.
+fn block_logging_actor(client: &Client, key: usize) -> u32 {
+    let (address, mut event_count) = (Address::<Accumulator>::new(key as u64), 0);
+    wait_until("the actor has logged events", || {
+        client.send(address, &false).unwrap();
+        client.acknowledge(client.receive().unwrap().number).unwrap();
+        event_count += 1;
+        let state = client.read_saved_states([address.into()]).unwrap().remove(0).unwrap();
+        let increment = &INCREMENTS[key];
+        increment.store(2, Ordering::SeqCst);
+        let has_events = seqmail::load_state::<Accumulator>(&state).is_err();
+        increment.store(1, Ordering::SeqCst);
+        has_events.then_some(())
+    });
+    client.send(address, &true).unwrap();
+    wait_until("the turn blocks", || IS_TURN_BLOCKED[key].load(Ordering::SeqCst).then_some(()));
+    event_count
+}
+
+#[test]
+fn a_blocked_turn_with_irreproducible_events_refuses_the_stop_and_keeps_the_value() {
+    let cluster = TestCluster::start(build_accumulator_app());
+    let (client, directory) = (cluster.connect("test"), TempDir::new().unwrap());
+    let expected = block_logging_actor(&client, 0);
+    INCREMENTS[0].store(2, Ordering::SeqCst);
+    let result = client.write_checkpoint_and_stop(directory.path());
+    IS_TURN_BLOCKED[0].store(false, Ordering::SeqCst);
+    let message = result.map(drop).unwrap_err().to_string();
+    assert!(message.contains("a stop would lose"), "{message}");
+
+    let checkpoint = client.write_checkpoint_and_stop(directory.path()).unwrap();
+    let restored = TestCluster::restore(build_accumulator_app(), &checkpoint, 3);
+    let actor = restored.connect("test").read(Address::<Accumulator>::new(0)).unwrap();
+    assert_eq!(actor.unwrap().0[0], expected);
+}
+
+#[test]
+fn a_blocked_turn_with_reproducible_events_allows_the_stop() {
+    let cluster = TestCluster::start(build_accumulator_app());
+    let (client, directory) = (cluster.connect("test"), TempDir::new().unwrap());
+    block_logging_actor(&client, 1);
+    let result = client.write_checkpoint_and_stop(directory.path());
+    IS_TURN_BLOCKED[1].store(false, Ordering::SeqCst);
+    result.unwrap();
 }

@@ -351,7 +351,8 @@ impl ClientCore {
         self.imports.flush(links, routing, events);
         for snapshot in self.snapshots.values_mut() {
             snapshot.flush(links, routing);
-            events.extend((!snapshot.steps.is_empty()).then_some(Event::SnapshotAdvanced));
+            let has_advanced = !snapshot.steps.is_empty() || snapshot.needs_pause_permit;
+            events.extend(has_advanced.then_some(Event::SnapshotAdvanced));
         }
         if let Some(creation) = &mut self.creation
             && let Some(result) = creation.advance(links, routing)

@@ -67,6 +67,10 @@ pub(super) struct Snapshot {
     renewal: Option<PauseRenewal>,
     /// The primaries of the next cut are asked to write their own parts.
     should_share_file: bool,
+    /// The only run state from which a pause may be requested, and until when. `None` allows any.
+    pause_permit: Option<(Option<RunState>, Instant)>,
+    /// The run needs a pause that `pause_permit` does not allow.
+    pub needs_pause_permit: bool,
 }
 
 impl ClientCore {
@@ -87,6 +91,8 @@ impl ClientCore {
             run_change: None,
             renewal: None,
             should_share_file: false,
+            pause_permit: None,
+            needs_pause_permit: false,
         };
         self.snapshots.insert(operation_id, snapshot);
         operation_id
@@ -98,6 +104,25 @@ impl ClientCore {
         let operation_id = self.start_snapshot(kind);
         self.snapshots.entry(operation_id).and_modify(|it| it.should_share_file = true);
         operation_id
+    }
+
+    /// Lets a `Final` snapshot request a pause only from the state `run`, and only for `duration`.
+    /// Call it again whenever [`ClientCore::needs_pause_permit`].
+    pub fn permit_pause(
+        &mut self,
+        operation_id: OperationId,
+        run: Option<RunState>,
+        duration: Duration,
+    ) {
+        if let Some(snapshot) = self.snapshots.get_mut(&operation_id) {
+            snapshot.pause_permit = Some((run, self.links.now + duration));
+            snapshot.needs_pause_permit = false;
+            self.needs_flush = true;
+        }
+    }
+
+    pub fn needs_pause_permit(&self, operation_id: OperationId) -> bool {
+        self.snapshots.get(&operation_id).is_some_and(|snapshot| snapshot.needs_pause_permit)
     }
 
     /// `file` must be a new one for each cut, because a node of an earlier cut may still write to
@@ -239,7 +264,10 @@ impl Snapshot {
         }
         let is_earlier_stop =
             *self.initial_run.get_or_insert(run) == run && run.phase == RunPhase::Stopped;
+        self.needs_pause_permit = run.is_running()
+            && self.pause_permit.is_some_and(|(from, end)| from != Some(run) || links.now >= end);
         let next_phase = match run.phase {
+            RunPhase::Running if self.needs_pause_permit => None,
             RunPhase::Running => Some(RunPhase::Paused { renewal_count: 0 }),
             RunPhase::Paused { .. } if self.is_stored => Some(RunPhase::Stopped),
             RunPhase::Paused { renewal_count } => {

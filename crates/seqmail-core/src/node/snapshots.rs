@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
+
 use super::file_jobs::FileTask;
 use super::shards::{LocalShard, Shards};
 use super::state_conversions::{ConversionJob, StateFilter};
@@ -14,8 +16,9 @@ use crate::checkpoint::{
 use crate::format::client::{
     HOLD_TIMEOUT, RequestId, Response, SnapshotContent, SnapshotReply, SnapshotRequest,
 };
-use crate::id::{ConnectionId, Epoch, GroupId, ShardId};
+use crate::id::{ActorId, ConnectionId, Epoch, GroupId, ShardId};
 use crate::image::{ActorMut, ShardSnapshot};
+use crate::placement::RunPhase;
 use crate::status::summarize_error;
 use crate::time::Instant;
 use crate::turn::Application;
@@ -93,15 +96,25 @@ impl Node {
     }
 
     /// Like [`Node::save_live_actors`], for those whose recorded state the [`StateFilter`] selects.
-    /// Returns their number, which is 0 while no turn can run.
+    /// Returns their number.
     pub fn save_filtered_actors(&mut self) -> usize {
-        if !self.run.is_running() {
-            return 0;
+        self.save_selected_actors(self.build_actor_filter())
+    }
+
+    /// Returns the recorded states of the actors that [`Node::save_filtered_actors`] would save.
+    pub fn collect_filtered_states(&mut self) -> Vec<(ActorId, Bytes)> {
+        let (is_selected, mut states) = (self.build_actor_filter(), Vec::new());
+        for (host, log) in self.shards.iter_mut().filter_map(LocalShard::get_host) {
+            host.collect_live_states(log, &is_selected, &mut states);
         }
+        states
+    }
+
+    fn build_actor_filter(&self) -> impl Fn(ActorMut<'_>) -> bool + use<> {
         let (application, filter) = (self.application.clone(), self.state_filter);
-        self.save_selected_actors(|mut actor| {
+        move |mut actor| {
             !application.is_reduction(actor.id.group) && actor.load_state().is_some_and(filter)
-        })
+        }
     }
 
     fn save_selected_actors(&mut self, is_selected: impl Fn(ActorMut<'_>) -> bool) -> usize {
@@ -111,13 +124,13 @@ impl Node {
     }
 
     /// If a state does not load but its actor is live, the client takes the cut again after the
-    /// actor's next save.
+    /// actor's next save. So a paused run, which has no turns, cannot stop with such an actor.
     pub fn handle_finished_conversion(&mut self, job: ConversionJob) {
         job.collect_failed_groups().into_iter().for_each(|group| self.save_live_actors(group));
         let ConversionJob { connection, key, request, records, failures } = job;
         if let Some((actor, error)) = failures.first() {
-            // A paused or stopped run has no turns.
-            let host = self.shards.get_host(key.1).filter(|_| self.run.is_running());
+            // A stopped run has no next save.
+            let host = self.shards.get_host(key.1).filter(|_| self.run.phase != RunPhase::Stopped);
             if host.is_some_and(|(host, _)| failures.iter().any(|it| host.is_actor_live(it.0))) {
                 return self.send_snapshot_reply(connection, key, None);
             }

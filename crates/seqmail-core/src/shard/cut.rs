@@ -6,6 +6,8 @@
 
 use std::mem;
 
+use bytes::Bytes;
+
 use super::scheduler::TurnState;
 use super::{ActorRuntime, ShardHost};
 use crate::format::client::{RequestId, Response, SnapshotReply};
@@ -91,6 +93,20 @@ impl ShardHost {
     /// Whether the actor's object is in memory, or a running turn may have it.
     pub fn is_actor_live(&self, actor: ActorId) -> bool {
         self.slots.get(&actor).is_some_and(|slot| self.runtimes[*slot].is_live())
+    }
+
+    /// Appends the recorded state of each live actor that `is_selected`.
+    pub(crate) fn collect_live_states(
+        &self,
+        log: &mut ShardLog,
+        is_selected: impl Fn(ActorMut<'_>) -> bool,
+        states: &mut Vec<(ActorId, Bytes)>,
+    ) {
+        for (&actor, &slot) in &self.slots {
+            if self.runtimes[slot].is_live() && is_selected(log.image.get_actor_mut(slot)) {
+                states.extend(log.image.get_actor_mut(slot).share_state().map(|it| (actor, it)));
+            }
+        }
     }
 
     /// Gives each live actor that `is_selected` a turn that saves it, and returns their number.

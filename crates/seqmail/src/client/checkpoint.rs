@@ -1,6 +1,5 @@
 //! Checkpoints of a running cluster.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
@@ -9,12 +8,13 @@ use seqmail_core::checkpoint::{Manifest, Record, RunDescription, decode_records}
 use seqmail_core::client::{ClientCore, OperationId, SnapshotKind, SnapshotStep};
 use seqmail_core::format::client::{Administration, SnapshotContent};
 use seqmail_core::format::decode_value;
-use seqmail_core::placement::{Divergence, ShardMap};
+use seqmail_core::placement::{Divergence, RunState, ShardMap};
+use serde::de::DeserializeOwned;
 
+use super::Client;
 use super::diagnosis::{describe_controller, describe_shards};
 use super::driver::{Deadline, Operation};
 use super::status::{POLL_INTERVAL, QUERIED_NODE_TIMEOUT};
-use super::{Client, ClientError};
 use crate::checkpoint::{PendingCheckpoint, prepare_directory};
 use crate::clock::{get_instant, measure_elapsed};
 use crate::context::to_wall_time;
@@ -25,8 +25,10 @@ use crate::{Checkpoint, CheckpointError, RunPhase};
 const MIN_ATTEMPTS: u32 = 5;
 /// A pause that cannot be ended within this time expires by itself.
 const UNPAUSE_TIMEOUT: Duration = Duration::from_secs(2);
-/// A hung turn must not prevent a final checkpoint.
+/// A hung turn must not prevent a final checkpoint, if its actor's recorded events load.
 const SAVE_STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Well below the time for which `Query::ReplaceEvents` suspends events.
+const PAUSE_PERMIT_TIME: Duration = Duration::from_secs(10);
 const STARTED_FIRST: &str = "a cut starts before its other steps";
 
 /// One snapshot operation. Dropping it frees the nodes' copies.
@@ -116,31 +118,48 @@ impl Client {
         }
     }
 
-    /// Waits until every primary, and every other node that answers, has passed its process check.
-    fn check_processes(&self) -> Result<(), CheckpointError> {
+    /// Repeats a query until every primary, and every other node that is reachable, has answered in
+    /// one round. Returns the run's state and the answers. An answer of `Err` is a failed check.
+    fn query_primaries<T: DeserializeOwned>(
+        &self,
+        build_query: fn() -> Query,
+        task_name: &str,
+    ) -> Result<(Option<RunState>, Vec<T>), CheckpointError> {
         let deadline = self.shared.start_deadline("write_checkpoint");
         // An answer can be lost, and a check can be slow.
         let mut timeout = QUERIED_NODE_TIMEOUT;
         loop {
-            let (table, answers) = self.ask_nodes(|_| Some(Query::ProcessCheck), timeout)?;
-            let assignments = table.iter().flat_map(|table| &table.assignments);
-            let mut unchecked: BTreeSet<_> = assignments.filter_map(|item| item.primary).collect();
+            let (table, answers) = self.ask_nodes(|_| Some(build_query()), timeout)?;
+            let assignments = table.iter().flat_map(|table| table.iter_assignments());
+            let mut silent_shards: Vec<_> =
+                assignments.filter_map(|(shard, it)| Some((shard, it.primary?))).collect();
+            let (mut values, mut busy_node_id) = (Vec::new(), None);
             for answer in answers {
                 let Some(node_id) = answer.get_node_id() else { continue };
+                silent_shards.retain(|(_, primary)| *primary != node_id);
                 match answer.body.and_then(|body| decode_value(&body).ok()) {
-                    Some(Ok(())) => drop(unchecked.remove(&node_id)),
+                    Some(Ok(value)) => values.push(value),
                     Some(Err(message)) => {
                         return Err(CheckpointError::FailedCheck {
                             address: answer.address,
                             message,
                         });
                     }
-                    None => drop(unchecked.insert(node_id)),
+                    None => busy_node_id = Some(node_id),
                 }
             }
-            let Some(node_id) = unchecked.first() else { return Ok(()) };
+            if silent_shards.is_empty() && busy_node_id.is_none() {
+                return Ok((table.map(|table| table.run), values));
+            }
             if deadline.get_remaining().is_zero() {
-                let cause = format!("node {node_id} has not completed its process check");
+                let shards: Vec<_> = silent_shards.iter().map(|(shard, _)| *shard).collect();
+                let cause = match busy_node_id {
+                    Some(node_id) => format!("node {node_id} has not completed its {task_name}"),
+                    None => {
+                        let shared = &self.shared;
+                        describe_shards(&shared.lock().core, &shards, &shared.seed_addresses)
+                    }
+                };
                 return Err(deadline.build_error(cause).into());
             }
             self.sleep(POLL_INTERVAL)?;
@@ -148,24 +167,39 @@ impl Client {
         }
     }
 
+    fn check_processes(&self) -> Result<(), CheckpointError> {
+        self.query_primaries::<()>(|| Query::ProcessCheck, "process check").map(drop)
+    }
+
+    /// Fails if a live actor has recorded events that do not load.
+    fn check_events(&self) -> Result<(), CheckpointError> {
+        self.query_primaries::<()>(|| Query::CheckEvents, "check of recorded events").map(drop)
+    }
+
     /// Waits until no live actor has recorded events, whose replay could differ from its values. The
     /// pause of a final checkpoint allows no save, and drops the actors whose turns it interrupts.
-    fn replace_events(&self) -> Result<(), ClientError> {
+    /// Returns the state of the run that may now be paused.
+    fn replace_events(&self) -> Result<Option<RunState>, CheckpointError> {
         let (mut min_count, mut progress_time) = (usize::MAX, get_instant());
-        while measure_elapsed(progress_time) < SAVE_STALL_TIMEOUT {
-            let (_, answers) =
-                self.ask_nodes(|_| Some(Query::ReplaceEvents), QUERIED_NODE_TIMEOUT)?;
-            let answers = answers.iter().filter(|answer| answer.get_node_id().is_some());
-            let counts = answers.map(|answer| decode_value::<usize>(answer.body.as_ref()?).ok());
-            let count = counts.map(|count| count.unwrap_or(1)).sum();
-            if count == 0 {
-                break;
+        loop {
+            let is_stalled = measure_elapsed(progress_time) >= SAVE_STALL_TIMEOUT;
+            if is_stalled {
+                self.check_events()?;
+            }
+            let (run, counts) = self.query_primaries::<usize>(
+                || Query::ReplaceEvents,
+                "save of event-sourced values",
+            )?;
+            let count = counts.iter().sum();
+            if count == 0 || !run.is_some_and(|run| run.is_running()) {
+                return Ok(run);
             } else if count < min_count {
                 (min_count, progress_time) = (count, get_instant());
+            } else if is_stalled {
+                return Ok(run);
             }
             self.sleep(POLL_INTERVAL)?;
         }
-        Ok(())
     }
 
     fn start_snapshot(
@@ -193,18 +227,24 @@ impl Client {
         // A live checkpoint takes its number before its cut, and a final one while the run is paused.
         // So no older cut outranks a final one, however long either writer is delayed.
         let (mut pending, mut published) = (None, None);
-        if kind == SnapshotKind::Final {
-            self.replace_events()?;
-        } else {
+        if kind != SnapshotKind::Final {
             pending = Some(PendingCheckpoint::create(directory)?);
         }
-        let mut reader =
-            self.start_snapshot("write_checkpoint", |core| core.start_snapshot_to_file(kind));
+        let mut reader = self.start_snapshot("write_checkpoint", |core| {
+            let operation_id = core.start_snapshot_to_file(kind);
+            // Each pause waits for `replace_events`.
+            core.permit_pause(operation_id, None, Duration::ZERO);
+            operation_id
+        });
         loop {
             match reader.read_step()? {
                 SnapshotStep::Started { description, shard_map } => {
                     self.check_fence()?;
                     if kind == SnapshotKind::Final {
+                        let run = self.shared.lock().core.get_table().map(|table| table.run);
+                        if run.is_some_and(|run| run.phase != RunPhase::Stopped) {
+                            self.check_events()?;
+                        }
                         drop(pending.take());
                         pending = Some(PendingCheckpoint::create(directory)?);
                     }
@@ -272,18 +312,35 @@ impl SnapshotReader<'_> {
         Ok(step)
     }
 
-    fn wait_for_step(&self) -> Result<SnapshotStep, ClientError> {
+    fn wait_for_step(&self) -> Result<SnapshotStep, CheckpointError> {
         let (shared, operation_id) = (&self.client.shared, self.operation.id);
-        let step = shared.wait_until(
-            shared.start_deadline(self.name).allow_transfers(),
-            |state| state.core.poll_snapshot(operation_id),
-            |core| match core.get_pending_shards(operation_id) {
-                shards if shards.is_empty() => describe_controller(core, &shared.seed_addresses),
-                shards => describe_shards(core, &shards, &shared.seed_addresses),
-            },
-        )?;
-        // The thread can now request another part.
-        Ok(shared.update(shared.lock(), |_| step))
+        let start_deadline = || shared.start_deadline(self.name).allow_transfers();
+        let (mut deadline, mut is_first_permit) = (start_deadline(), true);
+        loop {
+            let step = shared.wait_until(
+                deadline,
+                |state| match state.core.poll_snapshot(operation_id) {
+                    None => state.core.needs_pause_permit(operation_id).then_some(None),
+                    step => Some(step),
+                },
+                |core| match core.get_pending_shards(operation_id) {
+                    shards if shards.is_empty() => {
+                        describe_controller(core, &shared.seed_addresses)
+                    }
+                    shards => describe_shards(core, &shards, &shared.seed_addresses),
+                },
+            )?;
+            if let Some(step) = step {
+                // The thread can now request another part.
+                return Ok(shared.update(shared.lock(), |_| step));
+            }
+            let run = self.client.replace_events()?;
+            self.update_core(|core, id| core.permit_pause(id, run, PAUSE_PERMIT_TIME));
+            // The first replacement is a step of its own.
+            if std::mem::take(&mut is_first_permit) {
+                deadline = start_deadline();
+            }
+        }
     }
 }
 

@@ -210,8 +210,8 @@ fn answer_query(app: &App, body: &[u8]) -> Bytes {
     let answer = match decode_value(body) {
         Ok(Query::Usage) => encode_value(&Usage::default()),
         Ok(Query::Application(body)) => handler.map(|answer| answer(&body)).unwrap_or_default(),
-        Ok(Query::ProcessCheck) => encode_value(&Ok::<(), String>(())),
-        Ok(Query::ReplaceEvents) => encode_value(&0_usize),
+        Ok(Query::ProcessCheck | Query::CheckEvents) => encode_value(&Ok::<(), String>(())),
+        Ok(Query::ReplaceEvents) => encode_value(&Ok::<usize, String>(0)),
         Ok(Query::CheckExtents(..)) => encode_value(&false),
         _ => Vec::new(),
     };

@@ -39,6 +39,10 @@ pub(super) enum FileWork {
         request_id: RequestId,
         sample: SampleQuery,
     },
+    CheckEvents {
+        connection: ConnectionId,
+        request_id: RequestId,
+    },
     ReplaceEvents {
         connection: ConnectionId,
         request_id: RequestId,
@@ -82,10 +86,17 @@ pub(super) fn serve_files(
                 state.core.answer_query(connection, request_id, answer.into());
                 state
             }
+            FileWork::CheckEvents { connection, request_id } => {
+                let states = runtime.lock_state()?.core.collect_filtered_states();
+                let answer = encode_value(&replayer.check_live_states(&states));
+                let mut state = runtime.lock_state()?;
+                state.core.answer_query(connection, request_id, answer.into());
+                state
+            }
             FileWork::ReplaceEvents { connection, request_id } => {
                 replayer.checks.suspend_events(Instant::now() + EVENT_SUSPENSION_TIME);
                 let mut state = runtime.lock_state()?;
-                let answer = encode_value(&state.core.save_filtered_actors());
+                let answer = encode_value(&Ok::<_, String>(state.core.save_filtered_actors()));
                 state.core.answer_query(connection, request_id, answer.into());
                 state
             }

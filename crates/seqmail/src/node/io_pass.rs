@@ -265,6 +265,9 @@ impl Io {
                 let check = FileWork::CheckReplay { connection, request_id, sample };
                 drop(self.queries.files.send(check));
             }
+            Ok(Query::CheckEvents) => {
+                drop(self.queries.files.send(FileWork::CheckEvents { connection, request_id }));
+            }
             Ok(Query::ReplaceEvents) => {
                 drop(self.queries.files.send(FileWork::ReplaceEvents { connection, request_id }));
             }

@@ -7,7 +7,7 @@ use std::sync::mpsc::{Receiver, sync_channel};
 
 use bytes::Bytes;
 use seqmail_core::format::decode_value;
-use seqmail_core::id::{GroupId, NodeId};
+use seqmail_core::id::{ActorId, GroupId, NodeId};
 use seqmail_core::node::ConversionJob;
 use seqmail_core::placement::Table;
 use seqmail_core::status::summarize_error;
@@ -57,16 +57,11 @@ impl Replayer {
         runtime: &Runtime,
         SampleQuery { group, function_name, state }: &SampleQuery,
     ) -> Result<(), String> {
-        let load =
-            &self.application.groups.get(group).ok_or("the node has no such actor type")?.load;
         let checks = self.checks.select_group(*group);
         if checks.has_failed(function_name) {
             return Err("that node knows of an earlier mismatch".to_owned());
         }
-        let result = catch_unwind(AssertUnwindSafe(|| load(0, Some(state)).map(drop)))
-            .unwrap_or_else(|panic| {
-                Err(format!("the load panicked: {}", get_panic_message(&*panic)))
-            });
+        let result = self.load_state(*group, 0, state);
         if let Err(error) = &result
             && checks.reject_function(function_name)
         {
@@ -74,6 +69,27 @@ impl Replayer {
             replace_events(runtime, *group);
         }
         result
+    }
+
+    /// Fails if the value of a live actor exists only in memory.
+    pub fn check_live_states(&self, states: &[(ActorId, Bytes)]) -> Result<(), String> {
+        states.iter().try_for_each(|(actor, state)| {
+            self.load_state(actor.group, actor.key, state).map_err(|error| {
+                format!(
+                    "a stop would lose the event-sourced value of actor {actor}, whose recorded \
+                     events do not load. Try again when its turn has ended: {}",
+                    summarize_error(&error)
+                )
+            })
+        })
+    }
+
+    fn load_state(&self, group: GroupId, key: u64, state: &[u8]) -> Result<(), String> {
+        let load =
+            &self.application.groups.get(&group).ok_or("the node has no such actor type")?.load;
+        catch_unwind(AssertUnwindSafe(|| load(key, Some(state)).map(drop))).unwrap_or_else(
+            |panic| Err(format!("the load panicked: {}", get_panic_message(&*panic))),
+        )
     }
 }
 
