@@ -13,3 +13,16 @@ Four of the five old members elected a leader, and accepted sends were lost, onc
 | Need every member after any two have restarted | Rejected: a power loss with one lost machine would always need an operator. |
 | Never list a rack that has gained a machine by a label | Rejected: a copy can be of any age, so `status` would deny for good that the rack's loss is survived, which it is. |
 | Promise only copies from after the last change of a label | Chosen, and stated in the manual's limits. No code has changed. |
+
+## The same without a change of label
+
+Another tester let the controller shrink to two members of rack A and one of B, and cut B off. The cluster grew again, and `status` listed A. A's old disks and B were then all three voters of B's log.
+
+| Option | Verdict |
+|-|-|
+| Never let a rack get a majority | Rejected: three machines in two racks would stop at the next failure. |
+| Keep a voter that is down until it is declared lost | Rejected: the controller would not repair itself. |
+| Count a majority rack's restarted members only if their logs reach the current membership | Not built. It would catch this case, but changes elections and needs the model check. |
+| Promise a rack's old disks only while no member is down | Chosen. Only an absent node can have such a log without a newer table. `status` shows the condition. |
+
+The fault itself still loses messages. `old_disks_of_a_rack_that_had_a_majority_are_covered_only_once_the_former_member_is_back` checks the status, and the fault once it is covered.

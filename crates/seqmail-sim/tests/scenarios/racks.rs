@@ -217,3 +217,38 @@ fn old_disks_of_a_small_rack_are_not_confirmed_after_the_members_change() {
         });
     }
 }
+
+/// Node 2 leaves while rack 0 has two of three controller members, and keeps that log.
+#[test]
+fn old_disks_of_a_rack_that_had_a_majority_are_covered_only_once_the_former_member_is_back() {
+    let mut config = WorldConfig::new(0, 6);
+    config.racks = vec![0, 0, 1, 2, 3, 4];
+    run_script(config, |world| {
+        let is_covered = |world: &World| {
+            let tolerance = world.get_table().compute_failure_tolerance();
+            tolerance.covers_old_rack_disks && tolerance.critical_racks.is_empty()
+        };
+        world.create_cluster()?;
+        assert!(is_covered(world));
+        let copies = [0, 1].map(|node| world.copy_disk(node));
+        for node in (3..6).rev() {
+            world.inject(Fault::Kill(node))?;
+            world.run_for(Duration::from_secs(3))?;
+        }
+        assert_eq!(world.get_status(2).unwrap().controller_voters.len(), 3);
+        world.inject(Fault::Pause(2))?;
+        world.run_for(Duration::from_secs(2))?;
+        (3..6).try_for_each(|node| world.lift(&Fault::Kill(node)))?;
+        world.run_load(Duration::from_secs(8))?;
+        assert!(world.get_table().compute_failure_tolerance().critical_racks.is_empty());
+        assert!(!is_covered(world));
+        world.lift(&Fault::Pause(2))?;
+        world.run_until("old disks are covered", is_covered)?;
+        world.inject_all((0..6).map(Fault::PowerLoss))?;
+        (0..).zip(copies).for_each(|(node, copy)| world.restore_disk(node, copy));
+        (0..3).try_for_each(|node| world.lift(&Fault::PowerLoss(node)))?;
+        world.run_for(Duration::from_secs(10))?;
+        assert_eq!(world.find_leader(), None);
+        world.check_convergence()
+    });
+}
