@@ -29,8 +29,9 @@ def test_missing_file_and_anchor_are_reported(tmp_path: Path) -> None:
 
 def find_markdown_files(root: Path) -> Iterator[Path]:
     for directory, directory_names, file_names in os.walk(root):
-        # Cargo's build directories and virtual environments have other projects' files.
-        if {"CACHEDIR.TAG", "pyvenv.cfg"} & set(file_names):
+        # Build directories and virtual environments have other projects' files.
+        is_benchmark_build = Path(directory) == root / "benchmarks/build"
+        if is_benchmark_build or {"CACHEDIR.TAG", "pyvenv.cfg"} & set(file_names):
             directory_names.clear()
             continue
         directory_names[:] = [
