@@ -61,6 +61,7 @@ impl World {
         let is_complete = others.any(|(.., other)| self.count_missing_shards(other) == 0);
         ensure!(is_complete, Recovery, "only generation {generation} has a copy of some shard");
         tracing::info!(us = self.get_time().0, "discards generation {generation}");
+        self.connect_administrator();
         self.apply_administration(Administration::DiscardGeneration { generation, clock: None })
     }
 
@@ -79,12 +80,24 @@ impl World {
         generation: u64,
         action: impl FnOnce(&mut Self) -> Result<(), Violation>,
     ) -> Result<(), Violation> {
+        self.connect_administrator();
         let request = Administration::DiscardGeneration { generation, clock: None };
         let operation = (self.administrator)
             .start_operation(&mut self.environment, |core| core.administer(request));
         action(self)?;
         self.administrator.cancel_operation(operation);
         self.run_for(2 * DISCARD_REQUEST_LIFETIME)
+    }
+
+    /// A discard request is not forwarded, so the command first requests the status of every address
+    /// in the current cluster file. The administrator's own list lacks the nodes added since its start.
+    fn connect_administrator(&mut self) {
+        for address in self.environment.seed_addresses.clone() {
+            let operation = self.administrator.start_operation(&mut self.environment, |core| {
+                core.request_status(&address, OBSERVATION_TIME)
+            });
+            self.administrator.cancel_operation(operation);
+        }
     }
 
     pub(super) fn has_conflict(&self) -> bool {

@@ -62,8 +62,8 @@ pub enum ClientError {
     IncompleteGeneration { generation: u64, shard_count: usize },
     #[error(
         "nothing was discarded, because a node at {} may still accept sends in generation \
-         {generation}: start it so that it learns of the conflict, or empty its disk and name it with \
-         `--lost`",
+         {generation}: list it in the cluster file and start it, so that it learns of the \
+         conflict, or empty its disk and name it with `--lost`",
         Vec::from_iter(addresses.iter().cloned()).join(", ")
     )]
     UnstoppedGeneration { generation: u64, addresses: std::collections::BTreeSet<String> },
