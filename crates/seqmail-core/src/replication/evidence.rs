@@ -94,7 +94,9 @@ impl Evidence {
         floors: FloorList,
         storage: &mut Storage,
     ) {
-        floors.iter().for_each(|&(shard, position)| self.floors.raise_floor(shard, position));
+        for &(shard, position) in floors.iter() {
+            self.floors.raise_unshared_floor(shard, position);
+        }
         self.store_floors(storage);
         // Without an entry, the request has raised no floor.
         self.answers.add_request(now, self.stored_lsn.unwrap_or_default(), primary, floors);
@@ -109,6 +111,7 @@ impl Evidence {
         sender: &mut Sender,
     ) -> Instant {
         while let Some((primary, floors)) = self.answers.poll_answer(storage.get_durable_end()) {
+            floors.iter().for_each(|&(shard, position)| self.floors.share_floor(shard, position));
             let message = EvidenceMessage::FloorsStored(floors);
             sender.send(primary, PeerMessage::Evidence(message));
         }

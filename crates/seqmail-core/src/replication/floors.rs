@@ -29,6 +29,8 @@ pub(crate) enum Scope {
 pub(crate) struct Floors {
     /// Indexed by shard.
     positions: Vec<Position>,
+    /// What peers are told. A position that this node witnesses is no commit until it is on disk here.
+    shared_positions: Vec<Position>,
     /// This node's last commit of each shard. A floor of a later epoch does not cover it after a fork.
     commits: Vec<Position>,
     /// Floors of earlier epochs, until the table shows that no fork excludes them.
@@ -37,7 +39,9 @@ pub(crate) struct Floors {
     stored_superseded_count: usize,
     /// What each [`Scope`] adds to the previous one.
     changes: [ChangeLog; 3],
-    /// The position in the log of all changes up to which they are in the journal.
+    /// The changes of `positions`.
+    journal_changes: ChangeLog,
+    /// The position in that log up to which they are in the journal.
     stored_cursor: u64,
     peers: FxHashMap<NodeId, Peer>,
 }
@@ -84,6 +88,24 @@ impl Floors {
 
     #[inline]
     pub fn raise_floor(&mut self, shard: ShardId, position: Position) {
+        self.raise_unshared_floor(shard, position);
+        self.share_floor(shard, position);
+    }
+
+    /// Tells peers of a position from `raise_unshared_floor`, unless a fork has dropped it since.
+    #[inline]
+    pub fn share_floor(&mut self, shard: ShardId, position: Position) {
+        let floor = self.get_floor(shard);
+        let shared = get_or_extend(&mut self.shared_positions, shard);
+        if *shared < position && position <= floor {
+            *shared = position;
+            self.changes[Scope::All as usize].push(shard);
+        }
+    }
+
+    /// Raises the floor for this node and its journal only.
+    #[inline]
+    pub fn raise_unshared_floor(&mut self, shard: ShardId, position: Position) {
         let previous = self.get_floor(shard);
         if position <= previous {
             return;
@@ -92,7 +114,7 @@ impl Floors {
             self.superseded.push((shard, previous));
         }
         *get_or_extend(&mut self.positions, shard) = position;
-        self.changes[Scope::All as usize].push(shard);
+        self.journal_changes.push(shard);
     }
 
     /// A record here may depend on this commit, so it is kept even if a later epoch's came first.
@@ -104,7 +126,7 @@ impl Floors {
         if position.epoch < self.get_floor(shard).epoch && !self.superseded.iter().any(is_covering)
         {
             self.superseded.push((shard, position));
-            self.changes[Scope::All as usize].push(shard);
+            self.journal_changes.push(shard);
         }
     }
 
@@ -137,7 +159,7 @@ impl Floors {
         for (index, (log, cursor)) in self.changes.iter().zip(cursors).enumerate().take(scope_count)
         {
             let is_own = index == Scope::Own as usize;
-            let positions = if is_own { &self.commits } else { &self.positions };
+            let positions = if is_own { &self.commits } else { &self.shared_positions };
             for shard in log.iter_from(mem::replace(cursor, log.change_count)) {
                 let position = positions.get(shard.to_index()).copied().unwrap_or_default();
                 write_floor(&mut buffer, shard, position, is_own);
@@ -151,7 +173,7 @@ impl Floors {
     }
 
     pub fn has_unstored_change(&self) -> bool {
-        self.stored_cursor != self.changes[Scope::All as usize].change_count
+        self.stored_cursor != self.journal_changes.change_count
     }
 
     /// Returns the body of a journal entry: the changes since the last one, or every floor.
@@ -159,7 +181,7 @@ impl Floors {
         if is_checkpoint {
             (self.stored_cursor, self.stored_superseded_count) = (0, 0);
         }
-        let log = &self.changes[Scope::All as usize];
+        let log = &self.journal_changes;
         let cursor = mem::replace(&mut self.stored_cursor, log.change_count);
         let start = mem::replace(&mut self.stored_superseded_count, self.superseded.len());
         let mut buffer = Vec::new();
@@ -180,7 +202,8 @@ impl Floors {
             table.get_assignment(shard).and_then(|entry| entry.find_excluding_fork(floor)).is_some()
         };
         let has_excluded_floor = self.iter_floors().any(is_excluded);
-        for (floor, assignment) in self.positions.iter_mut().zip(&table.assignments) {
+        let floors = [&mut self.positions, &mut self.shared_positions].into_iter();
+        for (floor, assignment) in floors.flat_map(|it| it.iter_mut().zip(&table.assignments)) {
             if assignment.find_excluding_fork(*floor).is_some() {
                 *floor = Position::default();
             }
@@ -274,6 +297,20 @@ mod tests {
         origin.record_commit(ShardId(3), to_position(1, 5));
         floors.merge_encoded(&origin.encode_for_peer(PEER)).unwrap();
         assert_eq!(list_shards(&receive_frame(&mut floors, Scope::FirstHand)), [3]);
+    }
+
+    #[test]
+    fn witnessed_position_reaches_the_journal_before_any_peer() {
+        let (shard, commit, request) = (ShardId(0), to_position(1, 5), to_position(1, 6));
+        let [mut witness, mut recovered] = <[Floors; 2]>::default();
+        witness.raise_unshared_floor(shard, request);
+        witness.raise_floor(shard, commit);
+        assert_eq!(receive_frame(&mut witness, Scope::All).get_floor(shard), commit);
+        recovered.merge_encoded(&witness.encode_for_journal(false)).unwrap();
+        assert_eq!(recovered.get_floor(shard), request);
+        witness.share_floor(shard, request);
+        assert_eq!(receive_frame(&mut witness, Scope::All).get_floor(shard), request);
+        assert!(!witness.has_unstored_change());
     }
 
     /// Neither node has the table that evicted it, but both have heard from the continued shard.

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use seqmail_core::metrics::Work;
 use seqmail_core::placement::ShardHealth;
-use seqmail_sim::{Fault, StepGraph, Vertex, World, WorldConfig, assert_scenario, run_scenario};
+use seqmail_sim::{
+    DiskCondition, Fault, SendOutcome, StepGraph, Vertex, World, WorldConfig, assert_scenario,
+    run_scenario,
+};
 
 use super::support::*;
 
@@ -145,4 +148,39 @@ fn round_costs_one_request_and_one_write_for_each_witness_and_spreads_its_floors
         });
         assert!(report.result.is_ok(), "{report}");
     }
+}
+
+/// The record never commits, so the confirmation is right to drop it, and the backup must not dispute that.
+#[test]
+fn position_that_no_witness_has_synced_causes_no_conflict() {
+    assert_scenario(build_five_machines, |world| {
+        world.create_cluster()?;
+        let shard = world.get_table().shard_map.get_shard(world.get_client_actor(0));
+        let ([primary, backup], witnesses) =
+            (world.list_client_nodes(), world.list_witnesses(shard));
+        let actor = world.add_actor(shard);
+        world.call_actor(actor)?;
+        world.run_for(seconds(2))?;
+        let copy = world.copy_disk(primary);
+        world.inject_all(witnesses.iter().map(|node| Fault::Disk(*node, DiskCondition::Hung)))?;
+        let message = world.send(0, &[actor]);
+        world.run_for(millis(100))?;
+        // The probes of a new link carry all floors.
+        witnesses.iter().for_each(|witness| world.reset_link(*witness, backup));
+        world.run_for(millis(500))?;
+        assert_eq!(world.get_outcome(message), SendOutcome::Unknown);
+        world.inject_all((0..5).map(Fault::PowerLoss))?;
+        world.restore_disk(primary, copy);
+        for node in (0..5).filter(|node| *node != backup) {
+            world.lift(&Fault::Disk(node, DiskCondition::Hung))?;
+            world.lift(&Fault::PowerLoss(node))?;
+        }
+        // If a witness's last write has survived the power loss, the shard waits for its backup.
+        world.run_until("the controller decides", |world| {
+            let entry = world.get_assignment(shard);
+            entry.is_halted || !entry.forks.is_empty()
+        })?;
+        world.run_for(seconds(1))?;
+        world.check_convergence()
+    });
 }
