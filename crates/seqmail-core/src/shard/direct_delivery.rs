@@ -6,7 +6,7 @@
 //! they do not follow an accepted one.
 
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;
 
 use super::mailbox::{Envelope, SectionKey};
 use super::recipients::{RecipientKind, Recipients};

@@ -28,8 +28,8 @@ use crate::turn::{
 };
 
 const SHARD: ShardId = ShardId(0);
-const CELL_GROUP: GroupId = 1;
-const VOTER_GROUP: GroupId = 2;
+pub const CELL_GROUP: GroupId = 1;
+pub const VOTER_GROUP: GroupId = 2;
 const STARTER: ActorId = ActorId { group: 3, key: 0 };
 const CELL_COUNT: u64 = 3;
 const VOTER_COUNT: u64 = 5;
@@ -39,15 +39,15 @@ const WINDOW_BYTES: usize = 1 << 30;
 /// Checks each step's input. Its state is a digest of all of them.
 struct Cell(u64);
 
-struct Shard {
-    host: ShardHost,
-    log: ShardLog,
+pub struct Shard {
+    pub host: ShardHost,
+    pub log: ShardLog,
     batch: TurnBatch,
     is_running: bool,
 }
 
 /// One of two nodes that both send every vote, as an old and a new primary do.
-struct Source {
+pub struct Source {
     outbox: Outbox,
     next_chunk: usize,
     byte_count: u64,
@@ -148,7 +148,7 @@ fn build_chunks(close_step: u64, burst_length: u64) -> Vec<Bytes> {
 }
 
 impl Shard {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let load = |_, state: Option<&[u8]>| {
             let digest = state.map_or(0, |bytes| u64::from_le_bytes(bytes.try_into().unwrap()));
             Ok(Box::new(Cell(digest)) as Box<dyn Behavior>)
@@ -199,13 +199,13 @@ impl Shard {
 }
 
 impl Source {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let mut outbox = Outbox::new(&build_links().1);
         outbox.set_targets(1, [Some((NodeId(0), Epoch(1)))].into_iter());
         Self { outbox, next_chunk: 0, byte_count: 0 }
     }
 
-    fn send_chunks(
+    pub fn send_chunks(
         &mut self,
         peer: NodeId,
         chunks: &[Bytes],

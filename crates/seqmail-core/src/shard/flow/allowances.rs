@@ -34,7 +34,7 @@ pub(super) struct Allowances {
     /// whole group. A guess must not, since those pairs together could exceed the bound for cycles.
     step_senders: BTreeMap<(GroupId, ActorId), CycleAllowance>,
     pairs: BTreeMap<(ActorId, ActorId), CycleAllowance>,
-    /// What the queues of `step_senders` and `pairs` had parked at the last tick.
+    /// What the queues of `step_senders` and `pairs` had parked at the last tick, or when added since.
     pub cycle_bytes: usize,
     /// How many of those queues had messages. It is counted only beyond the bound for uncertain cycles.
     cycle_queue_count: usize,
@@ -256,13 +256,21 @@ impl ShardHost {
     pub(super) fn raise_allowance(
         &mut self,
         slot: Slot,
-        FullQueue { recipient, sender, .. }: FullQueue,
+        FullQueue { recipient, sender, length }: FullQueue,
         allowance: u32,
         is_certain: bool,
         limits: &Limits,
         log: &ShardLog,
     ) {
         let message_bytes = self.measure_message_bytes(slot, sender, log);
+        let allowances = &mut self.flow.allowances;
+        if !is_certain && allowances.find_cycle_allowance(recipient, sender).is_none() {
+            // The queue may already be long, from its group's allowance. Unless it counts before the
+            // next tick, a burst of probes moves all such queues into the bound for cycles.
+            let cycle_bytes = allowances.cycle_bytes + message_bytes * length as usize;
+            allowances.cycle_bytes = cycle_bytes.min(log.image.get_inbox_bytes());
+            allowances.cycle_queue_count += 1;
+        }
         let cycle_allowance = CycleAllowance { message_count: allowance, message_bytes };
         let sender_group = self.application.groups.get(&sender.group);
         let is_step_sender = sender_group.is_some_and(|group| !group.voter_groups.is_empty());

@@ -255,3 +255,56 @@ impl ShardHost {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::chunk::ChunkWriter;
+    use crate::format::message::Message;
+    use crate::format::tag::{DeliveryKind, DeliveryTag};
+    use crate::id::NodeId;
+    use crate::link::tests::build_links;
+    use crate::placement::ShardMap;
+    use crate::shard::direct_delivery::tests::{CELL_GROUP, Shard, Source, VOTER_GROUP};
+    use crate::turn::{Vote, VoteStep};
+
+    /// Three of the four queues fill the bound of 4 MiB, and each exceeds an equal share.
+    #[test]
+    fn long_queues_that_grow_within_one_tick_count_toward_the_bound() {
+        const VOTE_COUNT: u32 = 7;
+        let recipient = ActorId { group: CELL_GROUP, key: 0 };
+        let senders = [0, 1, 2, 3].map(|key| ActorId { group: VOTER_GROUP, key });
+        let mut chunks = Vec::new();
+        for (step, actor) in (0..VOTE_COUNT.into()).flat_map(|step| senders.map(|it| (step, it))) {
+            let (mut chunk, mut payload) = (ChunkWriter::default(), Vec::new());
+            Vote { step: VoteStep::new(step, 2), value: Some(&[]) }.write_header(&mut payload);
+            payload.resize(200_000, 0);
+            let kind = if step == 0 { DeliveryKind::First } else { DeliveryKind::Next };
+            let tag = DeliveryTag::new(recipient, SequenceNumber(step + 1), kind);
+            chunk.write_message(Message { actor, payload: &payload }, vec![tag]);
+            chunks.push(chunk.finish().into());
+        }
+        let shard_map = ShardMap { shard_count: 1, graphs: Default::default() };
+        let (mut source, mut shards) = (Source::new(), [Shard::new()]);
+        chunks.chunks(1).for_each(|it| source.send_chunks(NodeId(1), it, &shard_map, &mut shards));
+        let [Shard { host, log, .. }] = &mut shards;
+        host.release_arrivals();
+        host.deliver_arrivals(&mut 0, log);
+        let mut config = build_links().1;
+        config.limits.shard_inbox_bytes = 8 << 20;
+        host.park_stalled_mailboxes(Instant(0) + GROWTH_DELAY, &config, log);
+
+        let slot = host.slots[&recipient];
+        let queues = senders.map(|sender| {
+            let queue = host.find_full_queue(slot, sender, log).expect("the sender is paused");
+            assert_eq!(queue.length, VOTE_COUNT);
+            queue
+        });
+        for queue in queues {
+            host.grow_queue(slot, queue, false, &config.limits, log);
+        }
+        let allowances =
+            senders.map(|sender| host.flow.allowances.get_allowance(&host.runtimes[slot], sender));
+        assert_eq!(allowances.map(|allowance| allowance > VOTE_COUNT), [true, true, true, false]);
+    }
+}
