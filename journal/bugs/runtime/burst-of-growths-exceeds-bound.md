@@ -5,7 +5,7 @@
 - **Cause.** One camera's growth also raises its group's allowance, so all seven cameras queued 19 MB, under the separate bound for groups. When that
   paused them, their probes arrived within a millisecond. `cycle_bytes` is measured once per tick, so each saw 25 MB, and got an allowance of its own.
   At the next tick they counted as 130 MB of cycles, and the clock's queue could no longer grow. The 5 failures of 24 traced runs had that burst, and no other run had.
-- **Fix.** A queue counts toward `cycle_bytes` as soon as it gets an allowance for an unconfirmed cycle. The clock then stopped in 0 of 40 runs, of which 9 added a second long queue.
+- **Fix.** A queue counts toward `cycle_bytes` as soon as it gets an allowance for an unconfirmed cycle. The clock then stopped in 0 of 40 runs, of which 8 added a second long queue.
 - **Wrong guess.** That the test's clock needed more than its share of the raised bound. It stopped far below that share.
 - **Limit.** By reading, a queue that doubles just below the bound and one such long queue can together still pass the 96 MiB at which unconfirmed growth ends.
 - **Test.** `long_queues_that_grow_within_one_tick_count_toward_the_bound` in `crates/seqmail-core/src/shard/flow/wait_cycles.rs`.
