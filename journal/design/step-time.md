@@ -125,3 +125,45 @@ keep `random` from falling behind, is emptying a slow machine better than sheddi
 
 The questions: with emptying, the corrected price of a plan and overlapping steps, what are the rates beside the reference's on the same machines, and do ten minutes with 16 KiB states
 keep 90% of their rate through a power loss, a lossy machine, a slow disk and the loss of a rack?
+
+Set 6, at `80c8c613`, in the order shown. Every run was verified, and none refused a vote. These hosts were much noisier than set 5's: the reference's slowest machine lost two cores, and
+`status` named 76 to 120 of the 200 machines as slow throughout the last run.
+
+| Run | Steps a second | p50, p99 in ms | CPU ns a vote | Table changes |
+|-|-:|-|-:|-:|
+| Reference | 3.71 | 227, 1,032 | 437 | |
+| Default | 4.22 (1.14) | 195, 745 | 1,420 | 106 |
+| `--vote-delay 2`, 50 s | 6.43 | 122, 844 | 1,393 | 155 |
+| Reference | 2.55 | 332, 1,409 | 418 | |
+| Default, with the trace | 4.16 (1.63) | 211, 795 | 1,562 | 142 |
+| `random --exact`, one machine cut off for 8 s | | 99, 852 | 1,354 | 298 |
+| Reference | 3.70 | 250, 1,032 | 405 | |
+| Default | 4.98 (1.35) | 182, 532 | 1,344 | 102 |
+| 16 KiB states and faults, 600 s | 3.03 | 279, 1,065 | 2,127 | 1,807 |
+
+The median ratio, 1.35, meets its target, but the reference's own spread is larger than the margin: without its slow second run the ratios are 1.14 and 1.35. The reference warmed up
+for 5 s and seqmail for its default 20 s, in which the planner makes its first moves. Set 5 had no reference, so its 9.4 steps a second at a delay of 2 say more about its hosts than about the code.
+
+The traced run took **243 ms a step, 4.9 times the limit.**
+
+| Phase | Half done | 90% | Last | Time up to the 90% | Time of the last machine | Steps in which it is the cause |
+|-|-:|-:|-:|-:|-:|-:|
+| Waiting for votes, and receiving them | 21 | 36 | 81 | 22 | 42 | 6% |
+| Turns | 43 | 85 | 188 | 26 | 126 | 72% |
+| Own disk | 46 | 90 | 196 | 3 | 12 | 2% |
+| Waiting for the backups | 60 | 113 | 213 | 15 | 25 | 9% |
+| Waiting for the witness | 71 | 126 | 227 | 10 | 18 | 4% |
+| Sending | 91 | 151 | 260 | 17 | 36 | 7% |
+| Done, and waiting for others | | | | 57 | | |
+
+**The ten minutes.** The rate was 3.20 steps a second in the first 130 s and 2.99 afterwards, and means over 20 s varied from 2.1 to 4.3 with or without faults, so the 93% is within the noise.
+The machine that lost power and the first lossy one had already been emptied. The second lossy machine and both slow disks had 10 to 15 shards, and none at a reading 16 to 33 s later.
+The rack's loss stalled steps for 5.8 s, against 2.7 s in set 3. Four running nodes were evicted and rejoined; the cause is not traced. The table stayed at 174 to 180 kB through 1,807 changes.
+The largest node grew from 705 to 884 MiB as the shards gathered on fewer machines. 500 machines were not tried, because these targets do not hold at 200.
+
+**What stands in the way now.**
+
+- **The last machine is in its turns in 72% of the steps,** for 126 ms against 26. Turns now run on one thread, and a machine that is not emptied carries up to 19 shards in place of 8.
+  41 machines were last, so no fixed choice removes them. Whether lending turns or a lower limit would win on such hosts was not compared: both were decided on set 5's quieter ones.
+- **Moves never end.** With half of the machines slow at any time, the table changed three times a second, and each batch pauses its shards. Moves without a pause are not built.
+- **A vote costs 3.3 times the reference's CPU,** spread over all stages: see [cost-accounting](cost-accounting.md).
