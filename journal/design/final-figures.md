@@ -67,3 +67,19 @@ because the third would make rewiring look free. The regressions were not profil
 | `jetstream` | 250, 209, 221 | 3.3, 1.6, 3.2 | 209, 331, 240 |
 
 The manual had said that `distinct` equals Flink's cost, from a host where Flink handled 733 thousand. Here a distinct vote costs 1.5 to 1.7 times Flink's, so that claim does not hold across hosts.
+
+## Further cases
+
+These ran afterwards on a second guest of the same kind. Only the quiet round trip has a run of the old build beside it.
+
+| Measure | Rounds | Target |
+|-|-|-|
+| Quiet round trip, p50 in ms: old; new | 1.02, 1.03, 1.11; 1.00, 0.96, 1.13 | No worse |
+| `random`, CPU ns; p99 in ms; peak MiB | 440, 427, 524; 40, 37, 44; 157, 149, 140 | |
+| `unaligned`, CPU ns and over that `random` | 774, 729, 807: +76%, +71%, +54% | +60%, missed |
+| `skipping` | 512, 464, 584: +16%, +9%, +11% | +35% |
+| `mixed-sizes` | 426, 405, 520: -3%, -5%, -1% | +35% |
+| `lock-step --nodes 24 --actors 2400 --warmup 1 --duration 3`, steps a second: reference; new | 402, 343, 310; 127, 124, 105 | A ratio of 0.6, missed |
+| `--nodes 32 --warmup 0 --duration 3`, longest stall in ms | 152, 151, 194 | 300 |
+
+The cases with 200 nodes on one host, the other cases of `compare.py`, and the learning model were not run. The manual has the figures of [learning-costs](learning-costs.md) and [python-stacks](python-stacks.md).
