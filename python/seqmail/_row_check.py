@@ -55,10 +55,8 @@ def call_and_check_rows(
     # With as many rows, a library rounds in the same way. The handler may refuse repeated keys.
     mixed_names = [call.compare_row(row, row_count, _RELATIVE_TOLERANCE) for row in rows]
     mixed_names = [name for name in mixed_names if name not in (None, _EXCEPTION_NAME)]
-    is_mixed = len(mixed_names) >= min_count and call.is_repeatable(str(mixed_names[-1]))
+    is_mixed = len(mixed_names) >= min_count
     name = str(mixed_names[-1] if is_mixed else _EXCEPTION_NAME if has_raised else names[rows[-1]])
-    if not (is_mixed or has_raised or call.is_repeatable(name)):
-        return result, None, False
     if is_mixed:
         error = (
             f"{name} of one actor depends on the other actors in its call of {handler_name}, which "
@@ -90,6 +88,7 @@ class _CheckedCall:
         self._old_votes = votes._select_rows(all_rows)
         self._old_generators: dict[int, Any] = {}
         self._outputs: Outputs = {}
+        self._repeatability: dict[str, bool] = {}
 
     def run(self, state: Any, votes: StackedVotes) -> object:
         context = _RecordingContext(self._context, self._old_generators)
@@ -98,7 +97,7 @@ class _CheckedCall:
         return result
 
     def compare_row(self, row: int, copy_count: int, tolerance: float) -> str | None:
-        """Returns the first output that differs in a call with only copies of `row`."""
+        """Returns the first repeatable output that differs in a call with only copies of `row`."""
         if not (outputs := self._repeat_rows([row] * copy_count)):
             return _EXCEPTION_NAME
         for name, values in outputs.items():
@@ -107,17 +106,23 @@ class _CheckedCall:
                 continue
             old = self._old_state.get(name.removeprefix("state."))
             old_row = None if old is None else old[row]
-            if _count_rows(values) == copy_count and not _are_close(
-                values[row % copy_count], expected[row], old_row, tolerance
+            if (
+                _count_rows(values) == copy_count
+                and not _are_close(values[row % copy_count], expected[row], old_row, tolerance)
+                and self._is_repeatable(name)
             ):
                 return name
         return None
 
-    def is_repeatable(self, name: str) -> bool:
+    def _is_repeatable(self, name: str) -> bool:
         """Whether the whole call always gives the output `name`. A handler may read a clock."""
-        rows, expected = list(range(len(self._context))), _list_bytes(self._outputs[name])
-        outputs = (self._repeat_rows(rows).get(name) for _ in range(_REPETITION_COUNT))
-        return all(output is not None and _list_bytes(output) == expected for output in outputs)
+        if name not in self._repeatability:
+            rows, expected = list(range(len(self._context))), _list_bytes(self._outputs[name])
+            outputs = (self._repeat_rows(rows).get(name) for _ in range(_REPETITION_COUNT))
+            self._repeatability[name] = all(
+                output is not None and _list_bytes(output) == expected for output in outputs
+            )
+        return self._repeatability[name]
 
     def _repeat_rows(self, rows: list[int]) -> Outputs:
         """The result is empty only after an exception."""

@@ -1,5 +1,6 @@
 """The row check covers calls with an effect, and the sharing check runs between messages."""
 
+import time
 from typing import Any
 
 import numpy as np
@@ -140,6 +141,17 @@ class VectorizedRounder(Caller):
         state.value[:-5] += 1e-15
 
 
+@app.actor(8, vote=VOTE, stacked=["elapsed", "value"])
+class TimedNormalizer(Caller):
+    def __init__(self, key: int) -> None:
+        self.elapsed, self.value = 0.0, float(key)
+
+    @classmethod
+    def handle_steps(cls, context: StackContext, state: Any, votes: StackedVotes) -> None:
+        state.elapsed[:] = time.perf_counter()
+        state.value -= state.value.mean()
+
+
 def run_callers(call_name: str, is_mixing: bool) -> None:
     edges = [(key, key) for key in range(300)]
     with Simulation(app) as simulation:
@@ -167,6 +179,13 @@ def test_a_call_or_an_exception_that_depends_on_other_rows_fails(cls: type) -> N
             simulation.client.start_reduction(reduction, keys, delay=2, key_limit=len(keys))
         simulation.start_model(cls, [(key, key) for key in keys], reductions=reductions)
         with pytest.raises(RuntimeError, match="depends on the other actors"):
+            simulation.run_to_step(1)
+
+
+def test_an_unrepeatable_output_does_not_hide_row_mixing() -> None:
+    with Simulation(app) as simulation:
+        simulation.start_model(TimedNormalizer, [(key, key) for key in range(300)])
+        with pytest.raises(RuntimeError, match=r"state\.value of one actor depends on the other"):
             simulation.run_to_step(1)
 
 
