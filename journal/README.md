@@ -171,6 +171,7 @@ describe today's system.
 | [step-time](design/step-time.md) | Where a step's time goes on 200 machines, beside the limit | current |
 | [dense-path-results](design/dense-path-results.md) | The first build of the dense path meets its counters, and saves no CPU | current |
 | [cost-accounting](design/cost-accounting.md) | A vote's CPU time by stage and thread, and what removing each part gains | current |
+| [targets](design/targets.md) | Each target since `b49ea67`, beside its result | current |
 | [final-figures](design/final-figures.md) | The release against `b49ea67`, the reference and the peers, on one host | current |
 | [local-200-nodes](design/local-200-nodes.md) | 200 nodes on one host under a dilated clock | current |
 | [fault-harness](design/fault-harness.md) | The fault harness for real processes, and its history checker | partly superseded by [planted-bugs](design/planted-bugs.md) |
