@@ -89,6 +89,8 @@ fn change_labels(world: &mut World, racks: Vec<usize>, rng: &mut Rng) -> Result<
 /// Brings a rack that the table lists as survived back on old disks, after a total power loss. One
 /// other machine stays away, and the members or the labels change meanwhile.
 fn restore_old_rack(world: &mut World, rng: &mut Rng) -> Result<(), Violation> {
+    // A restarted rack with the controller's majority waits for the destroyed machines of other racks.
+    world.set_operator(true);
     if world.get_config().racks.is_empty() || rng.bool() {
         // One large rack, beside one or two that are barely large enough to count.
         let mut racks = vec![0; world.get_node_count()];

@@ -23,6 +23,10 @@ Another tester let the controller shrink to two members of rack A and one of B, 
 | Never let a rack get a majority | Rejected: three machines in two racks would stop at the next failure. |
 | Keep a voter that is down until it is declared lost | Rejected: the controller would not repair itself. |
 | Count a majority rack's restarted members only if their logs reach the current membership | Not built. It would catch this case, but changes elections and needs the model check. |
-| Promise a rack's old disks only while no member is down | Chosen. Only an absent node can have such a log without a newer table. `status` shows the condition. |
+| Promise a rack's old disks only while no member is down | Built (`11db5975`) and removed. The tester copied the disk of a node that was down, and lost a send within that promise. |
+| A quorum that needs the restarted members of a majority rack first surveys every machine outside it | Chosen. One of those has any newer table. A cluster in one rack has nothing to ask. |
 
-The fault itself still loses messages. `old_disks_of_a_rack_that_had_a_majority_are_covered_only_once_the_former_member_is_back` checks the status, and the fault once it is covered.
+A slow machine that was alone in its rack also left the controller, which gave another rack the majority. It now stays unless three racks have faster machines.
+
+**Tests.** `old_disks_of_a_rack_that_had_a_majority_wait_for_the_other_racks`. The change of labels is the expected failure `old_disks_from_before_a_change_of_labels_elect_no_leader`.
+The exhaustive models have no racks.

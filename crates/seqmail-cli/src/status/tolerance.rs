@@ -22,10 +22,6 @@ pub(super) fn describe_tolerance(tolerance: &FailureTolerance) -> String {
         count if count == *rack_count => "no whole rack".to_owned(),
         _ => format!("any 1 of {rack_count} racks except {}", format_names(critical_racks)),
     };
-    let racks = match tolerance.covers_old_rack_disks || critical_racks.len() == *rack_count {
-        true => racks,
-        false => format!("{racks}, but not on old disks while a node is down"),
-    };
     match unlabeled_machine_count {
         0 => format!("{machines}; {racks}"),
         count => format!("{machines}; {racks}; machines without --rack: {count}"),
@@ -45,7 +41,6 @@ mod tests {
                     adjacent_machine_count,
                     rack_count,
                     critical_racks: racks.iter().map(|rack| rack.to_string()).collect(),
-                    covers_old_rack_disks: true,
                     unlabeled_machine_count: unlabeled_count,
                 })
             };
@@ -54,7 +49,6 @@ mod tests {
             adjacent_machine_count: 2,
             rack_count: 0,
             critical_racks: Vec::new(),
-            covers_old_rack_disks: false,
             unlabeled_machine_count: 5,
         };
         assert_eq!(describe_tolerance(&tolerance), "any 2 machines");
@@ -63,9 +57,6 @@ mod tests {
             describe_tolerance(&tolerance),
             "any 2 machines, or 8 that are adjacent by name"
         );
-        (tolerance.rack_count, tolerance.unlabeled_machine_count) = (4, 0);
-        let expected = "; any 1 of 4 racks, but not on old disks while a node is down";
-        assert!(describe_tolerance(&tolerance).ends_with(expected));
         assert_eq!(describe(0, 0, &[], 2), "not every machine's loss");
         assert_eq!(describe(4, 0, &[], 20), "any 4 machines that are adjacent by name");
         assert_eq!(describe(1, 4, &[], 0), "any 1 machine; any 1 of 4 racks");

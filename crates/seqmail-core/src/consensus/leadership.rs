@@ -165,6 +165,10 @@ impl<S: StateMachine> Consensus<S> {
         }
         self.is_recovering &= !self.holds_committed_entry(self.node_id, barrier_index);
         self.confirm_recoveries(None);
+        if self.has_rack_survey {
+            let quorum = self.build_quorum().with_rack_survey(false);
+            self.has_rack_survey = !self.has_active_quorum(&quorum, 0);
+        }
     }
 
     /// Records a response from `sender`. Returns false if it is not a member.

@@ -43,6 +43,19 @@ impl<S: StateMachine> Consensus<S> {
         std::mem::take(&mut self.overruled_voters)
     }
 
+    /// Whether an election lacks only the survey that the restarted members of a majority rack need.
+    pub fn needs_rack_survey(&self) -> bool {
+        let is_reached = |quorum: Quorum| quorum.is_reached(|id| self.get_potential_support(id));
+        self.get_leader().is_none()
+            && !is_reached(self.build_quorum())
+            && is_reached(self.build_quorum().with_rack_survey(true))
+    }
+
+    /// The caller has observed the version of every machine outside the majority rack.
+    pub fn set_rack_survey(&mut self, has_rack_survey: bool) {
+        self.has_rack_survey = has_rack_survey;
+    }
+
     pub fn build_quorum_without_losses(&self) -> Quorum {
         self.get_log().build_quorum([])
     }
@@ -53,7 +66,8 @@ impl<S: StateMachine> Consensus<S> {
     }
 
     pub(super) fn build_quorum(&self) -> Quorum {
-        self.get_log().build_quorum(self.iter_silent_lost_members())
+        let quorum = self.get_log().build_quorum(self.iter_silent_lost_members());
+        quorum.with_rack_survey(self.has_rack_survey)
     }
 
     pub(super) fn iter_silent_lost_members(&self) -> impl Iterator<Item = NodeId> {

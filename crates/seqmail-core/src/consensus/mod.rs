@@ -95,6 +95,8 @@ pub struct Consensus<S: StateMachine> {
     lost_members: BTreeMap<NodeId, Instant>,
     /// The lost voters without whose loss this leader could not have committed.
     overruled_voters: Vec<NodeId>,
+    /// No other rack has a newer table than a majority rack. It ends with the recovery that needed it.
+    has_rack_survey: bool,
     observed_version: u64,
     /// Like `observed_version`, but it can fall, and so is not passed on to other members.
     required_version: u64,
@@ -372,6 +374,7 @@ impl<S: StateMachine> Consensus<S> {
             required_position: LogPosition::default(),
             lost_members: BTreeMap::new(),
             overruled_voters: Vec::new(),
+            has_rack_survey: false,
             observed_version: 0,
             required_version: 0,
             desired_voters: Vec::new(),

@@ -11,7 +11,8 @@
 //!
 //! All disks of one rack may be faulty together. Without a lost voter, the supporters must therefore
 //! overlap every majority even without the restarted ones of any one rack. A rack that holds a
-//! majority is exempt, because the cluster does not survive it.
+//! majority can have committed alone, and the cluster may have left it since. Its restarted members
+//! suffice only after a survey of the other racks' machines has found no newer table.
 //!
 //! Where two disks may be faulty, a majority of five has only one member that is sure to remember.
 //! Unless the majority is confirmed, it must then include every voter that is not lost.
@@ -43,6 +44,7 @@ pub struct Quorum {
     /// The voters of each rack that has several.
     racks: Vec<Vec<NodeId>>,
     tolerates_two_disk_faults: bool,
+    has_rack_survey: bool,
 }
 
 impl Quorum {
@@ -57,11 +59,30 @@ impl Quorum {
         voter_sets.extend(pending_change.and_then(|change| membership.compute_voters(change)));
         let is_voter = |member: &NodeId| voter_sets.iter().any(|set| set.contains(member));
         let lost_voters = lost_members.into_iter().filter(is_voter).collect();
-        Self { voter_sets, lost_voters, racks: Vec::new(), tolerates_two_disk_faults: false }
+        Self {
+            voter_sets,
+            lost_voters,
+            racks: Vec::new(),
+            tolerates_two_disk_faults: false,
+            has_rack_survey: true,
+        }
     }
 
     pub fn with_two_disk_faults(self, tolerates_two_disk_faults: bool) -> Self {
         Self { tolerates_two_disk_faults, ..self }
+    }
+
+    pub fn with_rack_survey(self, has_rack_survey: bool) -> Self {
+        Self { has_rack_survey, ..self }
+    }
+
+    /// Iterates over the voters of each rack that holds a majority of a voter set.
+    pub fn iter_majority_racks(&self) -> impl Iterator<Item = &[NodeId]> {
+        self.racks.iter().map(Vec::as_slice).filter(|rack| {
+            self.voter_sets.iter().any(|voters| {
+                voters.iter().filter(|voter| rack.contains(voter)).count() >= majority(voters.len())
+            })
+        })
     }
 
     pub fn with_racks<Rack: Ord>(mut self, get_rack: impl Fn(NodeId) -> Option<Rack>) -> Self {
@@ -95,12 +116,12 @@ impl Quorum {
                     let members = rack.iter().filter(|voter| voters.contains(voter));
                     let restarted =
                         members.clone().filter(|id| get_support(**id) == Support::Recovering);
-                    members.count() < majority
+                    (members.count() < majority || !self.has_rack_survey)
                         && supporter_count - restarted.count() <= voters.len() - majority
                 };
                 count_voters(Support::Confirmed) >= majority
-                    || supporter_count == voters.len()
-                    || (supporter_count >= voters.len() - majority + 2
+                    || voters.is_empty()
+                    || (supporter_count >= voters.len().min(voters.len() - majority + 2)
                         && !self.racks.iter().any(may_forget_commit))
             } else {
                 // A response that the lost voter sent earlier does not stand in for the survivor's.
@@ -168,6 +189,21 @@ mod tests {
         assert!(is_reached([0, 0, 1, 1, 2], [R; 5]));
         assert!(is_reached([0, 1, 2, 3, 4], [R, R, R, R, A]));
         assert!(is_reached([0; 5], [R, R, R, R, A]));
+    }
+
+    #[test]
+    fn restarted_members_of_a_majority_rack_need_a_survey() {
+        use Support::{Confirmed as C, Recovering as R};
+        let is_reached = |racks: [u8; 3], supports: [Support; 3]| {
+            (Quorum::new(&Membership::new((0..3).map(NodeId), []), None, []))
+                .with_racks(|voter| Some(racks[voter.0 as usize]))
+                .with_rack_survey(false)
+                .is_reached(|voter| supports[voter.0 as usize])
+        };
+        assert!(!is_reached([0, 0, 1], [R, R, C]));
+        assert!(!is_reached([0, 0, 0], [R, R, R]));
+        assert!(is_reached([0, 0, 1], [R, C, R]));
+        assert!(is_reached([0, 1, 2], [R, R, R]));
     }
 
     #[test]

@@ -105,7 +105,7 @@ impl LostNodes {
         &mut self,
         now: Instant,
         tables: &TableCopy,
-        consensus: &Consensus<Table>,
+        consensus: &mut Consensus<Table>,
         is_awaiting_voters: bool,
         config: &NodeConfig,
         links: &mut Links,
@@ -150,11 +150,23 @@ impl LostNodes {
         let announced = self.seed_addresses.iter().chain(&self.operator_addresses);
         let announced = announced.filter(|(node_id, _)| lost_voters.contains(node_id));
         let announced_addresses = announced.flat_map(|(_, addresses)| addresses);
+        let needs_rack_survey = consensus.needs_rack_survey();
         if !is_follower && ((may_be_outdated && is_awaiting_voters) || !lost_voters.is_empty()) {
             // The file of a member that has kept running may list machines that were retired since.
             let own_addresses = if may_be_outdated { &config.seed_addresses[..] } else { &[] };
             let mut addresses = list_surveyed_addresses(table, &voters, own_addresses);
             addresses.extend(announced_addresses);
+            self.survey.advance(now, addresses, config, links);
+        } else if needs_rack_survey {
+            let mut addresses = list_surveyed_addresses(table, &voters, &config.seed_addresses);
+            for voter in quorum.iter_majority_racks().flatten() {
+                let rack = table.members.get(voter).and_then(|member| member.rack.as_ref());
+                for member in table.members.values() {
+                    if rack.is_some() && member.rack.as_ref() == rack {
+                        addresses.remove(&member.address);
+                    }
+                }
+            }
             self.survey.advance(now, addresses, config, links);
         } else if consensus.get_leader().is_some() {
             self.survey = VersionSurvey::default();
@@ -162,6 +174,9 @@ impl LostNodes {
             self.survey.pause();
         }
         let silent_addresses = self.survey.get_silent_addresses();
+        if is_follower || needs_rack_survey {
+            consensus.set_rack_survey(!is_follower && silent_addresses.is_empty());
+        }
         let is_silent = |voter: &NodeId| {
             table
                 .members

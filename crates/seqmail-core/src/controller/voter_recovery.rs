@@ -28,7 +28,10 @@ impl Controller {
 
     pub fn list_awaited_addresses(&self) -> Vec<String> {
         let addresses = self.lost_nodes.survey.get_silent_addresses();
-        if self.list_missing_voters().is_empty() { Vec::new() } else { addresses.to_vec() }
+        let is_waiting = !self.list_missing_voters().is_empty()
+            || (self.is_current_member()
+                && self.consensus.as_ref().is_some_and(Consensus::needs_rack_survey));
+        if is_waiting { addresses.to_vec() } else { Vec::new() }
     }
 
     pub fn list_declared_addresses(&self) -> Vec<String> {

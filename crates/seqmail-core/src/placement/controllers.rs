@@ -1,5 +1,7 @@
 //! The members of the controller.
 
+use std::collections::BTreeSet;
+
 use super::CopyCount;
 use super::failure_domains::Location;
 use super::ring::Ring;
@@ -14,7 +16,7 @@ impl Ring {
     /// Returns one controller member on each eligible machine, up to five, in as many failure
     /// domains as possible. Eligible members of `current` stay members, except that with
     /// `may_replace`, one can give way to a node that shares a domain with fewer others. A slow
-    /// one gives way to any node that is not.
+    /// one gives way to any node that is not, unless that leaves too few racks.
     ///
     /// The other members of `current` stay only to keep the group at two. A draining one also stays
     /// to keep it at three, which tolerates a loss. A member that is down leaves even without a
@@ -24,7 +26,7 @@ impl Ring {
     /// smaller group would not survive two further losses, and neither would one that spares a rack.
     pub fn choose_controllers(&self, current: &[NodeId], may_replace: bool) -> Vec<NodeId> {
         let mut chosen = Vec::new();
-        for is_usable in [Self::is_preferred, Self::is_eligible] {
+        for is_usable in [Self::is_preferred_member, Self::is_eligible] {
             for &node_id in current.iter().filter(|node_id| is_usable(self, **node_id)) {
                 self.add_controller(&mut chosen, node_id, MAX_CONTROLLER_COUNT);
             }
@@ -51,6 +53,18 @@ impl Ring {
         }
         chosen.sort();
         chosen
+    }
+
+    /// A slow node qualifies if its rack has no other, and the others are too few to spare a rack.
+    fn is_preferred_member(&self, node_id: NodeId) -> bool {
+        let get_rack = |node_id| self.get_domains().get_location(node_id).rack_index;
+        let is_rack_needed = |rack| {
+            let preferred = self.get_homes().iter().filter(|id| self.is_preferred(**id));
+            let racks: BTreeSet<_> = preferred.filter_map(|id| get_rack(*id)).collect();
+            racks.len() < MIN_RACK_COUNT && !racks.contains(&rack)
+        };
+        self.is_preferred(node_id)
+            || (self.is_eligible(node_id) && get_rack(node_id).is_some_and(is_rack_needed))
     }
 
     /// A second member on one machine would let the loss of that machine take the quorum.
@@ -87,7 +101,7 @@ impl Ring {
             let location = self.get_domains().get_location(others.remove(index));
             let current_count = self.count_conflicts(location, &self.locate_nodes(&others));
             let (count, candidate) = (current_count > 0)
-                .then(|| self.find_best_candidate(&others, Self::is_preferred))??;
+                .then(|| self.find_best_candidate(&others, Self::is_preferred_member))??;
             (count < current_count).then(|| (current_count - count, index, candidate))
         });
         replacements.max().map(|(_, index, candidate)| (index, candidate))

@@ -225,3 +225,16 @@ fn ignored_rack_with_a_replica_and_its_witness_is_not_survived() {
     table.assignments[0].witnesses = Witnesses::new([Some(NodeId(11)), None]);
     assert_eq!(table.compute_failure_tolerance().critical_racks, ["rack0", "rack1"]);
 }
+
+#[test]
+fn slow_machine_stays_a_controller_member_if_its_rack_is_one_of_three() {
+    for (rack_sizes, is_member) in [(&[1, 3, 3][..], true), (&[1, 3, 3, 3], false)] {
+        let mut table = build_labeled_table(&list_racks(rack_sizes));
+        let relief =
+            super::Relief { resource: crate::metrics::SlowResource::Disk, slowdown_percent: 300 };
+        table.members.get_mut(&NodeId(1)).unwrap().relief = Some(relief);
+        table.controllers = Ring::new(&table).choose_controllers(&table.controllers, true);
+        assert_eq!(table.controllers.contains(&NodeId(1)), is_member);
+        assert_eq!(table.compute_failure_tolerance().critical_racks, [""; 0]);
+    }
+}

@@ -21,9 +21,6 @@ pub struct FailureTolerance {
     pub rack_count: usize,
     /// The racks whose loss is not survived, in natural order.
     pub critical_racks: Vec<String>,
-    /// Whether the other racks may also return on old disks. A member that is down and not lost may have a
-    /// controller log in which one rack has a majority, and that rack's old disks would elect it.
-    pub covers_old_rack_disks: bool,
     /// The machines that are up and have no rack label.
     pub unlabeled_machine_count: usize,
 }
@@ -89,7 +86,6 @@ impl Table {
             adjacent_machine_count,
             rack_count: rack_indexes.len(),
             critical_racks,
-            covers_old_rack_disks: self.members.values().all(|it| it.is_up || it.is_lost),
             unlabeled_machine_count: machines.iter().filter(|it| it.rack_index.is_none()).count(),
         }
     }

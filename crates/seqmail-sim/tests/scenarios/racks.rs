@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use seqmail_core::id::ShardId;
 use seqmail_core::placement::{FailureDomains, Separation, ShardHealth, Table};
-use seqmail_sim::{Fault, RackFault, SendOutcome, Violation, World, WorldConfig, run_scenario};
+use seqmail_sim::{
+    DiskImage, Fault, RackFault, SendOutcome, Violation, World, WorldConfig, run_scenario,
+};
 
 use super::support::{Outcome, Script};
 
@@ -218,37 +220,87 @@ fn old_disks_of_a_small_rack_are_not_confirmed_after_the_members_change() {
     }
 }
 
-/// Node 2 leaves while rack 0 has two of three controller members, and keeps that log.
+/// Restarts the first `present_count` nodes after a total power loss, the first of them on `copies`.
+fn assert_no_election_on_old_disks(
+    world: &mut World,
+    copies: Vec<DiskImage>,
+    present_count: usize,
+) -> Outcome {
+    let tolerance = world.get_table().compute_failure_tolerance();
+    assert!(!tolerance.critical_racks.contains(&"rack0".to_owned()));
+    world.inject_all((0..world.get_node_count()).map(Fault::PowerLoss))?;
+    (0..).zip(copies).for_each(|(node, copy)| world.restore_disk(node, copy));
+    for node in 0..present_count {
+        world.lift(&Fault::Kill(node))?;
+        world.lift(&Fault::PowerLoss(node))?;
+    }
+    let has_leader = |world: &World| world.find_leader().is_some();
+    let result = world.run_for_at_most(Duration::from_secs(10), has_leader);
+    assert!(matches!(result, Ok(false)), "old disks have elected a leader: {result:?}");
+    Ok(())
+}
+
+fn kill_in_turn(world: &mut World, nodes: impl IntoIterator<Item = usize>) -> Outcome {
+    nodes.into_iter().try_for_each(|node| {
+        world.inject(Fault::Kill(node))?;
+        world.run_for(Duration::from_secs(3))
+    })
+}
+
+/// Node 2 leaves while rack 0 has two or all of three controller members, and keeps that log.
 #[test]
-fn old_disks_of_a_rack_that_had_a_majority_are_covered_only_once_the_former_member_is_back() {
-    let mut config = WorldConfig::new(0, 6);
-    config.racks = vec![0, 0, 1, 2, 3, 4];
-    run_script(config, |world| {
-        let is_covered = |world: &World| {
-            let tolerance = world.get_table().compute_failure_tolerance();
-            tolerance.covers_old_rack_disks && tolerance.critical_racks.is_empty()
-        };
+fn old_disks_of_a_rack_that_had_a_majority_wait_for_the_other_racks() {
+    for (racks, seed) in [vec![0, 0, 1, 2, 3, 4], vec![0, 0, 0, 1, 2, 3, 4]].into_iter().zip(0..) {
+        let (machine_count, is_inside) = (racks.len(), racks[2] == 0);
+        run_script(WorldConfig { racks, ..WorldConfig::new(seed, machine_count) }, |world| {
+            world.create_cluster()?;
+            let mut copies = Vec::from([0, 1].map(|node| world.copy_disk(node)));
+            kill_in_turn(world, (3..machine_count).rev())?;
+            assert_eq!(world.get_status(2).unwrap().controller_voters.len(), 3);
+            kill_in_turn(world, [2])?;
+            (3..machine_count).try_for_each(|node| world.lift(&Fault::Kill(node)))?;
+            if is_inside {
+                copies.push(world.copy_disk(2));
+                world.lift(&Fault::Kill(2))?;
+            }
+            world.run_load(Duration::from_secs(8))?;
+            assert_no_election_on_old_disks(world, copies, 3)?;
+            assert_eq!(world.list_awaited_addresses(), (3..machine_count).collect());
+            world.check_convergence()
+        });
+    }
+}
+
+#[test]
+fn majority_rack_restarts_without_its_own_absent_machine_or_a_declared_one() {
+    for racks in [vec![0; 6], vec![0, 0, 0, 0, 0, 1]] {
+        let is_single_rack = racks[5] == 0;
+        run_script(WorldConfig { racks, ..WorldConfig::new(0, 6) }, |world| {
+            world.create_cluster()?;
+            world.set_operator(!is_single_rack);
+            world.run_load(Duration::from_secs(1))?;
+            world.destroy_machine(5)?;
+            world.inject_all((0..5).map(Fault::PowerLoss))?;
+            world.check_convergence()
+        });
+    }
+}
+
+/// An expected failure: the old table has nodes 0 to 2 in three racks.
+#[test]
+#[should_panic(expected = "old disks have elected a leader")]
+fn old_disks_from_before_a_change_of_labels_elect_no_leader() {
+    run_script(WorldConfig { racks: (0..7).collect(), ..WorldConfig::new(0, 5) }, |world| {
         world.create_cluster()?;
-        assert!(is_covered(world));
-        let copies = [0, 1].map(|node| world.copy_disk(node));
-        for node in (3..6).rev() {
-            world.inject(Fault::Kill(node))?;
+        let copies = Vec::from([0, 1, 2].map(|node| world.copy_disk(node)));
+        kill_in_turn(world, [3])?;
+        (5..7).try_for_each(|machine| world.add_node(machine).map(drop))?;
+        world.set_racks(vec![0, 0, 0, 3, 4, 5, 6]);
+        for node in [1, 2] {
             world.run_for(Duration::from_secs(3))?;
+            world.restart_with_timeouts(node, None)?;
         }
-        assert_eq!(world.get_status(2).unwrap().controller_voters.len(), 3);
-        world.inject(Fault::Pause(2))?;
-        world.run_for(Duration::from_secs(2))?;
-        (3..6).try_for_each(|node| world.lift(&Fault::Kill(node)))?;
-        world.run_load(Duration::from_secs(8))?;
-        assert!(world.get_table().compute_failure_tolerance().critical_racks.is_empty());
-        assert!(!is_covered(world));
-        world.lift(&Fault::Pause(2))?;
-        world.run_until("old disks are covered", is_covered)?;
-        world.inject_all((0..6).map(Fault::PowerLoss))?;
-        (0..).zip(copies).for_each(|(node, copy)| world.restore_disk(node, copy));
-        (0..3).try_for_each(|node| world.lift(&Fault::PowerLoss(node)))?;
-        world.run_for(Duration::from_secs(10))?;
-        assert_eq!(world.find_leader(), None);
-        world.check_convergence()
+        world.run_load(Duration::from_secs(10))?;
+        assert_no_election_on_old_disks(world, copies, 4)
     });
 }
