@@ -20,6 +20,7 @@ Later rows can only refuse a file, or exclude a reading by proof: `0.5` shows th
 | Any comment above `0 1` makes it an edge | Rejected. A line of metadata above `to_csv` output is common, and would load the header as an edge. Only a comment that is a header settles it. |
 | Only the last comment can be a header | Dropped. `# source,target,weight` above a line of metadata silently lost its weights. An earlier comment counts if it names the ids or the weight. |
 | The last comment that fits the columns is the header | Dropped. `# exported by lab` fits three columns, and hid the weights of the header above it. Names of ids rank first, and then that of a weight. Two comments that select different columns are refused, as is later prose with the opposite direction. |
+| Compare the first source word and the first target word of each comment above the first edge | Dropped. It missed `Data source: lab; columns: target source`, one line for each column, plurals, and later comments. Now any word for the second column before one for the first, in any run of comments, is refused unless `columns` is set. Only a header that names both overrides the comments above it. |
 | Three integer columns are source, target and weight | Rejected. `to_csv(header=False)` has the same bytes, with any index, and so has the adjacency list of a graph with out-degree 2. Refusing only a first column that counts from 0 misses a filtered or shuffled index. In Python, `weight=2` settles it, which reading those weights needs anyway. |
 | Skip titles above any table, and accept a header with another delimiter | Built first, and dropped. Telling a title from a header with unknown names was guessing again: the layout code had 510 lines, against 330 without it, and the generator found silent misreads in it. Titles are now skipped only above a header that names the source and the target. |
 | Take the first line that names the ids and fits the next row | Wrong alone: in two appended files, it skipped the first as titles. A title must not be a valid row, have two adjacent numbers, or equal the header. |

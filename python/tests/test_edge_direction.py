@@ -36,3 +36,12 @@ def test_uncertain_direction_needs_columns() -> None:
     assert Topology(frame, columns=(1, 0)).edges.tolist() == EDGES
     with pytest.raises(ValueError, match=r"columns must be two of the 2 columns, not \(1, 1\)"):
         Topology(frame, columns=(1, 1))
+
+
+@pytest.mark.parametrize(
+    "header", ["(pre, post, weight)", "['source', 'target', 'weight']", "<from> <to> <weight>"]
+)
+def test_punctuated_commented_header_has_weights(tmp_path: Path, header: str) -> None:
+    path = tmp_path / "edges.txt"
+    path.write_text(f"# {header}\n5 7 0.5\n5 8 0.25\n")
+    assert list(Topology.load(path).get_in_weights(7)) == [0.5]

@@ -36,7 +36,10 @@ impl EdgeColumn {
         column: Option<&Self>,
         names: &[String],
     ) -> Result<Option<usize>, String> {
-        let find = |expected| names.iter().position(|name| name.trim().to_lowercase() == expected);
+        let find = |expected| {
+            (names.iter().position(|name| name.trim().to_lowercase() == expected))
+                .or_else(|| names.iter().position(|name| normalize_name(name) == expected))
+        };
         let index = column.map(|column| column.find_index(names)).transpose()?;
         Ok(index.or(find("weight")).or(find("weights")))
     }

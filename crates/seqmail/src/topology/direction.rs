@@ -62,19 +62,61 @@ pub fn find_named_columns(names: &[impl AsRef<str>]) -> Option<[usize; 2]> {
     Some([find(SOURCE_WORDS)?, find(TARGET_WORDS)?])
 }
 
-/// Whether `text` names the source and the target in another order than `columns` has them. `to` and
-/// `from` count only side by side, since prose such as "converted to CSV from MATLAB" has them too.
-pub fn has_opposite_direction(text: &str, [source, target]: [usize; 2]) -> bool {
+/// Rejects consecutive comments that name the source and the target in the opposite order to the
+/// columns, on one line or on several.
+pub struct CommentChecker {
+    is_source_first: bool,
+    /// Whether a comment since the last edge has named the second of the two columns.
+    has_second_name: bool,
+}
+
+impl CommentChecker {
+    pub fn new([source, target]: [usize; 2]) -> Self {
+        Self { is_source_first: source < target, has_second_name: false }
+    }
+
+    /// Called after each edge, since each of several concatenated files can repeat the header.
+    pub fn reset(&mut self) {
+        self.has_second_name = false;
+    }
+
+    pub fn check_comment(&mut self, comment: &[u8]) -> Result<(), String> {
+        for is_source in list_directions(&String::from_utf8_lossy(comment)) {
+            if is_source != self.is_source_first {
+                self.has_second_name = true;
+            } else if self.has_second_name {
+                let reason = match is_source {
+                    true => "it names the target before the source",
+                    false => "it names the source before the target",
+                };
+                return Err(format!(
+                    "{reason}, alone or with the preceding comments, but the columns are read in \
+                     the opposite order; set `columns`"
+                ));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns true for each word of `text` that may mean the source, and false for the target.
+pub fn list_directions(text: &str) -> Vec<bool> {
     let words = split_words(text);
-    let find = |direction_words| {
-        (words.iter())
-            .position(|word| is_among(word, direction_words) && !is_among(word, &["to", "from"]))
+    let is_preposition = |word: &str| is_among(word, &["to", "from"]);
+    // "Converted to CSV from MATLAB" names no column, unlike "to, from" and "ToNodeId".
+    let is_prose = |index: usize| {
+        is_preposition(&words[index])
+            && !words[..index].last().is_some_and(|previous| is_preposition(previous))
+            && (words.get(index + 1))
+                .is_some_and(|next| !is_preposition(next) && !is_among(next, KEY_WORDS))
     };
-    let is_source_first = source < target;
-    let opposite_pair = if is_source_first { ["to", "from"] } else { ["from", "to"] };
-    (find(SOURCE_WORDS).zip(find(TARGET_WORDS)))
-        .is_some_and(|(source, target)| (source < target) != is_source_first)
-        || words.windows(2).any(|pair| pair == opposite_pair)
+    let find_word_direction = |word: &str| {
+        let stems = ["", "s", "syn", "synapse", "synapses"].map(|suffix| word.strip_suffix(suffix));
+        let is_name = |names| stems.iter().flatten().any(|stem| is_key_name(stem, names));
+        is_name(SOURCE_WORDS).then_some(true).or(is_name(TARGET_WORDS).then_some(false))
+    };
+    let indexes = (0..words.len()).filter(|index| !is_prose(*index));
+    indexes.filter_map(|index| find_word_direction(&words[index])).collect()
 }
 
 pub fn has_direction_word(name: &str) -> bool {

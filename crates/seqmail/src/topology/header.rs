@@ -2,7 +2,7 @@
 
 use super::columns::may_be_pandas_header;
 use super::direction::{
-    find_directed_columns, find_direction, find_named_columns, has_opposite_direction,
+    find_directed_columns, find_direction, find_named_columns, list_directions,
 };
 use super::fields::{DELIMITERS, Splitter, WHITESPACE, has_delimiter, is_attributes, parse_number};
 use super::lines::{Line, quote_text};
@@ -124,27 +124,13 @@ impl Head<'_> {
         let has_names = self.lines[index].text.starts_with(b"#")
             && fields.iter().all(is_word)
             && (delimiter == edge.delimiter || fields.iter().take(2).all(|name| name.len() == 1));
-        (fields.len() == edge.fields.len() && (has_names || self.has_direction(&fields)))
-            .then_some(Row { index, delimiter, fields })
-    }
-
-    /// A comment from `start_index` to `edge` must not contradict the order of `columns`.
-    pub fn check_comments(
-        &self,
-        start_index: usize,
-        edge: &Row,
-        columns: [usize; 2],
-    ) -> Result<(), TopologyError> {
-        let is_opposite = |line: &&Line| {
-            self.options.columns.is_none()
-                && has_opposite_direction(&String::from_utf8_lossy(&line.text), columns)
+        let has_weight = || {
+            EdgeColumn::find_weight_index(None, &fields).is_ok_and(|index| index.is_some())
+                && list_directions(&fields.join(" ")).len() == 2
         };
-        let reason = match columns[0] < columns[1] {
-            true => "it names the target before the source, but is not a header; set `columns`",
-            false => "it names the source before the target, unlike the header; set `columns`",
-        };
-        (self.lines[start_index..edge.index].iter().find(is_opposite))
-            .map_or(Ok(()), |line| Err(line.build_error(reason.to_owned())))
+        (fields.len() == edge.fields.len()
+            && (has_names || self.has_direction(&fields) || has_weight()))
+        .then_some(Row { index, delimiter, fields })
     }
 
     pub fn has_direction(&self, names: &[String]) -> bool {

@@ -41,14 +41,13 @@ impl Layout {
         let (header, edge) = head.find_first_rows()?;
         let mut layout =
             Self { delimiter: edge.delimiter, field_count: edge.fields.len(), ..Self::default() };
-        let (mut line_index, mut first_checked_index) = (edge.index, 0);
+        let mut line_index = edge.index;
         if let Some(header) = header {
             (layout.header_index, layout.start_index) = (Some(header.index), header.index + 1);
             (line_index, layout.names) = (header.index, align_names(head, header, &edge)?);
-            first_checked_index = layout.start_index;
         } else if let Some(header) = head.find_commented_header(&edge)? {
             if head.has_direction(&header.fields) {
-                (layout.start_index, first_checked_index) = (header.index + 1, header.index + 1);
+                layout.start_index = header.index + 1;
             }
             (line_index, layout.names) = (header.index, header.fields);
         }
@@ -56,7 +55,6 @@ impl Layout {
             && matches!(&edge.fields[..], [_, _, last] if is_attributes(last.as_bytes()));
         (layout.assign_columns(&edge.fields, head.options))
             .map_err(|reason| head.lines[line_index].build_error(reason + LAYOUT_ADVICE))?;
-        head.check_comments(first_checked_index, &edge, layout.columns)?;
         layout.has_text_ids =
             has_text_ids(layout.columns.map(|index| &edge.fields[index]), head.options);
         Ok(layout)
