@@ -131,6 +131,8 @@ def send_frames_until_blocked(run: Run, step: int) -> None:
 
 @app.on_start
 def supply_input(run: Run) -> None:
+    if Path("delay-input").exists():
+        time.sleep(1)
     parameters = run.parse_parameters(Parameters)
     run.pause_steps()
     run.start_reduction(TOTAL, KEYS, delay=REDUCTION_DELAY)

@@ -141,6 +141,8 @@ def test_fork_of_a_fork_has_both_changes_and_further_input(tmp_path: Path, base:
     workspace = create_workspace(tmp_path)
     arguments = [f"--from={base}", "--from-step=30", "--set=gain=5", "--stop-at-step=45"]
     workspace.launch_run("first", 0, *arguments)
+    # The origin has written this file at its finish, after the snapshot.
+    assert not (tmp_path / "first/results/values.json").exists()
     arguments = ["--from=first", "--from-step=45", "--set=gain=9", "--set=step_count=90"]
     workspace.launch_run("second", 0, *arguments)
     check_results(workspace, "second", compute_values(90, {30: 5, 45: 9}))
@@ -154,6 +156,23 @@ def test_fork_of_a_fork_has_both_changes_and_further_input(tmp_path: Path, base:
 def test_changed_parameter_that_no_hook_sends_is_refused(tmp_path: Path, base: Path) -> None:
     output = create_workspace(tmp_path).launch_run("run", 1, f"--from={base}", "--set=gain=5")
     assert "application.gain differs from that of --from, and no hook sends" in output
+
+
+def test_source_whose_change_was_refused_is_refused(tmp_path: Path, base: Path) -> None:
+    workspace = create_workspace(tmp_path)
+    workspace.launch_run("refused", 1, f"--from={base}", "--set=gain=5")
+    output = workspace.launch_run("run", 1, "--from=refused", "--set=gain=5")
+    assert "has not accepted its change of application.gain" in output
+
+
+def test_stop_at_the_fork_step_waits_for_the_input_check(tmp_path: Path, base: Path) -> None:
+    arguments = [f"--from={base}", "--from-step=30", "--stop-at-step=30"]
+    workspace = create_workspace(tmp_path)
+    # The delay lets a stop that does not wait precede the first differing message.
+    (tmp_path / "delay-input").touch()
+    output = workspace.launch_run("run", 1, *arguments, "--set=padding_bytes=8")
+    assert "from those that it has accepted" in output, output
+    assert "is at step 30" in workspace.launch_run("unchanged", 0, *arguments)
 
 
 def test_pause_of_a_client_outlasts_the_driver_and_the_nodes(tmp_path: Path) -> None:

@@ -3,14 +3,14 @@
 use std::fs;
 use std::path::{self, Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::code::{CodePeriod, read_code_history};
 use super::history::{check_unused, find_latest_launch};
 use super::latest_checkpoint::{find_latest_checkpoint, get_checkpoint_name};
-use super::parameters::{find_input_config, read_seed};
-use super::records::LaunchDirectory;
+use super::parameters::{find_changed_parameter, find_input_config, read_seed};
+use super::records::{LaunchDirectory, Outcome, Status};
 use super::run::Run;
 use super::saved_code::get_code_directory;
 use super::shared_file::{
@@ -297,7 +297,8 @@ fn read_source(source: &Path, fork_step: Option<u64>) -> Result<Origin> {
     let (launch, plan) = latest.flatten().with_context(describe)?;
     let earlier = read_origin(source)?.map(|origin| (origin.configs, origin.forks));
     let (mut configs, mut forks) = earlier.unwrap_or_default();
-    let config_path = find_input_config(source)?.unwrap_or_else(|| launch.get_config_path());
+    let config_path =
+        find_input_config(source)?.map_or_else(|| select_launch_config(&launch), Ok)?;
     let config = Config::load(&config_path)?.get_text().to_owned();
     let checkpoint = if let Some(step) = fork_step {
         let steps = list_snapshots(source)?;
@@ -322,6 +323,24 @@ fn read_source(source: &Path, fork_step: Option<u64>) -> Result<Origin> {
         seed: read_seed(source)?,
         code_history: Some(read_code_history(&launch, &plan)?),
     })
+}
+
+/// For a run without recorded input. Fails if its state may still have its origin's parameters.
+fn select_launch_config(launch: &LaunchDirectory) -> Result<PathBuf> {
+    let path = launch.get_config_path();
+    // Release `606d2c2` records no input configuration.
+    let origin = read_origin(&launch.run_directory)?.filter(|it| it.code_history.is_some());
+    if let Some(previous) = origin.and_then(find_origin_config)
+        && !matches!(launch.read()?, Some(Outcome { status: Status::Finished, .. }))
+        && let Some(key) = find_changed_parameter(&Config::parse(&previous)?, &Config::load(&path)?)
+    {
+        bail!(
+            "--from {} has not accepted its change of application.{key}. Resume that run first, \
+             or pass its origin to --from",
+            launch.run_directory.display()
+        );
+    }
+    Ok(path)
 }
 
 /// No run changes a file of these directories that another driver has written, so both can share it.

@@ -4,6 +4,7 @@
 //! runs, `results` is a link to the current copy. At its end, it becomes a directory. Neither change
 //! is atomic, so `drivers/results` always names the copy that counts, if there is one.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{PermissionsExt, symlink};
@@ -13,13 +14,14 @@ use std::sync::{Mutex, PoisonError};
 use anyhow::{Context, Result, ensure};
 use rayon::ThreadPoolBuilder;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
+use serde::{Deserialize, Serialize};
 
 use super::fence::{self, DriverId};
 use crate::launch::origin::read_origin;
 use crate::launch::parameters::has_run_record;
-use crate::launch::records::{LaunchDirectory, RESULTS_DIRECTORY_NAME};
+use crate::launch::records::{LaunchDirectory, RESULTS_DIRECTORY_NAME, RUN_RECORD_DIRECTORY_NAME};
 use crate::launch::shared_file::{
-    create_directory, list_names, list_numbers, read_text, sync_parent,
+    create_directory, list_names, list_numbers, read_record, read_text, sync_parent,
 };
 
 pub struct ResultsDirectory {
@@ -156,7 +158,8 @@ impl ResultsDirectory {
     }
 
     /// Copies the results of the run that this one continues, without its export. They are newer
-    /// than its checkpoint, so they have every output that was acknowledged by then.
+    /// than its checkpoint, so they have every output that was acknowledged by then. A fork
+    /// omits the files that were created after its snapshot.
     fn import_origin_files(&self) -> Result<()> {
         let Some(origin) = read_origin(&self.launch.run_directory)? else { return Ok(()) };
         let directory = &origin.run_directory;
@@ -168,7 +171,25 @@ impl ResultsDirectory {
             run_in_pool(|| import_tree(source, &self.path, &[self.path.canonicalize()?]))
                 .with_context(|| format!("cannot copy {}", source.display()))?;
         }
+        if let Some(step) = origin.fork_step
+            && let Some(tree) = read_record(&get_snapshot_files_path(directory, step))?
+        {
+            self.remove_unlisted_files(&self.path, &tree)?;
+        }
         self.remove_export_entries()
+    }
+
+    fn remove_unlisted_files(&self, directory: &Path, tree: &FileTree) -> Result<()> {
+        let Some(entries) = tree.entries.as_ref().filter(|_| is_real_directory(directory)) else {
+            return Ok(());
+        };
+        for entry in fs::read_dir(directory)?.collect::<io::Result<Vec<_>>>()? {
+            match entries.get(entry.file_name().to_string_lossy().as_ref()) {
+                Some(subtree) => self.remove_unlisted_files(&entry.path(), subtree)?,
+                None => self.launch.writer.remove_entry(&entry.path())?,
+            }
+        }
+        Ok(File::open(directory)?.sync_all()?)
     }
 
     fn add_files(&self, source: &Path) -> Result<()> {
@@ -192,6 +213,36 @@ pub fn find_results(run_directory: &Path) -> Result<PathBuf> {
             Ok(directory.join(result.with_context(|| format!("cannot read {}", link.display()))?))
         }
     }
+}
+
+/// Records which result files exist at the snapshot of `step`. Call it after that snapshot's cut.
+pub fn record_snapshot_files(launch: &LaunchDirectory, step: u64) -> Result<()> {
+    let run_directory = &launch.run_directory;
+    create_directory(&run_directory.join(RUN_RECORD_DIRECTORY_NAME))?;
+    let tree = list_tree(&find_results(run_directory)?);
+    launch.writer.replace_record(&get_snapshot_files_path(run_directory, step), &tree)
+}
+
+#[derive(Serialize, Deserialize)]
+struct FileTree {
+    /// `None` for a file, a link or an unreadable directory, which a fork imports whole.
+    entries: Option<BTreeMap<String, FileTree>>,
+}
+
+fn list_tree(path: &Path) -> FileTree {
+    let list_entry = |entry: io::Result<fs::DirEntry>| {
+        entry.map(|it| (it.file_name().to_string_lossy().into_owned(), list_tree(&it.path())))
+    };
+    let list_entries = || fs::read_dir(path)?.map(list_entry).collect::<io::Result<_>>();
+    FileTree { entries: is_real_directory(path).then(list_entries).and_then(Result::ok) }
+}
+
+fn is_real_directory(path: &Path) -> bool {
+    path.symlink_metadata().is_ok_and(|metadata| metadata.is_dir())
+}
+
+fn get_snapshot_files_path(run_directory: &Path, step: u64) -> PathBuf {
+    run_directory.join(RUN_RECORD_DIRECTORY_NAME).join(format!("results-at-step-{step}.json"))
 }
 
 /// Each file costs several round trips to shared storage, and hardly any CPU time.

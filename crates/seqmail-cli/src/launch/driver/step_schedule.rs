@@ -9,10 +9,12 @@ use std::thread;
 use anyhow::{Result, ensure};
 use seqmail::{Checkpoint, LimitOwner, StepControl, StepCounts, StepError, WaitGoal};
 
-use super::Driver;
+use super::results_directory::record_snapshot_files;
+use super::{Driver, poll_until};
 use crate::launch::monitor::{replace_checkpoint, spawn_final_task};
 use crate::launch::origin::read_origin;
 use crate::launch::outage::retry_storage_errors;
+use crate::launch::parameters::find_input_config;
 use crate::launch::records::{Status, StopRequest, StopStep};
 use crate::launch::shared_file::{create_directory, sync_parent};
 use crate::launch::snapshots::{get_snapshot_directory, get_snapshot_path, list_snapshots};
@@ -46,7 +48,7 @@ impl Driver {
     }
 
     /// Call before the input hook.
-    pub(super) fn start_step_schedule(self: &Arc<Self>) -> Result<()> {
+    pub(super) fn start_step_schedule(self: &Arc<Self>, has_earlier_input: bool) -> Result<()> {
         if let Some(interval) = self.steps.parse_snapshot_interval(&self.app)? {
             let write_snapshots = move |driver: &Self| driver.write_snapshots(&interval);
             spawn_final_task("seqmail-snapshots", self.clone(), write_snapshots)?;
@@ -57,6 +59,12 @@ impl Driver {
                 return self.stop_at_step(&limits, None);
             }
             spawn_final_task("seqmail-stop", self.clone(), move |driver| {
+                // A fork can start at `limits`. Its configuration is recorded once the hook has
+                // repeated the earlier input, which verifies the parameters.
+                let run_directory = &driver.launch.directory.run_directory;
+                poll_until(|| {
+                    Ok(!has_earlier_input || find_input_config(run_directory)?.is_some())
+                })?;
                 let obstacle =
                     driver.wait_for_steps(LimitOwner::Stop, &limits, &[LimitOwner::Hook])?;
                 driver.stop_at_step(&limits, obstacle)
@@ -102,6 +110,7 @@ impl Driver {
         let path = get_snapshot_path(&directory.run_directory, step);
         if !path.try_exists()? {
             create_directory(&get_snapshot_directory(&directory.run_directory))?;
+            record_snapshot_files(directory, step)?;
             // A replaced driver has no staging directory.
             let staging = directory.writer.create_temporary_directory(&path)?;
             std::fs::rename(checkpoint.link_into(staging.path())?.get_path(), &path)?;
