@@ -421,8 +421,14 @@ impl Client {
                     &self.shared.seed_addresses,
                 ));
             }
+            // In a conflict only the member's survey holds the declaration. The first answer of the
+            // other generation can restart that survey, so the call repeats until it has arrived.
+            let is_answering = |address: &String| {
+                answers.iter().any(|answer| answer.address == *address && answer.status.is_ok())
+            };
             let mut awaited = statuses.flat_map(|status| &status.awaited_addresses);
-            let address = awaited.find(|address| addresses.contains(address))?;
+            let address =
+                awaited.find(|it| addresses.contains(it) || (has_conflict && is_answering(it)))?;
             Some(format!("a controller member still waits for {address}"))
         })
     }
