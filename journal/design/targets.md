@@ -6,7 +6,7 @@ Figures are from `80c8c613` unless marked †, which means an earlier developmen
 
 | Target | Result |
 |-|-|
-| No known loss or silent wrong result | The reported ones are fixed, or are limits. **One new loss is open,** after a change of rack labels: see the [known issues](../../docs/known-issues.md) |
+| No known loss or silent wrong result | The reported ones are fixed, or are limits. **One new loss is open,** after a change of rack labels, and one wrong result file in forks: see the [known issues](../../docs/known-issues.md) |
 | An independent check after the last fix finds nothing | **Missed.** Each of the last seven model testers found a loss or wrong result, most of them in old disks of whole racks, forks, the row check and commented edge lists |
 | 20,000 unused seeds pass in each of eight modes | **Missed.** Development builds ran 3,700 to 6,300 a mode, and found no loss. A seed costs about 0.5 CPU-seconds |
 | Data of earlier releases opens | Met by the fixtures, and by a model tester who interrupted runs of `b49ea67` |
