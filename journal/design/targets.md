@@ -6,9 +6,9 @@ Figures are from `80c8c613` unless marked †, which means an earlier developmen
 
 | Target | Result |
 |-|-|
-| No known loss or silent wrong result | The reported ones are fixed, or are limits. **One new loss is open,** after a change of rack labels, and one wrong result file in forks: see the [known issues](../../docs/known-issues.md) |
-| An independent check after the last fix finds nothing | **Missed.** Each of the last seven model testers found a loss or wrong result, most of them in old disks of whole racks, forks, the row check and commented edge lists |
-| 20,000 unused seeds pass in each of eight modes | **Missed.** Development builds ran 3,700 to 6,300 a mode, and found no loss. A seed costs about 0.5 CPU-seconds |
+| No known loss or silent wrong result | The reported ones are fixed, or are limits. **One new loss is open,** after a change of rack labels, and three wrong results, in commented edge lists and the result files of forks: see the [known issues](../../docs/known-issues.md) |
+| An independent check after the last fix finds nothing | **Missed.** The last model tester found no lost, duplicated or reordered message, but two misread edge lists. Each of the seven before found a loss or wrong result |
+| 20,000 unused seeds pass in each of eight modes | **Missed.** Development builds ran about 60,000 in all and found no loss, and one still stalls. The final controller ran 400. A seed costs about 0.5 CPU-seconds |
 | Data of earlier releases opens | Met by the fixtures, and by a model tester who interrupted runs of `b49ea67` |
 
 ## Slow machines

@@ -45,3 +45,19 @@ def test_punctuated_commented_header_has_weights(tmp_path: Path, header: str) ->
     path = tmp_path / "edges.txt"
     path.write_text(f"# {header}\n5 7 0.5\n5 8 0.25\n")
     assert list(Topology.load(path).get_in_weights(7)) == [0.5]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a known issue")
+@pytest.mark.parametrize(
+    "text",
+    [
+        "# source: column 2\n# target: column 1\n11 12\n",
+        "# first column is the target\n11 12\n",
+        "# source target weight delay\n5 7 0.5 2\n# source target delay weight\n11 12 3 0.25\n",
+    ],
+)
+def test_comments_that_move_a_column_are_refused(tmp_path: Path, text: str) -> None:
+    path = tmp_path / "edges.txt"
+    path.write_text(text)
+    with pytest.raises(ValueError, match=r"edges\.txt"):
+        Topology.load(path)
