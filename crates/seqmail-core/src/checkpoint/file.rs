@@ -22,7 +22,7 @@ use crate::time::WallTime;
 
 const MAGIC: [u8; 8] = *b"SEQMAILC";
 /// The version of the blocks, the manifest and the records.
-const FILE_VERSION: u32 = 4;
+const FILE_VERSION: u32 = 5;
 
 const MANIFEST_BLOCK: u8 = 1;
 const RECORDS_BLOCK: u8 = 2;

@@ -243,14 +243,16 @@ fn encoding_is_stable() {
     (history.voter_ends, history.base_counts) = ([(SENDER, 9)].into(), [(SENDER, 10)].into());
     let file = write_file(&[&cut.list_records()]);
     assert_eq!(get_digest(&replace_version(file.clone(), 3)), (368, 17382094725165778604));
-    assert_eq!(get_digest(&file), (369, 94635373148009976));
+    assert_eq!(get_digest(&replace_version(file, 4)), (369, 94635373148009976));
 }
 
 /// Converts the output of `write_file` to an earlier `version`, with new checksums.
 fn replace_version(mut file: Vec<u8>, version: u32) -> Vec<u8> {
     let (manifest_length_offset, voter_groups_offset) = (13, 22);
-    assert_eq!(file.remove(voter_groups_offset), 0);
-    file[manifest_length_offset] -= 1;
+    if version < 4 {
+        assert_eq!(file.remove(voter_groups_offset), 0);
+        file[manifest_length_offset] -= 1;
+    }
     file[8..12].copy_from_slice(&version.to_le_bytes());
     let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc64Nvme);
     let (header, mut blocks) = file.split_at_mut(12);

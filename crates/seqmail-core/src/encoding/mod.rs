@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 pub use self::value_writer::try_append_value;
 
 /// The version of the data directory. `docs/internals/journal-format.md` has the rule for changing it.
-pub const FORMAT_VERSION: u32 = 4;
+pub const FORMAT_VERSION: u32 = 5;
 
 /// Bytes from a peer or a disk do not follow the format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -28,4 +28,4 @@ pub use crate::encoding::{
 /// The versions of the data directory that this program opens.
 pub const READABLE_FORMAT_VERSIONS: RangeInclusive<u32> = 1..=FORMAT_VERSION;
 /// The version of the protocols in `docs/internals/wire-format.md`. Changing it leaves stored data readable.
-pub const WIRE_VERSION: u32 = 4;
+pub const WIRE_VERSION: u32 = 5;

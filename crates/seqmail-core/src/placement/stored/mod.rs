@@ -21,7 +21,8 @@ const PREFIX: [u8; 2] = [0, FORMAT_VERSION as u8];
 pub(crate) trait Stored: Serialize + DeserializeOwned {
     type Version1: DeserializeOwned + Into<Self::Version2>;
     type Version2: DeserializeOwned + Into<Self::Version3>;
-    type Version3: DeserializeOwned + Into<Self>;
+    type Version3: DeserializeOwned + Into<Self::Version4>;
+    type Version4: DeserializeOwned + Into<Self>;
 
     fn encode_stored(&self) -> Vec<u8> {
         let mut buffer = PREFIX.to_vec();
@@ -30,13 +31,14 @@ pub(crate) trait Stored: Serialize + DeserializeOwned {
     }
 
     fn decode_stored(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let version_3: Self::Version3 = match bytes.split_first_chunk() {
+        let version_4: Self::Version4 = match bytes.split_first_chunk() {
             Some((&PREFIX, bytes)) => return decode_value(bytes),
-            Some(([0, 3], bytes)) => decode_value(bytes)?,
-            Some(([0, 2], bytes)) => decode_value::<Self::Version2>(bytes)?.into(),
-            _ => decode_value::<Self::Version1>(bytes)?.into().into(),
+            Some(([0, 4], bytes)) => decode_value(bytes)?,
+            Some(([0, 3], bytes)) => decode_value::<Self::Version3>(bytes)?.into(),
+            Some(([0, 2], bytes)) => decode_value::<Self::Version2>(bytes)?.into().into(),
+            _ => decode_value::<Self::Version1>(bytes)?.into().into().into(),
         };
-        Ok(version_3.into())
+        Ok(version_4.into())
     }
 }
 
@@ -44,10 +46,12 @@ impl Stored for Table {
     type Version1 = tables::TableVersion1;
     type Version2 = tables::TableVersion2;
     type Version3 = tables::TableVersion3;
+    type Version4 = Self;
 }
 
 impl Stored for TableDelta {
     type Version1 = tables::DeltaVersion1;
     type Version2 = tables::DeltaVersion2;
     type Version3 = tables::DeltaVersion3;
+    type Version4 = Self;
 }
