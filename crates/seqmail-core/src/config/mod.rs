@@ -28,7 +28,7 @@ pub struct NodeConfig {
     pub address: String,
     /// The failure domain. The two copies of a commit are never on one machine.
     pub machine: String,
-    /// Machines with one label are expected to fail together. It affects only the placement.
+    /// Machines with one label may fail together. `Table::get_rack` combines a machine's labels.
     pub rack: Option<String>,
     /// Addresses to ask for the placement table until the node has joined.
     pub seed_addresses: Vec<String>,

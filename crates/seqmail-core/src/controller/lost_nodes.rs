@@ -19,7 +19,7 @@ use crate::format::handshake::NodeHello;
 use crate::gossip::TableCopy;
 use crate::id::{Incarnation, NodeId};
 use crate::link::Links;
-use crate::placement::{Member, Table, get_generation};
+use crate::placement::{FailureDomains, Member, Table, get_generation};
 use crate::time::Instant;
 
 #[derive(Default)]
@@ -159,10 +159,10 @@ impl LostNodes {
             self.survey.advance(now, addresses, config, links);
         } else if needs_rack_survey {
             let mut addresses = list_surveyed_addresses(table, &voters, &config.seed_addresses);
+            let domains = FailureDomains::new(table);
             for voter in quorum.iter_majority_racks().flatten() {
-                let rack = table.members.get(voter).and_then(|member| member.rack.as_ref());
-                for member in table.members.values() {
-                    if rack.is_some() && member.rack.as_ref() == rack {
+                for (node_id, member) in &table.members {
+                    if domains.is_same_rack(*voter, *node_id) {
                         addresses.remove(&member.address);
                     }
                 }

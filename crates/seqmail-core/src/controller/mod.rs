@@ -118,7 +118,7 @@ impl StateMachine for Table {
     }
 
     fn get_rack(&self, node_id: NodeId) -> Option<&str> {
-        self.members.get(&node_id)?.rack.as_deref()
+        Table::get_rack(self, node_id)
     }
 
     fn tolerates_two_disk_faults(&self) -> bool {

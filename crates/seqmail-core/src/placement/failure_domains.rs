@@ -2,14 +2,13 @@
 //!
 //! Two machines with rack labels do if the labels are equal. Host names normally follow the racks,
 //! so any other two do if they are less than a fifth of the cluster apart in natural name order.
-//! That order only ranks placements: safety depends on machine names and labels alone.
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
 
-use super::Table;
+use super::{Member, Table};
 use crate::id::NodeId;
 
 /// Without labels, one failure is assumed to take up to this fraction of the machines.
@@ -48,11 +47,24 @@ pub struct FailureDomains {
     rack_capacity: usize,
 }
 
+impl Table {
+    /// Returns the rack label of the machine of `node_id`. `Member::rack` is only that node's option.
+    pub fn get_rack(&self, node_id: NodeId) -> Option<&str> {
+        let machine = &self.members.get(&node_id)?.machine;
+        let members = self.members.values().filter(|member| member.machine == *machine);
+        members.max_by_key(|member| get_label_precedence(member))?.rack.as_deref()
+    }
+}
+
+/// A machine has the label of its labeled node that joined last, so a rolling restart changes it.
+fn get_label_precedence(member: &Member) -> impl Ord {
+    (!member.is_lost, member.rack.is_some(), member.join_version, member.rack.as_deref())
+}
+
 impl FailureDomains {
     pub fn new(table: &Table) -> Self {
-        // The label of a machine is that of its node that joined last.
         let mut members: Vec<_> = table.members.values().collect();
-        members.sort_by_key(|member| member.join_version);
+        members.sort_by_key(|member| get_label_precedence(member));
         let labels: FxHashMap<_, _> =
             members.iter().map(|it| (it.machine.as_str(), it.rack.as_deref())).collect();
         let machine_indexes = index_names(labels.keys().copied());

@@ -71,7 +71,7 @@ impl Ring {
                 is_up: member.is_up,
                 is_eligible: table.is_eligible(*node_id),
                 is_lost: member.is_lost,
-                has_rack: member.rack.is_some(),
+                has_rack: domains.get_location(*node_id).rack_index.is_some(),
                 is_relieved: member.relief.is_some(),
             };
             (*node_id, entry)

@@ -238,3 +238,24 @@ fn slow_machine_stays_a_controller_member_if_its_rack_is_one_of_three() {
         assert_eq!(table.compute_failure_tolerance().critical_racks, [""; 0]);
     }
 }
+
+#[test]
+fn nodes_of_one_machine_have_one_rack_in_the_quorum_and_the_placement() {
+    let mut table = build_genesis_table(&build_hellos(4, 2, 0, |m| Some(m / 2))).unwrap();
+    for (labels, expected) in [
+        ([Some("rack0"), None], Some("rack0")),
+        ([None, Some("rack0")], Some("rack0")),
+        ([Some("rack0"), Some("other")], Some("other")),
+        ([None, None], None),
+    ] {
+        for (id, label) in (1..).zip(labels) {
+            let member = table.members.get_mut(&NodeId(id)).unwrap();
+            (member.rack, member.join_version) = (label.map(str::to_owned), id);
+        }
+        for node_id in [1, 2].map(NodeId) {
+            assert_eq!(crate::consensus::StateMachine::get_rack(&table, node_id), expected);
+            let is_same_rack = FailureDomains::new(&table).is_same_rack(node_id, NodeId(11));
+            assert_eq!(is_same_rack, expected == Some("rack0"));
+        }
+    }
+}

@@ -77,7 +77,7 @@ impl Table {
                 let rack_index = domains.get_location(**node_id).rack_index;
                 member.is_up && rack_index.is_some_and(|index| critical_indexes.contains(&index))
             })
-            .filter_map(|(_, member)| member.rack.clone())
+            .filter_map(|(node_id, _)| self.get_rack(*node_id).map(str::to_owned))
             .collect();
         critical_racks.sort_by(|left, right| compare_names(left, right));
         critical_racks.dedup();

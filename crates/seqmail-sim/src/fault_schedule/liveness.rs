@@ -73,7 +73,7 @@ impl FaultSchedule<'_> {
         // Two restarted members of one rack may both have old disks, so they need a declaration.
         let mut racks = BTreeMap::<_, Vec<_>>::new();
         for voter in &voters {
-            let rack = self.world.get_table().members.get(voter).and_then(|it| it.rack.clone());
+            let rack = self.world.get_table().get_rack(*voter).map(str::to_owned);
             let machine = self.world.find_node(*voter).map(|node| self.world.get_machine(node));
             racks.entry(rack).or_default().push(machine);
         }
