@@ -5,6 +5,7 @@ import importlib
 import json
 import math
 import os
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -20,7 +21,7 @@ class Recording:
     """`recording[name][i, j]` is an attribute of the actor `keys[j]` after step `steps[i]`.
 
     An array with missing values is masked. If an attribute's shape varies, each element is an array
-    or `None`.
+    or `None`. If no dtype holds all its values exactly, they are Python's `int` and `float`.
     """
 
     steps: NDArray[np.int64]
@@ -70,6 +71,8 @@ def convert_attribute(name: str, value: Any) -> NDArray[Any]:
             f"the recorded attribute {name} must be None, or real numbers of up to 64 bits and "
             f"without a mask, not {type(value).__name__} with dtype {array.dtype}"
         )
+    if isinstance(value, Sequence) and array.dtype == np.float64:
+        array = _keep_large_integers(name, value, array)
     is_half = (array.dtype.kind, array.dtype.itemsize) == ("f", 2)
     return array.astype(np.float32 if is_half else array.dtype.newbyteorder("="), copy=False)
 
@@ -83,6 +86,28 @@ def check_streams(streams: Streams) -> None:
         )
 
 
+def _keep_large_integers(name: str, value: Sequence[Any], floats: NDArray[Any]) -> NDArray[Any]:
+    """NumPy makes `floats` of a sequence that mixes an integer with a float or with a `uint64`."""
+    if not (np.abs(floats) >= 2**53).any():
+        return floats
+    items = np.asarray(value, object).flat
+    numbers = [item.item() if hasattr(item, "item") else item for item in items]
+    if not all(isinstance(number, int) for number in numbers) and all(
+        isinstance(number, float) or float(number) == number for number in numbers
+    ):
+        return floats
+    for dtype in np.int64, np.uint64:
+        limits = np.iinfo(dtype)
+        if all(limits.min <= number <= limits.max and number % 1 == 0 for number in numbers):
+            return np.array([int(number) for number in numbers], dtype).reshape(floats.shape)
+    if all(float(number) == number for number in numbers):
+        return floats
+    raise ValueError(
+        f"no dtype holds all numbers of the recorded attribute {name} exactly, because it has "
+        "integers above 2**53 beside negative or fractional numbers. Record them separately"
+    )
+
+
 def _read_column(
     table: Any, layout: dict[str, Any], cells: NDArray[Any], cell_count: int
 ) -> NDArray[Any]:
@@ -93,6 +118,9 @@ def _read_column(
     if shape != []:
         column = importlib.import_module("pyarrow.compute").list_flatten(column)
     values = column.to_numpy()
+    if values.dtype == object:
+        numbers = [int(text) if text.lstrip("-").isdigit() else float(text) for text in values]
+        values = np.array(numbers, object)
     if shape is None:
         ragged, start = np.full(cell_count, None), 0
         shapes = table[layout["shape_column"]].drop_null().to_pylist()

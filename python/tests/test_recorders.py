@@ -1,6 +1,7 @@
 """Recorders: their rows through failures and forks, their files and their plots."""
 
 import json
+import math
 import os
 import signal
 import subprocess
@@ -121,7 +122,49 @@ def test_missing_mixed_and_ragged_values_load() -> None:
     assert record_values(lambda step, key: 1, step_count=0).steps.shape == (0,)
 
 
-@pytest.mark.parametrize("value", ["text", 1j, 2**70, np.ma.masked_equal([1, 2], 1)])
+LARGE = 2**63 - 1025
+
+
+@pytest.mark.parametrize(
+    ("first", "later", "dtype"),
+    [
+        (LARGE, 2**63 + 1, "u8"),
+        (0, np.uint64(2**64 - 1), "u8"),
+        (-1, np.uint64(LARGE), "i8"),
+        (0.0, LARGE, "i8"),
+        (True, 1, "i8"),
+        (0, np.float32(0.1), "f4"),
+        (0.1, np.float32(0.1), "f8"),
+        (2**24 + 1, np.float32(0.5), "f8"),
+        (-1, np.uint8(200), "i8"),
+        (float("nan"), LARGE, "O"),
+        (1e300, 2**53 + 1, "O"),
+        (-1, 2**63 + 1, "O"),
+        ([], np.array([LARGE]), "i8"),
+        ([], np.array([True]), "?"),
+        (0, np.array([True]), "?"),
+        ([0, 0], np.array([0.1, 2], "f4"), "f4"),
+        ([0, 1], [1, 2**63 + 1], "u8"),
+        ([0.0, LARGE], [np.uint64(LARGE), -1], "i8"),
+        ([0.5, 2**60], [float("inf"), float("nan")], "f8"),
+        ([0.5, 1.0], [LARGE, 1], "O"),
+    ],
+)
+def test_column_holds_values_of_several_types_exactly(first: Any, later: Any, dtype: str) -> None:
+    column = record_values(lambda step, key: later if step else first)["layer.value"]
+    for cell, value in zip(column[:, 0], [first, later], strict=True):
+        assert getattr(cell, "dtype", column.dtype) == dtype
+        actual, expected = (np.array(it, object).ravel().tolist() for it in (cell, value))
+        for number, original in zip(actual, expected, strict=True):
+            number, original = (
+                getattr(it, "item", lambda it=it: it)() for it in (number, original)
+            )
+            assert number == original or (math.isnan(number) and math.isnan(original))
+
+
+@pytest.mark.parametrize(
+    "value", ["text", 1j, 2**70, np.ma.masked_equal([1, 2], 1), [-1, 2**63 + 1], [0.5, LARGE]]
+)
 def test_other_values_fail_the_step(value: Any) -> None:
     with pytest.raises((TypeError, ValueError), match=r"recorded attribute layer\.value"):
         record_values(lambda step, key: value)

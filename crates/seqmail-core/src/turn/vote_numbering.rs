@@ -46,6 +46,8 @@ pub(crate) struct VoteNumbering {
     /// Only for `VoterKind::Numbered`. It includes the running turn.
     pub progress: StepProgress,
     running_step: Option<u64>,
+    /// Unlike `running_step`, it outlasts `skip_to_step`.
+    handled_step: Option<u64>,
     /// Only for a step actor. It includes the running turn.
     pub initial_votes: InitialVotes,
     /// Likewise.
@@ -138,6 +140,7 @@ impl VoteNumbering {
         self.voter_kind = VoterKind::Numbered;
         self.progress.copy_from(progress);
         self.running_step = is_step.then_some(progress.next_step);
+        self.handled_step = self.running_step;
         self.progress.next_step = progress.next_step.saturating_add(is_step.into());
         if self.running_step == Some(progress.first_step) {
             for (group, lead) in mem::take(&mut self.initial_votes).into_leads() {
@@ -436,6 +439,11 @@ impl TurnContext {
     pub fn get_step(&self) -> Option<u64> {
         let VoteNumbering { voter_kind, progress, running_step, .. } = &self.numbering;
         (*voter_kind == VoterKind::Numbered).then(|| running_step.unwrap_or(progress.next_step))
+    }
+
+    /// Returns the number of the step that this turn runs, also after it has skipped to another.
+    pub fn get_handled_step(&self) -> Option<u64> {
+        self.numbering.handled_step.filter(|_| self.numbering.voter_kind == VoterKind::Numbered)
     }
 
     /// Makes `step` the actor's next step. Later votes are numbered as before a first step.

@@ -105,8 +105,10 @@ impl Column {
         self.repetition_levels.extend(iter::once(0).chain(iter::repeat_n(1, level_count - 1)));
         let Some(numbers) = numbers else { return };
         // Parquet stores an unsigned integer as the signed one with its bits.
-        let get_bits =
-            |number| if let Number::Integer(integer) = number { integer as i64 } else { 0 };
+        let get_bits = |number| match number {
+            Number::Integer(integer) => integer as i64,
+            Number::Float(float) => float as i128 as i64,
+        };
         match self.column_type.scalar {
             ScalarType::Bool => self.booleans.extend(numbers.map(|it| get_bits(it) != 0)),
             ScalarType::Signed | ScalarType::Unsigned => {
@@ -116,6 +118,10 @@ impl Column {
                 self.small_integers.extend(numbers.map(|it| get_bits(it) as i32));
             }
             ScalarType::Float32 => self.small_floats.extend(numbers.map(|it| it.to_float() as f32)),
+            ScalarType::Text => self.texts.extend(numbers.map(|number| match number {
+                Number::Integer(integer) => integer.to_string().into_bytes().into(),
+                Number::Float(float) => format!("{float:?}").into_bytes().into(),
+            })),
             _ => self.floats.extend(numbers.map(Number::to_float)),
         }
     }

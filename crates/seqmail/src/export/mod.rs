@@ -3,9 +3,11 @@
 mod collector;
 mod column;
 mod outputs;
+mod recorded_type;
 mod recording;
 mod shape;
 mod source;
+mod spool;
 mod table;
 
 use std::collections::BTreeSet;
@@ -19,15 +21,14 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use self::collector::{Collector, TableBuilder};
+use self::collector::Collector;
 pub(crate) use self::outputs::OutputTypes;
-use self::recording::Recording;
 use crate::data_directory::{PathContext, create_directory, sync_path};
 use crate::render::claim_name;
-use crate::{ActorId, App, Checkpoint, CheckpointError, Client, Received};
+use crate::{App, Checkpoint, CheckpointError, Client, Received};
 
 /// The version of the files' layout and columns.
-const EXPORT_VERSION: u32 = 2;
+const EXPORT_VERSION: u32 = 3;
 const SUMMARY_FILE: &str = "run.json";
 /// In the order of publication: the summary marks an export as complete.
 const ENTRY_NAMES: [&str; 4] = ["states", "outputs", "recordings", SUMMARY_FILE];
@@ -56,7 +57,8 @@ pub enum TableKind {
     Recording,
 }
 
-/// The outputs that one client has acknowledged, in order from number 1. Any later ones are not read.
+/// The outputs that one client has acknowledged, in order from number 1. Any later ones are not read,
+/// and none is read before the cut.
 /// Each [`Received::mark_lost`] counts in [`ExportedTable::acknowledged_count`].
 pub struct StoredOutputs {
     pub client_name: String,
@@ -91,7 +93,7 @@ impl Client {
         app: &App,
         output_directory: impl AsRef<Path>,
     ) -> Result<Vec<ExportedTable>, CheckpointError> {
-        Ok(self.collect_rows(app, output_directory.as_ref())?.publish()?)
+        self.export_results_with_outputs(app, output_directory, Vec::new())
     }
 
     /// Like [`Checkpoint::export_results_with_outputs`], for a cut of the running cluster.
@@ -101,7 +103,7 @@ impl Client {
         output_directory: impl AsRef<Path>,
         stored_outputs: Vec<StoredOutputs>,
     ) -> Result<Vec<ExportedTable>, CheckpointError> {
-        self.collect_rows(app, output_directory.as_ref())?.publish_with_outputs(stored_outputs)
+        Ok(self.collect_rows(app, output_directory.as_ref())?.publish(stored_outputs)?)
     }
 
     fn collect_rows<'a>(
@@ -123,7 +125,7 @@ impl Checkpoint {
         app: &App,
         output_directory: impl AsRef<Path>,
     ) -> Result<Vec<ExportedTable>, CheckpointError> {
-        Ok(self.collect_rows(app, output_directory.as_ref())?.publish()?)
+        self.export_results_with_outputs(app, output_directory, Vec::new())
     }
 
     /// Like [`Checkpoint::export_results`], with the outputs that clients have acknowledged.
@@ -133,7 +135,7 @@ impl Checkpoint {
         output_directory: impl AsRef<Path>,
         stored_outputs: Vec<StoredOutputs>,
     ) -> Result<Vec<ExportedTable>, CheckpointError> {
-        self.collect_rows(app, output_directory.as_ref())?.publish_with_outputs(stored_outputs)
+        Ok(self.collect_rows(app, output_directory.as_ref())?.publish(stored_outputs)?)
     }
 
     fn collect_rows<'a>(
@@ -178,31 +180,27 @@ impl<'a> PendingExport<'a> {
             .with_path("write to directory", self.output_directory)?)
     }
 
-    fn publish(self) -> io::Result<Vec<ExportedTable>> {
+    fn publish(self, stored_outputs: Vec<StoredOutputs>) -> io::Result<Vec<ExportedTable>> {
         let Self { output_directory, staging_directory, mut attributes, collector } = self;
         let staging = staging_directory.path();
-        let (mut spool, tables) = collector.finish();
+        let tables = collector.finish(stored_outputs)?;
         let has_recording = tables.iter().any(|(builder, _)| builder.is_recording());
         let directory_names = &ENTRY_NAMES[..2 + usize::from(has_recording)];
         for name in directory_names {
             fs::create_dir(staging.join(name)).with_path("write to directory", output_directory)?;
         }
         let (mut stems, mut summaries) = (BTreeSet::new(), Vec::new());
-        for (TableBuilder { table, summary }, rows) in tables {
+        for (table, rows) in tables {
+            let summary = &table.summary;
             let stem = format!(
                 "{}/{}",
                 ENTRY_NAMES[summary.kind as usize],
                 build_file_stem(&summary.name)
             );
             let path = PathBuf::from(claim_name(stem, &mut stems) + ".parquet");
-            let staged_path = staging.join(&path);
-            let result = match summary.kind {
-                TableKind::Recording => Recording::scan_rows(&rows, &mut spool)
-                    .and_then(|it| it.write_file(&staged_path, &attributes, &mut spool)),
-                _ => table.write_file(&staged_path, &rows, &attributes, &mut spool),
-            };
+            let result = table.write_file(&staging.join(&path), &rows, &attributes);
             result.with_path("write", &output_directory.join(&path))?;
-            summaries.push(ExportedTable { path, row_count: rows.len() as u64, ..summary });
+            summaries.push(ExportedTable { path, ..table.summary });
         }
         attributes["tables"] = json!(summaries);
         let result = fs::write(staging.join(SUMMARY_FILE), format!("{attributes:#}\n"));
@@ -215,16 +213,6 @@ impl<'a> PendingExport<'a> {
             sync_path(output_directory)?;
         }
         Ok(summaries)
-    }
-
-    fn publish_with_outputs(
-        mut self,
-        stored_outputs: Vec<StoredOutputs>,
-    ) -> Result<Vec<ExportedTable>, CheckpointError> {
-        for StoredOutputs { client_name, outputs } in stored_outputs {
-            self.collector.add_acknowledged(ActorId::for_client(&client_name), outputs)?;
-        }
-        Ok(self.publish()?)
     }
 }
 

@@ -1,6 +1,6 @@
 //! Writes a recorder's rows as a Parquet file, by step and key. An array is one flat list.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
 use std::path::Path;
@@ -13,67 +13,55 @@ use parquet::schema::types::Type;
 use serde_json::{Map, Value, json};
 
 use super::column::Column;
+use super::recorded_type::RecordedTypes;
 use super::shape::{ColumnType, ScalarType};
-use super::table::{RESERVED_NAMES, ROW_GROUP_BYTES, RowLocation, Spool, write_row_group};
-use crate::recorder::{ElementType, Number, RecordedArray, RecordedRow};
+use super::spool::{SortKey, SpooledRows};
+use super::table::{RESERVED_NAMES, ROW_GROUP_BYTES, write_row_group};
+use crate::recorder::{Number, RecordedArray, RecordedRow};
 use crate::render::claim_name;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Recording {
-    attributes: Vec<Attribute>,
-    /// With each one's step and key.
-    rows: Vec<(u64, u64, RowLocation)>,
+    attributes: BTreeMap<String, Attribute>,
 }
 
 /// What holds all of an attribute's values so far.
+#[derive(Clone)]
 struct Attribute {
-    name: String,
-    element_type: ElementType,
+    types: RecordedTypes,
     /// `None` if it varies. Another column then has each row's.
     shape: Option<Vec<usize>>,
 }
 
 impl Recording {
-    pub fn spool_row(key: u64, payload: &[u8], spool: &mut Spool) -> io::Result<RowLocation> {
-        spool.append_bytes(&[&key.to_le_bytes(), payload].concat())
-    }
-
-    /// Finds the columns and the order of `rows`, which are results of `spool_row`.
-    pub fn scan_rows(rows: &[RowLocation], spool: &mut Spool) -> io::Result<Self> {
-        let (mut recording, mut buffer) = (Self::default(), Vec::new());
-        for &location in rows {
-            let (key, RecordedRow { step, arrays }) = read_row(location, spool, &mut buffer)?;
-            recording.add_attributes(arrays);
-            recording.rows.push((step, key, location));
-        }
-        recording.rows.sort_unstable_by_key(|&(step, key, _)| (step, key));
-        recording.attributes.sort_unstable_by(|left, right| left.name.cmp(&right.name));
-        Ok(recording)
-    }
-
-    fn add_attributes(&mut self, arrays: Vec<RecordedArray>) {
-        for RecordedArray { name, element_type, shape, .. } in arrays {
-            match self.attributes.iter_mut().find(|attribute| attribute.name == name) {
+    /// Returns the key under which `write_file` expects `payload`.
+    pub fn add_row(&mut self, actor_key: u64, payload: &[u8]) -> io::Result<SortKey> {
+        let RecordedRow { step, arrays } = decode_row(payload)?;
+        for array in arrays {
+            match self.attributes.get_mut(array.name) {
                 Some(attribute) => {
-                    attribute.element_type = find_common_type(attribute.element_type, element_type);
-                    attribute.shape.take_if(|other| *other != shape);
+                    attribute.types.add_type(&array);
+                    attribute.shape.take_if(|shape| *shape != array.shape);
                 }
                 None => {
-                    let name = name.to_owned();
-                    self.attributes.push(Attribute { name, element_type, shape: Some(shape) });
+                    let mut types = RecordedTypes::default();
+                    types.add_type(&array);
+                    let attribute = Attribute { types, shape: Some(array.shape) };
+                    self.attributes.insert(array.name.to_owned(), attribute);
                 }
             }
         }
+        Ok([step, actor_key, 0])
     }
 
     /// Writes and fsyncs the file. pandas shows `run_attributes` as `DataFrame.attrs`.
     pub fn write_file(
         &self,
         path: &Path,
+        rows: &SpooledRows,
         run_attributes: &Value,
-        spool: &mut Spool,
     ) -> io::Result<()> {
-        let (mut columns, layouts) = self.build_columns();
+        let (mut columns, layouts) = self.scan_mixed_values(rows)?.build_columns();
         let fields = columns.iter().map(Column::build_schema).collect::<Result<_, _>>()?;
         let schema = Arc::new(Type::group_type_builder("schema").with_fields(fields).build()?);
         // Readers select row groups by step, and statistics of the values would only cost time.
@@ -82,15 +70,18 @@ impl Recording {
             .set_column_statistics_enabled("step".into(), EnabledStatistics::Chunk);
         let file = File::create_new(path)?;
         let mut writer = SerializedFileWriter::new(&file, schema, Arc::new(properties.build()))?;
-        let (mut buffered_bytes, mut payload) = (0, Vec::new());
-        for (index, &(step, key, location)) in self.rows.iter().enumerate() {
-            let (_, row) = read_row(location, spool, &mut payload)?;
-            self.push_row(&mut columns, [step, key], &row);
-            buffered_bytes += payload.len() + size_of::<u64>();
-            if buffered_bytes >= ROW_GROUP_BYTES || index + 1 == self.rows.len() {
+        let mut buffered_bytes = 0;
+        rows.visit_rows(|[step, key, _], payload| {
+            self.push_row(&mut columns, [step, key], &decode_row(&payload)?);
+            buffered_bytes += payload.len() + size_of::<u64>() + columns.len();
+            if buffered_bytes >= ROW_GROUP_BYTES {
                 buffered_bytes = 0;
                 write_row_group(&mut writer, &mut columns)?;
             }
+            Ok(())
+        })?;
+        if buffered_bytes > 0 {
+            write_row_group(&mut writer, &mut columns)?;
         }
         let descriptions: Vec<_> = columns.iter().filter_map(Column::describe_for_pandas).collect();
         let metadata = json!({"index_columns": [], "columns": descriptions});
@@ -105,6 +96,21 @@ impl Recording {
         file.sync_all()
     }
 
+    /// Only the type of an attribute with several depends on its values.
+    fn scan_mixed_values(&self, rows: &SpooledRows) -> io::Result<Self> {
+        let mut recording = self.clone();
+        if self.attributes.values().any(|attribute| attribute.types.is_mixed()) {
+            rows.visit_rows(|_, payload| {
+                for array in decode_row(&payload)?.arrays {
+                    let attribute = recording.attributes.get_mut(array.name);
+                    attribute.expect("`add_row` has added it").types.add_values(&array);
+                }
+                Ok(())
+            })?;
+        }
+        Ok(recording)
+    }
+
     /// Also returns the metadata from which `seqmail.read_recording` restores arrays.
     fn build_columns(&self) -> (Vec<Column>, Value) {
         let mut names = BTreeSet::from(RESERVED_NAMES.map(str::to_owned));
@@ -117,9 +123,9 @@ impl Recording {
         };
         add_column("step".to_owned(), ScalarType::Signed, false);
         add_column("actor_key".to_owned(), ScalarType::Unsigned, false);
-        for Attribute { name, element_type, shape } in &self.attributes {
+        for (name, Attribute { types, shape }) in &self.attributes {
             let is_list = shape.as_ref().is_none_or(|shape| !shape.is_empty());
-            let column = add_column(name.clone(), convert_type(*element_type), is_list);
+            let column = add_column(name.clone(), types.choose_column_type(), is_list);
             let shape_column = (shape.is_none())
                 .then(|| add_column(format!("{name}.$shape"), ScalarType::Signed, true));
             let layout = json!({"column": column, "shape": shape, "shape_column": shape_column});
@@ -133,7 +139,7 @@ impl Recording {
         for (number, column) in step_and_key.into_iter().zip(&mut columns) {
             column.push_numbers(Some([Number::Integer(number.into())].into_iter()));
         }
-        for Attribute { name, shape, .. } in &self.attributes {
+        for (name, Attribute { shape, .. }) in &self.attributes {
             let array = row.arrays.iter().rfind(|array| array.name == name);
             let mut take_column = || columns.next().expect("each attribute has its columns");
             take_column().push_numbers(array.map(RecordedArray::iter_numbers));
@@ -145,38 +151,6 @@ impl Recording {
     }
 }
 
-fn read_row<'a>(
-    location: RowLocation,
-    spool: &mut Spool,
-    buffer: &'a mut Vec<u8>,
-) -> io::Result<(u64, RecordedRow<'a>)> {
-    spool.read_bytes(location, buffer)?;
-    let (key, payload) = buffer.split_first_chunk().expect("a spooled row starts with its key");
-    Ok((u64::from_le_bytes(*key), RecordedRow::decode(payload).map_err(io::Error::other)?))
-}
-
-/// Like NumPy's promotion, with only the widest types as results. It does not depend on the order.
-fn find_common_type(left: ElementType, right: ElementType) -> ElementType {
-    let exceeds_i64 = |it| matches!(it, ElementType::U64 | ElementType::F32 | ElementType::F64);
-    if left == right {
-        left
-    } else if exceeds_i64(left) || exceeds_i64(right) {
-        ElementType::F64
-    } else {
-        ElementType::I64
-    }
-}
-
-fn convert_type(element_type: ElementType) -> ScalarType {
-    use ElementType::*;
-    let bit_count = 8 * element_type.get_byte_count() as i8;
-    match element_type {
-        Bool => ScalarType::Bool,
-        I8 | I16 | I32 => ScalarType::SmallInteger { bit_count, is_signed: true },
-        U8 | U16 | U32 => ScalarType::SmallInteger { bit_count, is_signed: false },
-        I64 => ScalarType::Signed,
-        U64 => ScalarType::Unsigned,
-        F32 => ScalarType::Float32,
-        F64 => ScalarType::Float,
-    }
+fn decode_row(payload: &[u8]) -> io::Result<RecordedRow<'_>> {
+    RecordedRow::decode(payload).map_err(io::Error::other)
 }

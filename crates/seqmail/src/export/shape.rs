@@ -1,12 +1,15 @@
 //! Infers a table's columns from its rendered rows. No value is ever rounded or reinterpreted: a
 //! field that has no exact column type becomes JSON text.
 
+mod row;
+
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
 use serde_json::Value;
 
+pub(super) use self::row::RowShape;
 use super::source::{ColumnSource, Property, iter_fields};
 use crate::packed_array::PackedArray;
 use crate::render::{CLASS_KEY, TypedArray, parse_non_finite, parse_text, parse_typed_array};
@@ -32,6 +35,8 @@ pub(super) struct Shape {
     text_type: Common<u64>,
     /// The same for the class names of objects.
     class: Common<u64>,
+    /// For `Kind::Object`, its fields at any depth.
+    field_count: usize,
 }
 
 #[derive(Debug, Default)]
@@ -93,7 +98,7 @@ pub(super) struct ColumnType {
 const JSON_COLUMN: ColumnType = ColumnType { scalar: ScalarType::Json, list_depth: 0 };
 
 impl Shape {
-    pub fn add_value(&mut self, value: &Value) {
+    fn add_value(&mut self, value: &Value) {
         self.value_count += 1;
         match parse_typed_array(value) {
             Some(TypedArray { dtype, shape, data }) => {
@@ -194,7 +199,13 @@ impl Shape {
                 self.has_empty_value |= has_only_nulls(value);
                 self.class.add_class(value);
                 for (name, field) in iter_fields(fields) {
-                    shapes.entry(name.clone()).or_default().add_value(field);
+                    let shape = shapes.entry(name.clone()).or_insert_with(|| {
+                        self.field_count += 1;
+                        Self::default()
+                    });
+                    self.field_count -= shape.count_fields();
+                    shape.add_value(field);
+                    self.field_count += shape.count_fields();
                 }
                 if shapes.len() > MAX_FIELD_COUNT {
                     self.mark_mixed();
@@ -235,6 +246,14 @@ impl Shape {
             child.mark_mixed();
             self.text_type.merge(child.text_type);
             self.class.merge(child.class);
+        }
+    }
+
+    fn count_fields(&self) -> usize {
+        match &self.kind {
+            Kind::Object(_) => self.field_count,
+            Kind::List(element, _) => element.count_fields(),
+            _ => 0,
         }
     }
 
@@ -394,10 +413,10 @@ mod tests {
     use super::*;
     use crate::render::render_value;
 
-    fn infer_columns(rows: &[Value]) -> Vec<(String, ScalarType, i16)> {
-        let mut shape = Shape::default();
-        rows.iter().for_each(|row| shape.add_value(row));
-        let columns = shape.list_columns().into_iter();
+    pub fn infer_columns(rows: &[Value]) -> Vec<(String, ScalarType, i16)> {
+        let mut shape = RowShape::default();
+        rows.iter().for_each(|row| shape.add_row(row));
+        let columns = shape.finish().list_columns().into_iter();
         columns
             .map(|(source, kind)| (source.path.join("."), kind.scalar, kind.list_depth))
             .collect()

@@ -1,11 +1,10 @@
-//! Collects rows on disk, since the columns and the order are known only after the last one, and
-//! writes them as a Parquet file.
+//! Writes rendered rows as a Parquet file. It reads them twice, since the columns are known only
+//! after the last one.
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::io::{self, BufWriter, Write};
-use std::os::unix::fs::FileExt;
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -17,8 +16,9 @@ use parquet::schema::types::{SchemaDescriptor, Type};
 use serde_json::{Value, json};
 
 use super::column::Column;
-use super::shape::{ColumnType, ScalarType, Shape};
+use super::shape::{ColumnType, RowShape, ScalarType, Shape};
 use super::source::{ColumnSource, Property};
+use super::spool::SpooledRows;
 use crate::CodecError;
 use crate::render::claim_name;
 
@@ -48,100 +48,67 @@ pub(super) fn check_depth(value: Value) -> Result<Value, CodecError> {
     Ok(value)
 }
 
-/// The rows of all tables, in an unnamed file.
-pub(super) struct Spool {
-    file: BufWriter<File>,
-    length: u64,
-}
-
-/// Where a row is in the spool.
-#[derive(Clone, Copy)]
-pub(super) struct RowLocation {
-    offset: u64,
-    length: usize,
-}
+pub(super) type FixedColumns = &'static [(&'static str, ScalarType)];
 
 /// Each row has the `fixed_columns`, then the fields of one rendered value.
 pub(super) struct Table {
-    fixed_columns: &'static [(&'static str, ScalarType)],
+    fixed_columns: FixedColumns,
     shape: Shape,
+    has_large_row: bool,
 }
 
-impl Spool {
-    pub fn create(directory: &Path) -> io::Result<Self> {
-        let file = BufWriter::new(tempfile::tempfile_in(directory)?);
-        Ok(Self { file, length: 0 })
-    }
+pub(super) fn encode_row(fixed_values: &[Value], value: &Value) -> io::Result<Vec<u8>> {
+    rmp_serde::to_vec(&(fixed_values, value)).map_err(io::Error::other)
+}
 
-    fn append_row(&mut self, row: (&[Value], &Value)) -> io::Result<RowLocation> {
-        self.append_bytes(&rmp_serde::to_vec(&row).map_err(io::Error::other)?)
-    }
-
-    pub fn append_bytes(&mut self, bytes: &[u8]) -> io::Result<RowLocation> {
-        self.file.write_all(bytes)?;
-        let location = RowLocation { offset: self.length, length: bytes.len() };
-        self.length += bytes.len() as u64;
-        Ok(location)
-    }
-
-    fn read_row(&mut self, location: RowLocation) -> io::Result<(Vec<Value>, Value)> {
-        let mut bytes = Vec::new();
-        self.read_bytes(location, &mut bytes)?;
-        rmp_serde::from_slice(&bytes).map_err(io::Error::other)
-    }
-
-    /// Replaces the content of `bytes`.
-    pub fn read_bytes(&mut self, location: RowLocation, bytes: &mut Vec<u8>) -> io::Result<()> {
-        self.file.flush()?;
-        bytes.resize(location.length, 0);
-        self.file.get_ref().read_exact_at(bytes, location.offset)
-    }
+/// It frees `bytes` before the row is used.
+fn decode_row(bytes: Vec<u8>) -> io::Result<(Vec<Value>, Value)> {
+    rmp_serde::from_slice(&bytes).map_err(io::Error::other)
 }
 
 impl Table {
-    pub fn new(fixed_columns: &'static [(&'static str, ScalarType)]) -> Self {
-        Self { fixed_columns, shape: Shape::default() }
-    }
-
-    pub fn add_row(
-        &mut self,
-        fixed_values: &[Value],
-        value: &Value,
-        spool: &mut Spool,
-    ) -> io::Result<RowLocation> {
-        self.shape.add_value(value);
-        spool.append_row((fixed_values, value))
+    /// Finds the columns. Which objects are maps can depend on the order of the rows, so it takes
+    /// them sorted, and not in the order of the cut.
+    pub fn scan_rows(fixed_columns: FixedColumns, rows: &SpooledRows) -> io::Result<Self> {
+        let (mut shape, mut has_large_row) = (RowShape::default(), false);
+        rows.visit_rows(|_, bytes| {
+            has_large_row |= bytes.len() > ROW_GROUP_BYTES;
+            decode_row(bytes).map(|(_, value)| shape.add_row(&value))
+        })?;
+        Ok(Self { fixed_columns, shape: shape.finish(), has_large_row })
     }
 
     /// Writes and fsyncs `rows`. pandas shows `attributes` as `DataFrame.attrs`.
     pub fn write_file(
         &self,
         path: &Path,
-        rows: &[RowLocation],
+        rows: &SpooledRows,
         attributes: &Value,
-        spool: &mut Spool,
     ) -> io::Result<()> {
         let (sources, mut columns) = self.build_columns();
         let fields = columns.iter().map(Column::build_schema).collect::<Result<_, _>>()?;
         let schema = Arc::new(Type::group_type_builder("schema").with_fields(fields).build()?);
-        let has_large_row = rows.iter().any(|row| row.length > ROW_GROUP_BYTES);
-        let properties = build_properties(&schema, has_large_row);
+        let properties = build_properties(&schema, self.has_large_row);
         let file = File::create_new(path)?;
         let mut writer = SerializedFileWriter::new(&file, schema, Arc::new(properties))?;
         let mut buffered_bytes = 0;
-        for (index, location) in rows.iter().enumerate() {
-            let (fixed_values, value) = spool.read_row(*location)?;
+        rows.visit_rows(|_, bytes| {
+            buffered_bytes += bytes.len() + columns.len();
+            let (fixed_values, value) = decode_row(bytes)?;
             let fields = sources.iter().map(|source| source.extract_cell(&value));
             let cells = fixed_values.iter().map(Cow::Borrowed).chain(fields);
             for (column, cell) in columns.iter_mut().zip(cells) {
                 column.push_value(&cell);
             }
             drop(value);
-            buffered_bytes += location.length + columns.len();
-            if buffered_bytes >= ROW_GROUP_BYTES || index + 1 == rows.len() {
+            if buffered_bytes >= ROW_GROUP_BYTES {
                 buffered_bytes = 0;
                 write_row_group(&mut writer, &mut columns)?;
             }
+            Ok(())
+        })?;
+        if buffered_bytes > 0 {
+            write_row_group(&mut writer, &mut columns)?;
         }
         let descriptions: Vec<_> = columns.iter().filter_map(Column::describe_for_pandas).collect();
         let metadata = json!({"index_columns": [], "columns": descriptions});

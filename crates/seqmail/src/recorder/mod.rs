@@ -35,6 +35,7 @@ pub(crate) struct RecorderEntry {
 
 type WriteFunction = dyn Fn(&dyn Any, &mut RowWriter) + Send + Sync;
 
+const CLIENT_NAME_PREFIX: &str = "recorder-";
 const MAX_NAME_BYTES: usize = 48;
 /// A larger buffer is not kept for the next row.
 const MAX_IDLE_BUFFER_BYTES: usize = 1 << 20;
@@ -67,6 +68,12 @@ impl Recorder {
         format_client_name(&self.name)
     }
 
+    /// The inverse of [`Recorder::get_client_name`].
+    pub fn parse_client_name(client_name: &str) -> Option<&str> {
+        let name = client_name.strip_prefix(CLIENT_NAME_PREFIX)?;
+        Self::new(name).check_settings().is_ok().then_some(name)
+    }
+
     pub(crate) fn get_client(&self) -> ActorId {
         self.client
     }
@@ -80,7 +87,8 @@ impl Recorder {
         write_row: impl FnOnce(&mut RowWriter) -> Result<(), E>,
     ) -> Result<Result<(), E>, String> {
         thread_local!(static BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
-        let step = context.get_step().filter(|step| step.is_multiple_of(self.interval));
+        let step =
+            context.turn.get_handled_step().filter(|step| step.is_multiple_of(self.interval));
         let is_selected =
             |_: &u64| self.keys.as_ref().is_none_or(|it| it.contains(&context.get_key()));
         let Some(step) = step.filter(is_selected) else { return Ok(Ok(())) };
@@ -172,5 +180,5 @@ impl App {
 }
 
 fn format_client_name(recorder_name: &str) -> String {
-    format!("recorder-{recorder_name}")
+    format!("{CLIENT_NAME_PREFIX}{recorder_name}")
 }
