@@ -72,6 +72,25 @@ def test_copy_is_refused_after_a_rename(tmp_path: Path) -> None:
     assert not list((tmp_path / "moved-journals").iterdir())
 
 
+def test_copy_is_refused_at_the_path_of_the_renamed_original(tmp_path: Path) -> None:
+    workspace = Workspace(tmp_path)
+    workspace.kill_run("run", "--data-dir=journals")
+    (tmp_path / "run").rename(tmp_path / "moved")
+    shutil.copytree(tmp_path / "moved", tmp_path / "run", symlinks=True)
+    assert "is a copy" in workspace.launch_run("run", 1, "--data-dir=journals")
+
+
+def test_copy_on_another_file_system_is_refused_after_a_rename(
+    tmp_path: Path, other_file_system: Path
+) -> None:
+    workspace, copy = Workspace(tmp_path), other_file_system / "copy"
+    workspace.kill_run("run", "--data-dir=journals")
+    (tmp_path / "run").rename(tmp_path / "moved")
+    shutil.copytree(tmp_path / "moved", copy, symlinks=True)
+    assert "is a copy" in workspace.launch_run(str(copy), 1, "--data-dir=journals")
+    workspace.launch_run("moved", 0, "--data-dir=journals")
+
+
 def test_journals_without_an_owner_record_are_kept(tmp_path: Path) -> None:
     workspace = Workspace(tmp_path)
     kill_run_without_owner(workspace, "journals")
@@ -93,9 +112,6 @@ def test_earlier_release_resumes_after_a_restore_with_its_journals(tmp_path: Pat
     assert not list((tmp_path / "run/journals").iterdir())
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, reason="the first run directory takes journals without an owner"
-)
 def test_copy_cannot_advance_the_moved_journals_of_an_earlier_release(tmp_path: Path) -> None:
     workspace = Workspace(tmp_path)
     kill_run_without_owner(workspace, "journals")

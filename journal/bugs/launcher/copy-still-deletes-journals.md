@@ -9,7 +9,6 @@
   launch's directory tells a copy that consists of hard links.
 - **Rejected.** Letting the original resume on journals that an unrecognized copy has advanced: its input log lacks the copy's entries.
 - **Cost.** Journals without that proof stay on the disk. A copy whose original was deleted is refused until the journals are copied too.
-- **Open.** An unrecognized copy advances the journals, so only it can resume the run. That takes a run of an earlier release, or
-  a rename or restore and a change of inode numbers that a move would explain as well.
-- **Tests.** `test_copy_is_refused_after_a_rename`, `test_journals_without_an_owner_record_are_kept`, and the expected failure
+- **Left open**, and [fixed later](../results/copy-takes-journals.md): an unrecognized copy advanced the journals.
+- **Tests.** `test_copy_is_refused_after_a_rename`, `test_journals_without_an_owner_record_are_kept`, and
   `test_copy_cannot_advance_the_moved_journals_of_an_earlier_release`.

@@ -1,9 +1,9 @@
 //! Keeps a copy of a run directory from advancing or deleting the original's journals.
 
-use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{DirEntryExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
+use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
 use seqmail::ClusterFile;
@@ -68,7 +68,7 @@ pub fn claim_journals(
                 (owner.data_directory != own.data_directory && owner.data_inode != data_inode)
                     || !is_copy_of_owner(launch, owner)?,
                 "run directory {} is a copy of {}, which owns the journals in {} and may have been \
-                 renamed. Copy those too and pass their copy as --data-dir, or add --abandon to go \
+                 renamed, or was moved from there to another file system. Copy those too and pass their copy as --data-dir, or add --abandon to go \
                  back to the latest checkpoint",
                 own.run_directory.display(),
                 owner.run_directory.display(),
@@ -76,15 +76,20 @@ pub fn claim_journals(
             );
             own.may_delete |= owner.may_delete && owner.run_inode == run_inode;
         }
-        None if is_registered_directory(launch, &own.data_directory)? => ensure!(
-            !is_copy(launch, &directory.join(node.format_directory_name(cluster)))
-                .with_context(|| format!("cannot find the owner of {}", directory.display()))?,
-            "run directory {} is a copy according to its file times, and an earlier release has \
-             not recorded which one owns the journals in {}. Copy those too, or move them if the \
-             original is gone, and pass the new directory as --data-dir",
-            own.run_directory.display(),
-            directory.display()
-        ),
+        // Without creation times, only another path shows that the journals are a copy.
+        None if directory.metadata()?.created().is_ok()
+            || is_registered_directory(launch, &own.data_directory)? =>
+        {
+            ensure!(
+                !is_copy(launch, &directory.join(node.format_directory_name(cluster)))
+                    .with_context(|| format!("cannot find the owner of {}", directory.display()))?,
+                "run directory {} is a copy according to its file times, and an earlier release has \
+             not recorded which one owns the journals in {}. Copy those too, and pass their \
+             copy as --data-dir",
+                own.run_directory.display(),
+                directory.display()
+            )
+        }
         None => {}
     }
     if recorded_owner.as_ref() != Some(&own) {
@@ -97,11 +102,14 @@ fn is_copy_of_owner(launch: &LaunchDirectory, owner: &Owner) -> Result<bool> {
     let own = launch.run_directory.metadata()?;
     let owner_launch = LaunchDirectory::new(&owner.run_directory, launch.number);
     if read_text(&owner_launch.get_cluster_path())? == read_text(&launch.get_cluster_path())? {
-        return Ok(!is_same_file(&owner.run_directory.metadata()?, &own));
+        // At the owner's path, it may be a restored backup, or stand beside the renamed original.
+        let is_original = |entry: fs::DirEntry| entry.ino() == owner.run_inode;
+        let mut siblings = fs::read_dir(owner.run_directory.join("..")).into_iter().flatten();
+        return Ok(!is_same_file(&owner.run_directory.metadata()?, &own)
+            || own.ino() != owner.run_inode && siblings.any(|it| it.is_ok_and(is_original)));
     }
-    // Only a move to another file system changes the inode number.
-    let parent = owner.run_directory.ancestors().find_map(|path| path.metadata().ok());
-    Ok(own.ino() != owner.run_inode && parent.is_some_and(|parent| parent.dev() == own.dev()))
+    // A move to another file system looks like a copy of the renamed original.
+    Ok(own.ino() != owner.run_inode)
 }
 
 fn is_registered_directory(launch: &LaunchDirectory, directory: &Path) -> Result<bool> {
