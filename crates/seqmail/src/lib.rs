@@ -65,7 +65,7 @@ pub use seqmail_core::turn::{MAX_VOTE_DELAY, Pacing, Placement, SaveFormat, Send
 pub use actor::{Actor, Batch};
 pub use address::Address;
 pub use app::{App, RegistrationError};
-pub use checkpoint::{Checkpoint, CheckpointError};
+pub use checkpoint::{Checkpoint, CheckpointError, ClientSession, accept_own_link};
 pub use client::{
     BlockedWork, CallGuard, Client, ClientError, ClusterStatus, GraphError, NodeReport, PauseWait,
     PendingRequest, PendingSend, Received, RequestError, RestoreOptions, SendFailure, SendMode,

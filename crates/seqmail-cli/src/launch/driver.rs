@@ -7,8 +7,10 @@ pub(super) mod backlog_poller;
 pub(super) mod fence;
 pub(super) mod finishing;
 pub(super) mod results_directory;
+pub(super) mod snapshot_files;
 
 mod foreign_stop;
+mod result_links;
 mod step_hold;
 mod step_schedule;
 mod stored_outputs;
@@ -22,7 +24,7 @@ use std::thread;
 use anyhow::{Context, Result, anyhow};
 use seqmail::{
     App, Checkpoint, CheckpointError, Client, ClientError, ClusterFile, CreationError, LimitOwner,
-    RunLimits,
+    RunLimits, TableKind,
 };
 
 use self::fence::{acquire_files, fence_earlier_clients, install_client_fence};
@@ -40,6 +42,7 @@ use super::outage::{
     exit_after_outage, is_storage_error, retry_storage_errors, start_outage_reporter,
 };
 use super::output_log::Gaps;
+use super::output_sessions::check_checkpoint;
 use super::parameters::{record_parameters, write_labels};
 use super::plots::Plots;
 use super::records::{
@@ -48,7 +51,7 @@ use super::records::{
 use super::run::{Run, poll_until};
 use super::saved_run::SavedRun;
 use super::shared_file::{create_directory, link_file};
-use super::snapshots::StepArguments;
+use super::snapshots::{StepArguments, add_snapshot};
 use super::stalls::HookActivity;
 use crate::process::detach_stdin;
 use crate::{Config, Program};
@@ -95,7 +98,7 @@ impl DriveArguments {
             Launch { config: Config::load(&directory.get_config_path())?, directory, plan };
         let cluster = ClusterFile::load(&launch.get_cluster_launch().get_cluster_path())?;
         start_outage_reporter(cluster.clone())?;
-        install_client_fence(launch.get_cluster_launch(), &cluster)?;
+        install_client_fence(launch.get_cluster_launch(), &cluster, &program.app)?;
         let client = Client::connect_anonymous(&cluster)?;
         client.set_timeout(launch.config.get_launch_settings().client_timeout.0);
         Ok(Some(Arc::new(Driver {
@@ -177,7 +180,7 @@ impl Driver {
             let checkpoint = self.write_final_checkpoint()?;
             let path = checkpoint.get_path().display();
             if let Some(StopStep { step }) = directory.read()? {
-                self.link_snapshot(&checkpoint, step)?;
+                add_snapshot(directory, &checkpoint, step)?;
             }
             let change = if status == Status::Paused { " without --stop-at-step" } else { "" };
             let message = format!(
@@ -323,14 +326,13 @@ impl Driver {
         // The cluster's key is new, so only an earlier driver of this launch can have created it.
         if let Some(name) = &plan.checkpoint {
             let checkpoint = Checkpoint::open(directory.get_checkpoint_directory().join(name))?;
-            self.remove_later_snapshots(Some(&checkpoint))?;
+            check_checkpoint(&directory.get_output_directory(), &checkpoint)?;
             match self.restore_cluster(&checkpoint, needs_step_hold, timeout) {
                 Err(CheckpointError::ClusterExists(_)) => {}
                 result => result?,
             }
             tracing::info!("restored {} on {node_count} nodes", checkpoint.get_path().display());
         } else {
-            self.remove_later_snapshots(None)?;
             match Client::create_cluster_with_copies(&self.cluster, plan.copies, timeout) {
                 Err(ClientError::Creation(CreationError::AlreadyExists { .. })) => {}
                 result => result?,
@@ -473,6 +475,10 @@ fn export_run(run: &SavedRun, app: &App, directory: &Path) -> Result<()> {
     for table in
         run.export_results(app, directory, Gaps::Refused).context("cannot export the results")?
     {
+        if table.kind == TableKind::Recording && table.acknowledged_count > 0 {
+            let (path, count) = (table.path.display(), table.acknowledged_count);
+            tracing::warn!("{path} lacks {count} rows, whose directory in outputs/ is missing");
+        }
         if let Some(error) = table.render_error {
             tracing::warn!("rows of {} have only `encoded_hex`: {error}", table.path.display());
         }

@@ -69,8 +69,8 @@ pub fn choose_launch(request: &Request) -> Result<(LaunchDirectory, Plan)> {
         } else {
             if !is_abandoned {
                 let advice = format!(
-                    ", or add `--abandon {}` to go on from its newest checkpoint, or from the \
-                     start if there is none",
+                    ", or add `--abandon {}` to go on from its newest checkpoint or snapshot, or \
+                     from the start if there is none",
                     launch.number
                 );
                 find_latest_checkpoint(&launch, &plan, &advice)?;

@@ -6,6 +6,7 @@ use anyhow::{Result, bail};
 use seqmail::Checkpoint;
 
 use super::records::{LaunchDirectory, Outcome, Plan, Status};
+use super::shared_file::read_text;
 
 /// Returns the newest checkpoint. Fails with `advice` unless the records of `launch`, the latest
 /// one, expect that file.
@@ -50,6 +51,24 @@ pub fn find_latest_checkpoint(
 
 pub fn get_checkpoint_name(checkpoint: &Checkpoint) -> PathBuf {
     checkpoint.get_path().file_name().unwrap_or_default().into()
+}
+
+/// Returns the highest number of a checkpoint that the records up to `latest` name, or 0.
+pub fn find_last_checkpoint_number(latest: &LaunchDirectory) -> Result<u64> {
+    let mut names = Vec::new();
+    for number in 1..=latest.number {
+        let launch = LaunchDirectory::new(&latest.run_directory, number);
+        if launch.get_path().is_dir() {
+            names.extend(launch.read::<Plan>()?.and_then(|plan| plan.checkpoint));
+            names.extend(launch.read()?.as_ref().and_then(get_final_name));
+            names.extend(read_text(&launch.get_periodic_record_path())?.map(PathBuf::from));
+        }
+    }
+    Ok(names.iter().filter_map(|name| parse_checkpoint_number(name)).max().unwrap_or(0))
+}
+
+pub fn parse_checkpoint_number(path: &Path) -> Option<u64> {
+    path.file_stem()?.to_str()?.strip_prefix("checkpoint-")?.parse().ok()
 }
 
 /// Releases up to `606d2c2` name the checkpoint only in the message.

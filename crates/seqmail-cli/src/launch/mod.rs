@@ -21,6 +21,7 @@ mod origin;
 mod outage;
 mod outcome;
 pub(crate) mod output_log;
+mod output_sessions;
 mod parameters;
 pub(crate) mod plots;
 mod records;
@@ -104,7 +105,7 @@ pub struct LaunchArguments {
     /// The network interface for the nodes' traffic [default: the one of the host's name]
     #[arg(long, value_name = "NAME")]
     interface: Option<String>,
-    /// Give up the disks of that launch, and go back to the latest checkpoint
+    /// Give up the disks of that launch, and go back to the latest checkpoint or snapshot
     #[arg(long = "abandon", value_name = "LAUNCH")]
     abandoned_launch: Option<u32>,
 }
@@ -159,6 +160,9 @@ impl LaunchArguments {
         let mut hosts = self.hosts.resolve()?;
         history::complete_stopped_launch(&self.run_directory)?;
         hosts.restore_first_names(&self.run_directory, self.get_literal_directory(&config))?;
+        if let Some(number) = self.abandoned_launch {
+            snapshots::restore_newest_snapshot(&self.run_directory, number)?;
+        }
         let own_code = program.app.get_code().compute_version()?;
         self.check_run(program, &own_code, &config)?;
         origin::import_origin(

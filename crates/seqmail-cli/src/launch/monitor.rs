@@ -158,7 +158,7 @@ fn write_periodic_checkpoint(driver: &Driver) -> Result<()> {
 pub fn replace_checkpoint(driver: &Driver) -> Result<Checkpoint> {
     let checkpoint = driver.write_checkpoint(|client, path| client.write_checkpoint(path))?;
     let (directory, name) = (&driver.launch.directory, get_checkpoint_name(&checkpoint));
-    let record_path = directory.get_path().join("periodic-checkpoint");
+    let record_path = directory.get_periodic_record_path();
     let older_name = read_text(&record_path)?.filter(|older_name| name != *older_name);
     directory.writer.replace_bytes(&record_path, name.as_os_str().as_encoded_bytes())?;
     if let Some(name) = older_name {
@@ -201,8 +201,8 @@ fn describe_lost_commits(status: &ClusterStatus, launch_number: u32) -> Option<S
     };
     Some(format!(
         "data is lost: {cause}.\nThe run cannot continue from its disks, because its input and \
-         results may belong to either history. Delete any checkpoint written since the wrong \
-         declaration of a lost machine, and repeat the command with `--abandon {launch_number}`."
+         results may belong to either history. Delete any checkpoint and snapshot written since the \
+         wrong declaration of a lost machine, and repeat the command with `--abandon {launch_number}`."
     ))
 }
 

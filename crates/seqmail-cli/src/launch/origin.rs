@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::code::{CodePeriod, read_code_history};
+use super::driver::snapshot_files::SnapshotFiles;
 use super::history::{check_unused, find_latest_launch};
 use super::latest_checkpoint::{find_latest_checkpoint, get_checkpoint_name};
 use super::parameters::{find_changed_parameter, find_input_config, read_seed};
@@ -100,6 +101,17 @@ pub fn import_origin(
     let Some(origin) = read_origin(run_directory)? else { return Ok(()) };
     let link = get_link_path(run_directory, &origin);
     if !is_started(run_directory)? {
+        if let Some(step) = origin.fork_step {
+            let (source, path) =
+                (SnapshotFiles::of_run(&origin.run_directory), origin.get_checkpoint_path());
+            // A snapshot is removed before its record, and one of an earlier release has none.
+            ensure!(
+                SnapshotFiles::of_fork(run_directory).import_files(&source, step)?
+                    || path.try_exists()?,
+                "{} has been removed before the fork had its result files",
+                path.display()
+            );
+        }
         if let Some(CodePeriod { version, .. }) = origin.code_history.iter().flatten().last() {
             let [source, target] = [&origin.run_directory, run_directory]
                 .map(|directory| get_code_directory(directory, &version.id));
@@ -349,7 +361,9 @@ fn link_tree(source: &Path, target: &Path) -> Result<()> {
         return Ok(());
     }
     create_directory(target)?;
-    list_names(source)?.into_iter().try_for_each(|name| {
+    let is_file_of_run =
+        |name: &String| !name.starts_with(".tmp") && !name.starts_with(".staging-");
+    list_names(source)?.into_iter().filter(is_file_of_run).try_for_each(|name| {
         let (source, target) = (source.join(&name), target.join(name));
         if source.is_dir() { link_tree(&source, &target) } else { link_file(&source, &target) }
     })

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use crc_fast::crc32_iscsi;
-use seqmail::{ActorId, App, Client, Received, StoredOutputs};
+use seqmail::{ActorId, App, Client, Received, Recorder, StoredOutputs};
 
 use super::outage::retry_storage_errors;
 use super::run::Run;
@@ -32,6 +32,7 @@ pub struct OutputStore {
 /// A client whose outputs are stored.
 pub struct OutputStream {
     pub client_name: String,
+    /// `None` if the code does not declare it.
     pub recorder_name: Option<String>,
     pub directory: PathBuf,
 }
@@ -92,22 +93,39 @@ impl OutputStore {
     }
 }
 
-pub fn list_streams(app: &App, output_directory: &Path) -> Vec<OutputStream> {
-    let recorders = app.get_recorders().map(|recorder| OutputStream {
-        client_name: recorder.get_client_name(),
-        recorder_name: Some(recorder.get_name().to_owned()),
-        directory: output_directory.join(recorder.get_client_name()),
-    });
-    let (client_name, directory) = (Run::RESULTS_NAME.to_owned(), output_directory.to_owned());
-    let results = OutputStream { client_name, recorder_name: None, directory };
-    [results].into_iter().chain(recorders).collect()
+/// Returns the streams of `app`, and those of any recorder that earlier code has declared.
+pub fn list_streams(app: &App, output_directory: &Path) -> Result<Vec<OutputStream>> {
+    let names = output_directory.try_exists()?.then(|| list_names(output_directory)).transpose()?;
+    let mut names = names.unwrap_or_default();
+    names.extend(list_stream_names(app));
+    let build_stream = |client_name: String| {
+        let recorder = app.get_recorders().find(|it| it.get_client_name() == client_name);
+        let recorder_name = recorder.map(|recorder| recorder.get_name().to_owned());
+        let directory = find_stream_directory(output_directory, &client_name)?;
+        Some(OutputStream { client_name, recorder_name, directory })
+    };
+    Ok(names.into_iter().filter_map(build_stream).collect())
+}
+
+/// Returns the client names of the streams that `app` declares.
+pub fn list_stream_names(app: &App) -> Vec<String> {
+    let recorders = app.get_recorders().map(Recorder::get_client_name);
+    [Run::RESULTS_NAME.to_owned()].into_iter().chain(recorders).collect()
+}
+
+pub fn find_stream_directory(output_directory: &Path, client_name: &str) -> Option<PathBuf> {
+    if client_name == Run::RESULTS_NAME {
+        return Some(output_directory.to_owned());
+    }
+    Recorder::parse_client_name(client_name).map(|_| output_directory.join(client_name))
 }
 
 pub fn open_streams(app: &App, output_directory: &Path, gaps: Gaps) -> Result<Vec<StoredOutputs>> {
-    let open_stream = |OutputStream { client_name, directory, .. }| {
-        Ok(StoredOutputs { client_name, outputs: read_for_export(&directory, gaps)? })
+    let open_stream = |OutputStream { client_name, directory, .. }| StoredOutputs {
+        client_name,
+        outputs: read_for_export(&directory, gaps),
     };
-    list_streams(app, output_directory).into_iter().map(open_stream).collect()
+    Ok(list_streams(app, output_directory)?.into_iter().map(open_stream).collect())
 }
 
 /// Iterates from output 1, and ends with an error at the first file that is missing.
@@ -127,10 +145,7 @@ pub fn read_outputs(directory: &Path) -> impl Iterator<Item = io::Result<Receive
 }
 
 /// Like `read_outputs`, with `Received::mark_lost` for each number in a gap that is skipped.
-fn read_for_export(
-    directory: &Path,
-    gaps: Gaps,
-) -> Result<Box<dyn Iterator<Item = io::Result<Received>>>> {
+fn read_for_export(directory: &Path, gaps: Gaps) -> Box<dyn Iterator<Item = io::Result<Received>>> {
     if gaps == Gaps::Refused {
         let add_advice = |error: io::Error| match is_lost(&error) {
             true => io::Error::new(
@@ -139,11 +154,15 @@ fn read_for_export(
             ),
             false => error,
         };
-        return Ok(Box::new(read_outputs(directory).map(move |result| result.map_err(add_advice))));
+        return Box::new(read_outputs(directory).map(move |result| result.map_err(add_advice)));
     }
-    let (directory, first_numbers) = (directory.to_owned(), list_first_numbers(directory)?);
+    let (directory, mut first_numbers) = (directory.to_owned(), BTreeSet::new());
     let (mut outputs, mut is_after_gap) = (Vec::new().into_iter(), false);
-    Ok(Box::new((1..).map(move |number| {
+    Box::new((1..).map(move |number| {
+        // A running launch adds files until the export's cut, which precedes the first read.
+        if number == 1 {
+            first_numbers = list_first_numbers(&directory).map_err(io::Error::other)?;
+        }
         if first_numbers.contains(&number) {
             if outputs.len() == 0 {
                 outputs = match read_file(&directory, number) {
@@ -162,7 +181,7 @@ fn read_for_export(
         is_after_gap |= outputs.len() == 0;
         let Some((sender, payload)) = outputs.next() else { return Received::mark_lost() };
         Ok(Received { number, sender, payload: payload.into() })
-    })))
+    }))
 }
 
 /// Returns the error of the first file that is missing or damaged, among those of `output_count` outputs.
@@ -213,4 +232,18 @@ fn list_first_numbers(directory: &Path) -> Result<BTreeSet<u64>> {
 
 fn build_path(directory: &Path, first_number: u64) -> PathBuf {
     directory.join(format!("{first_number:012}.outputs"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn file_that_is_stored_before_the_cut_is_not_skipped() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut outputs = read_for_export(directory.path(), Gaps::Skipped);
+        let output = Received { number: 1, sender: ActorId::default(), payload: vec![7].into() };
+        fs::write(build_path(directory.path(), 1), encode_file(&[output]).unwrap()).unwrap();
+        assert_eq!(outputs.next().unwrap().unwrap().payload, [7][..]);
+    }
 }

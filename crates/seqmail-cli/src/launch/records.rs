@@ -106,6 +106,11 @@ impl LaunchDirectory {
         self.run_directory.join("checkpoints")
     }
 
+    /// It has the name of the launch's latest periodic checkpoint.
+    pub fn get_periodic_record_path(&self) -> PathBuf {
+        self.get_path().join("periodic-checkpoint")
+    }
+
     pub fn get_input_directory(&self) -> PathBuf {
         self.run_directory.join("input-digests")
     }

@@ -10,6 +10,7 @@ use seqmail::{App, Checkpoint, Client, ClusterFile, ExportedTable};
 use super::history::find_latest_launch;
 use super::latest_checkpoint::find_latest_checkpoint;
 use super::output_log::{Gaps, open_streams};
+use super::output_sessions::check_checkpoint;
 use super::records::Outcome;
 
 pub struct SavedRun {
@@ -80,7 +81,9 @@ impl SavedRun {
                     format!("run directory {} has no checkpoint", run_directory.display())
                 })?,
         };
-        Ok(Self { checkpoint, output_directory: launch.get_output_directory() })
+        let output_directory = launch.get_output_directory();
+        check_checkpoint(&output_directory, &checkpoint)?;
+        Ok(Self { checkpoint, output_directory })
     }
 
     pub fn export_results(

@@ -20,6 +20,8 @@ pub struct Writer {
     /// Where the temporary files are, by default next to their targets. Every write fails once this
     /// directory is gone, which fences a driver.
     pub staging_directory: Option<PathBuf>,
+    /// Each replaces it for the targets below its parent, which is on another file system.
+    pub linked_directories: Vec<PathBuf>,
 }
 
 impl Writer {
@@ -100,7 +102,8 @@ impl Writer {
     }
 
     fn get_staging_directory<'a>(&'a self, target: &'a Path) -> &'a Path {
-        self.staging_directory.as_deref().unwrap_or(get_parent(target))
+        let linked = self.linked_directories.iter().find(|it| target.starts_with(get_parent(it)));
+        linked.or(self.staging_directory.as_ref()).map_or(get_parent(target), PathBuf::as_path)
     }
 }
 
@@ -207,12 +210,9 @@ pub fn is_same_file(first: &fs::Metadata, second: &fs::Metadata) -> bool {
     (first.dev(), first.ino()) == (second.dev(), second.ino())
 }
 
-/// An NFS client repeats a `link` whose reply was lost, and then reports `EEXIST` to the winner.
 fn accept_own_link(result: Result<File, PersistError>, path: &Path) -> io::Result<File> {
     result.or_else(|PersistError { error, file }| {
-        let is_own = error.kind() == ErrorKind::AlreadyExists
-            && is_same_file(&file.as_file().metadata()?, &path.symlink_metadata()?);
-        if is_own { Ok(file.into_file()) } else { Err(error) }
+        seqmail::accept_own_link(error, file.path(), path).map(|()| file.into_file())
     })
 }
 

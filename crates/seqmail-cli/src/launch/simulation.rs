@@ -16,7 +16,7 @@ use seqmail::{
 
 use super::driver::backlog_poller::RunControl;
 use super::driver::finishing::reach_final_cut;
-use super::output_log::{OutputStream, list_streams};
+use super::output_log::list_stream_names;
 use super::records::StopRequest;
 use super::run::{Run, poll_with_client};
 use crate::{Config, Program};
@@ -74,11 +74,11 @@ impl Simulation {
         let (app, options) = (&program.app, config.build_node_options(PathBuf::new())?);
         let cluster = MemoryCluster::start(app, &options, checkpoint)?;
         let client = Client::connect(cluster.get_file(), app, CLIENT_NAME)?;
-        let connect_stream = |OutputStream { client_name, .. }| {
+        let connect_stream = |client_name: String| {
             Client::connect(cluster.get_file(), app, &client_name)
                 .map(|client| (client_name, client))
         };
-        let streams = list_streams(app, Path::new("")).into_iter().map(connect_stream);
+        let streams = list_stream_names(app).into_iter().map(connect_stream);
         let streams = streams.collect::<Result<Vec<_>, _>>()?;
         let run = Run::connect(cluster.get_file(), app, config, results_directory)?;
         let control = client.control_steps(app);

@@ -1,12 +1,18 @@
 //! A run's snapshots: checkpoints at a step, in `snapshots/step-N.seqmail`.
 
+use std::fs;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use seqmail::{App, StepCounts, StepLimit};
+use seqmail::{App, Checkpoint, StepCounts, StepLimit};
 
-use super::shared_file::list_names;
+use super::driver::results_directory::find_results;
+use super::driver::snapshot_files::SnapshotFiles;
+use super::history::find_latest_launch;
+use super::latest_checkpoint::{find_last_checkpoint_number, parse_checkpoint_number};
+use super::records::{LaunchDirectory, Outcome, Status};
+use super::shared_file::{create_directory, link_file, list_names, sync_parent};
 
 /// The flags that `launch` passes on to each driver.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -62,6 +68,80 @@ pub fn list_snapshots(run_directory: &Path) -> Result<Vec<u64>> {
     let mut steps: Vec<_> = names.into_iter().flatten().filter_map(parse).collect();
     steps.sort_unstable();
     Ok(steps)
+}
+
+/// Gives `checkpoint` the name of a snapshot, unless that exists.
+pub fn add_snapshot(launch: &LaunchDirectory, checkpoint: &Checkpoint, step: u64) -> Result<()> {
+    let LaunchDirectory { run_directory, writer, .. } = launch;
+    let path = get_snapshot_path(run_directory, step);
+    if path.try_exists()? {
+        return Ok(());
+    }
+    create_directory(&get_snapshot_directory(run_directory))?;
+    SnapshotFiles::of_run(run_directory).store_files(
+        step,
+        &find_results(run_directory)?,
+        writer,
+    )?;
+    let describe_failure = || format!("cannot write {}", path.display());
+    // A replaced driver has no staging directory.
+    let staging = writer.create_temporary_directory(&path).with_context(describe_failure)?;
+    let staged_path = staging.path().join("snapshot");
+    link_file(checkpoint.get_path(), &staged_path)?;
+    (fs::rename(staged_path, &path).and_then(|()| sync_parent(&path)))
+        .with_context(describe_failure)?;
+    tracing::info!("wrote {}", path.display());
+    Ok(())
+}
+
+pub fn remove_snapshot(launch: &LaunchDirectory, step: u64) -> Result<()> {
+    launch.writer.remove_entry(&get_snapshot_path(&launch.run_directory, step))?;
+    SnapshotFiles::of_run(&launch.run_directory).remove_files(step, &launch.writer)
+}
+
+/// Makes the newest snapshot a checkpoint again, if the user has deleted those since. The run then
+/// never repeats the steps of a snapshot, so every snapshot stays a part of its history.
+pub fn restore_newest_snapshot(run_directory: &Path, abandoned_launch: u32) -> Result<()> {
+    let steps = list_snapshots(run_directory)?;
+    let latest = (!steps.is_empty()).then(|| find_latest_launch(run_directory)).transpose()?;
+    let Some((launch, _)) = latest.flatten().filter(|(it, _)| it.number == abandoned_launch) else {
+        return Ok(());
+    };
+    let directory = launch.get_checkpoint_directory();
+    let (checkpoint, last_number) =
+        (Checkpoint::find_newest(&directory)?, find_last_checkpoint_number(&launch)?);
+    if checkpoint.as_ref().and_then(|it| parse_checkpoint_number(it.get_path()))
+        >= Some(last_number)
+        || matches!(launch.read()?, Some(Outcome { status: Status::Finished, .. }))
+    {
+        return Ok(());
+    }
+    // A name is the highest limit, which no actor may have reached, and a time depends on its host.
+    // So they only choose the candidates.
+    let open_snapshot = |step: &u64| Checkpoint::open(get_snapshot_path(run_directory, *step));
+    let mut snapshots = steps.iter().map(open_snapshot).collect::<Result<Vec<_>, _>>()?;
+    let highest = snapshots.pop().expect("`steps` is not empty");
+    let latest = snapshots.into_iter().filter(|it| it.get_time() > highest.get_time());
+    let latest = latest.max_by_key(Checkpoint::get_time);
+    let measure_progress =
+        |it: &Checkpoint| it.audit().map(|report| report.accepted_count + report.handled_count);
+    let (mut max_progress, mut newest) =
+        (checkpoint.as_ref().map_or(Ok(0), measure_progress)?, None);
+    for snapshot in latest.into_iter().chain([highest]) {
+        let progress = measure_progress(&snapshot)?;
+        if progress > max_progress {
+            (max_progress, newest) = (progress, Some(snapshot));
+        }
+    }
+    let Some(snapshot) = newest else { return Ok(()) };
+    let path = snapshot.get_path();
+    tracing::warn!(
+        "--abandon goes back to {}, which is newer than every checkpoint",
+        path.display()
+    );
+    create_directory(&directory)?;
+    // Every host chooses the same name.
+    link_file(path, &directory.join(format!("checkpoint-{:06}.seqmail", last_number + 1)))
 }
 
 fn parse_steps(text: Option<&str>, app: &App) -> Result<Option<StepCounts>> {

@@ -184,8 +184,13 @@ impl Record {
 impl ActorRecord {
     /// Returns the name of a client that has connected at least once.
     pub fn find_client_name(&self) -> Option<&str> {
+        self.find_session().map(|(name, _)| name)
+    }
+
+    /// Also returns the random id of the last client of that name.
+    pub fn find_session(&self) -> Option<(&str, u64)> {
         let state = self.state.as_ref().filter(|_| self.id.group == CLIENT_GROUP)?;
-        decode_value::<NameOwner>(state).ok().map(|owner| owner.name)
+        decode_value::<NameOwner>(state).ok().map(|owner| (owner.name, owner.instance))
     }
 
     fn validate(&self) -> Result<(), DecodeError> {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, ErrorKind, IntoInnerError, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -118,8 +119,9 @@ impl PendingCheckpoint {
     /// Gives the finished file its final name, durably. It never replaces another file.
     pub fn publish(self) -> io::Result<Checkpoint> {
         let (path, manifest) = (&self.path, self.manifest.expect(CUT_STARTED));
-        let result = self.partial_path.persist_noclobber(path).map_err(io::Error::from);
-        result.with_path("write", path)?;
+        let result = self.partial_path.persist_noclobber(path);
+        (result.or_else(|it| accept_own_link(it.error, &it.path, path)))
+            .with_path("write", path)?;
         let directory = path.parent().expect("a file path has a parent");
         sync_path(directory)?;
         if let Err(error) = remove_abandoned_files(directory, self.number) {
@@ -135,7 +137,8 @@ impl Checkpoint {
         create_directory(directory)?;
         loop {
             let path = build_path(directory, find_last_number(directory)? + 1);
-            match fs::hard_link(&self.path, &path) {
+            let result = fs::hard_link(&self.path, &path);
+            match result.or_else(|error| accept_own_link(error, &self.path, &path)) {
                 Err(error) if error.kind() == ErrorKind::AlreadyExists => continue,
                 result => result.with_path("write", &path)?,
             }
@@ -143,6 +146,16 @@ impl Checkpoint {
             return Ok(Self { path, manifest: self.manifest.clone() });
         }
     }
+}
+
+/// Returns `error`, that of a link from `source` to `target`, unless that link exists. An NFS client
+/// repeats a `link` whose reply was lost, and then reports `EEXIST` to the winner.
+#[doc(hidden)]
+pub fn accept_own_link(error: io::Error, source: &Path, target: &Path) -> io::Result<()> {
+    let identify = |path: &Path| path.symlink_metadata().map(|it| (it.dev(), it.ino())).ok();
+    let is_own = error.kind() == ErrorKind::AlreadyExists
+        && identify(source).is_some_and(|source| identify(target) == Some(source));
+    if is_own { Ok(()) } else { Err(error) }
 }
 
 /// Creates `directory`, and fails if it cannot be written, before the cluster is disturbed.
@@ -215,6 +228,22 @@ mod tests {
             pending.reserve_extent(ExtentSize { record_bytes: 1, state_bytes: 0 }).unwrap();
         pending.add_written_extent(extent, 7);
         assert!(!pending.finish_cut().unwrap());
+    }
+
+    #[test]
+    fn repeated_link_publishes_only_its_own_checkpoint() {
+        let directory = tempfile::tempdir().unwrap();
+        let [own, other] = [1, 2].map(|id| {
+            let mut pending = PendingCheckpoint::create(directory.path()).unwrap();
+            pending.start_cut(build_manifest(id)).unwrap();
+            assert!(pending.finish_cut().unwrap());
+            pending
+        });
+        for path in [&own.path, &other.path] {
+            fs::hard_link(&own.partial_path, path).unwrap();
+        }
+        assert_eq!(own.publish().unwrap().path, build_path(directory.path(), 1));
+        assert_eq!(other.publish().unwrap_err().kind(), ErrorKind::AlreadyExists);
     }
 
     #[test]

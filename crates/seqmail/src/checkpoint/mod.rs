@@ -18,8 +18,10 @@ use seqmail_core::format::client::SnapshotContent;
 use seqmail_core::turn::{Application, VoterGroups};
 use serde_json::{Value, json};
 
+pub use self::directory::accept_own_link;
 pub(crate) use self::directory::{PendingCheckpoint, prepare_directory};
 pub use self::error::CheckpointError;
+pub use self::states::ClientSession;
 use crate::data_directory::{CodeEntry, PathContext};
 use crate::render::{convert_to_plain_json, render_value};
 use crate::{App, NodeOptions};

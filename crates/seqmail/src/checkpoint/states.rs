@@ -4,12 +4,38 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use seqmail_core::checkpoint::Record;
+use seqmail_core::format::client::SnapshotContent;
 
 use super::{Checkpoint, CheckpointError, check_application_name};
 use crate::state::load_state;
 use crate::{Actor, ActorId, App, ClientError};
 
+/// The last client that had a name before a checkpoint's cut.
+#[doc(hidden)]
+pub struct ClientSession {
+    pub name: String,
+    /// The id that [`Client::set_process_fence`](crate::Client::set_process_fence) passes.
+    pub instance: u64,
+    /// By all clients of the name.
+    pub acknowledged_count: u64,
+}
+
 impl Checkpoint {
+    #[doc(hidden)]
+    pub fn list_sessions(&self) -> Result<Vec<ClientSession>, CheckpointError> {
+        let mut sessions = Vec::new();
+        self.visit_entries(SnapshotContent::Counters, |record| {
+            if let Record::Actor(actor) = record
+                && let Some((name, instance)) = actor.find_session()
+            {
+                let (name, acknowledged_count) = (name.to_owned(), actor.handled_total);
+                sessions.push(ClientSession { name, instance, acknowledged_count });
+            }
+            Ok(())
+        })?;
+        Ok(sessions)
+    }
+
     /// Returns every actor of type `A` that has a state, by key. It reads the whole file.
     pub fn read_all<A: Actor>(&self, app: &App) -> Result<BTreeMap<u64, A>, CheckpointError> {
         let load = |(actor, bytes): (ActorId, Bytes)| match load_state(&bytes) {

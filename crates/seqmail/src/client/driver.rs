@@ -32,6 +32,7 @@ pub(super) struct Shared {
     pub seed_addresses: Vec<String>,
     pub actor: Option<ActorId>,
     pub fence: Option<Fence>,
+    pub instance: u64,
     state: Mutex<State>,
     /// Notified after each batch of events.
     changed: Condvar,
@@ -122,12 +123,12 @@ fn create_shared(
     name: Option<&str>,
     event_loop: EventLoop,
 ) -> io::Result<Arc<Shared>> {
-    let seed_addresses = cluster.get_addresses().to_vec();
+    let (seed_addresses, instance) = (cluster.get_addresses().to_vec(), getrandom::u64()?);
     let config = ClientConfig {
         cluster_id: cluster.get_cluster_id(),
         application: application.map(str::to_owned),
         name: name.map(str::to_owned),
-        instance: getrandom::u64()?,
+        instance,
         seed_addresses: seed_addresses.clone(),
     };
     let (mut core, fence) =
@@ -158,6 +159,7 @@ fn create_shared(
         seed_addresses,
         actor: name.map(ActorId::for_client),
         fence,
+        instance,
         state: Mutex::new(state),
         changed: Condvar::new(),
         event_loop,

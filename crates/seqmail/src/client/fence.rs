@@ -11,8 +11,9 @@ use super::driver::Deadline;
 use super::{Client, ClientError};
 use crate::ClusterFile;
 
-/// Fails once the process has been replaced. It gets the name that a client is about to take.
-type FenceCheck = dyn Fn(Option<&str>) -> Result<(), String> + Send + Sync;
+/// Fails once the process has been replaced. It gets the name that a client is about to take from
+/// another, and that client's random id.
+type FenceCheck = dyn Fn(Option<(&str, u64)>) -> Result<(), String> + Send + Sync;
 
 #[derive(Clone)]
 pub(super) struct Fence(Arc<FenceCheck>);
@@ -26,7 +27,7 @@ impl Client {
     /// [`ClientError::Replaced`]. `launch` sets it in its driver.
     pub fn set_process_fence(
         cluster: &ClusterFile,
-        check: impl Fn(Option<&str>) -> Result<(), String> + Send + Sync + 'static,
+        check: impl Fn(Option<(&str, u64)>) -> Result<(), String> + Send + Sync + 'static,
     ) {
         let mut fences = FENCES.lock().unwrap_or_else(PoisonError::into_inner);
         fences.insert(cluster.get_cluster_id(), Fence(Arc::new(check)));
@@ -47,8 +48,11 @@ impl Client {
     }
 }
 
-pub(super) fn check_fence(fence: Option<&Fence>, name: Option<&str>) -> Result<(), ClientError> {
-    fence.map_or(Ok(()), |Fence(check)| check(name).map_err(ClientError::Replaced))
+pub(super) fn check_fence(
+    fence: Option<&Fence>,
+    session: Option<(&str, u64)>,
+) -> Result<(), ClientError> {
+    fence.map_or(Ok(()), |Fence(check)| check(session).map_err(ClientError::Replaced))
 }
 
 pub(super) fn find_fence(cluster: &ClusterFile) -> Option<Fence> {

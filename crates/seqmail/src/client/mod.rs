@@ -87,8 +87,8 @@ impl Client {
         timeout: Duration,
     ) -> Result<Self, ClientError> {
         Self::check_name(name)?;
-        fence::check_fence(fence::find_fence(cluster).as_ref(), Some(name))?;
         let client = Self::start(cluster, Some(app.get_identity()), Some(name))?;
+        fence::check_fence(client.shared.fence.as_ref(), Some((name, client.shared.instance)))?;
         client.set_timeout(timeout);
         client.wait_for_session(client.shared.start_deadline("connect"))?;
         Ok(client)

@@ -15,8 +15,11 @@ use seqmail::{ActorId, App, Client, ClusterFile};
 
 use crate::launch::lease::Terms;
 use crate::launch::outage::retry_storage_errors;
+use crate::launch::output_log::list_streams;
+use crate::launch::output_sessions::add_session;
 use crate::launch::records::{LaunchDirectory, Outcome};
-use crate::launch::shared_file::{Writer, create_directory, list_names, read_text};
+use crate::launch::shared_file::{Writer, create_directory, list_names, read_text, replace_text};
+use crate::launch::snapshots::get_snapshot_directory;
 
 /// A later driver has a greater id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,13 +56,13 @@ pub fn acquire_files(launch: &mut LaunchDirectory, terms: &Terms, term: u32) -> 
     let id = DriverId { launch: launch.number, term };
     let path = id.get_path(&launch.run_directory, STAGING_SUFFIX);
     // Created before the check: either a successor sees it, or the check sees that successor.
-    let result = create_directory(&path);
+    let result = create_directory(&path).and_then(|()| create_linked_staging(launch, id, &path));
     if terms.read_latest()? != term || launch.read::<Outcome>()?.is_some() {
         return Ok(false);
     }
-    result?;
+    let linked_directories = result?;
     revoke_earlier_drivers(&launch.run_directory, id)?;
-    launch.writer = Writer { staging_directory: Some(path) };
+    launch.writer = Writer { staging_directory: Some(path), linked_directories };
     Ok(launch.read::<Outcome>()?.is_none())
 }
 
@@ -68,20 +71,74 @@ pub fn revoke_earlier_drivers(run_directory: &Path, id: DriverId) -> Result<()> 
         let path = earlier.get_path(run_directory, STAGING_SUFFIX);
         revoke_directory(&path, &earlier.get_path(run_directory, "revoked"))
             .with_context(|| format!("cannot remove {}", path.display()))?;
+        let Some(token) = read_text(&earlier.get_path(run_directory, TOKEN_SUFFIX))? else {
+            continue;
+        };
+        for directory in list_data_directories(&LaunchDirectory::new(run_directory, id.launch)) {
+            let path = get_linked_staging_path(&directory, &token);
+            if directory.is_dir() {
+                revoke_directory(&path, &path.with_extension("revoked"))
+                    .with_context(|| format!("cannot remove {}", path.display()))?;
+            }
+        }
     }
     Ok(())
 }
 
+/// No link or rename reaches another file system, so each directory there gets a staging directory
+/// of its own. Its name is random, because another run may have used that directory before.
+fn create_linked_staging(
+    launch: &LaunchDirectory,
+    id: DriverId,
+    staging_directory: &Path,
+) -> Result<Vec<PathBuf>> {
+    let probe = tempfile::NamedTempFile::new_in(staging_directory)?;
+    let is_unreachable = |directory: &PathBuf| {
+        let link = tempfile::Builder::new().make_in(directory, |path| fs::hard_link(&probe, path));
+        link.is_err_and(|error| error.kind() == ErrorKind::CrossesDevices)
+    };
+    let directories =
+        Vec::from_iter(list_data_directories(launch).into_iter().filter(is_unreachable));
+    if directories.is_empty() {
+        return Ok(Vec::new());
+    }
+    let token = format!("{:016x}", getrandom::u64()?);
+    replace_text(&id.get_path(&launch.run_directory, TOKEN_SUFFIX), &token)?;
+    let paths = directories.iter().map(|directory| get_linked_staging_path(directory, &token));
+    paths.map(|path| create_directory(&path).map(|()| path)).collect()
+}
+
+/// Returns the large directories, which users link to scratch storage.
+fn list_data_directories(launch: &LaunchDirectory) -> [PathBuf; 4] {
+    [
+        launch.get_checkpoint_directory(),
+        get_snapshot_directory(&launch.run_directory),
+        launch.get_output_directory(),
+        launch.get_input_directory(),
+    ]
+}
+
+fn get_linked_staging_path(directory: &Path, token: &str) -> PathBuf {
+    directory.join(format!(".staging-{token}"))
+}
+
 /// Makes the clients of this process fail once the driver is replaced. Call it before the first.
-pub fn install_client_fence(launch: LaunchDirectory, cluster: &ClusterFile) -> Result<()> {
+pub fn install_client_fence(
+    launch: LaunchDirectory,
+    cluster: &ClusterFile,
+    app: &App,
+) -> Result<()> {
     let directory = get_client_directory(&launch);
     create_directory(&directory)?;
-    Client::set_process_fence(cluster, move |name| {
-        let result = retry_storage_errors(|| match name {
+    let streams = list_streams(app, &launch.get_output_directory())?;
+    Client::set_process_fence(cluster, move |session| {
+        let result = retry_storage_errors(|| match session {
             // Registered before its use, so that the successor knows it.
-            Some(name) => {
+            Some((name, instance)) => {
                 let path = directory.join(format!("{:016x}.name", ActorId::for_client(name).key));
-                launch.writer.publish_bytes(&path, name.as_bytes()).map(drop)
+                launch.writer.publish_bytes(&path, name.as_bytes())?;
+                let stream = streams.iter().find(|stream| stream.client_name == name);
+                stream.map_or(Ok(()), |it| add_session(&it.directory, &launch.writer, instance))
             }
             None => launch.check_storage(),
         });
@@ -107,6 +164,7 @@ pub fn fence_earlier_clients(
 }
 
 const STAGING_SUFFIX: &str = "staging";
+const TOKEN_SUFFIX: &str = "token";
 
 /// `launch` is the one that holds the cluster's files.
 fn get_client_directory(launch: &LaunchDirectory) -> PathBuf {

@@ -8,15 +8,17 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{PermissionsExt, symlink};
-use std::path::{Component, Path, PathBuf};
+use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
 use anyhow::{Context, Result, ensure};
 use rayon::ThreadPoolBuilder;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use super::fence::{self, DriverId};
+use super::result_links::{ImportedLink, import_link, relocate_link};
+use super::snapshot_files::SnapshotFiles;
 use crate::launch::origin::read_origin;
 use crate::launch::parameters::has_run_record;
 use crate::launch::records::{LaunchDirectory, RESULTS_DIRECTORY_NAME, RUN_RECORD_DIRECTORY_NAME};
@@ -114,7 +116,7 @@ impl ResultsDirectory {
         let staging =
             writer.create_temporary_directory(&published).with_context(describe_failure)?;
         let tree = staging.path().join(RESULTS_DIRECTORY_NAME);
-        let link_tree = |source| run_in_pool(|| copy_tree(source, &tree, link_file, &copy_link));
+        let link_tree = |source| self.copy_results(source, &tree, link_file, &published);
         fs::create_dir(&tree)
             .and_then(|()| link_tree(&self.path))
             .with_context(describe_failure)?;
@@ -159,10 +161,16 @@ impl ResultsDirectory {
 
     /// Copies the results of the run that this one continues, without its export. They are newer
     /// than its checkpoint, so they have every output that was acknowledged by then. A fork
-    /// omits the files that were created after its snapshot.
+    /// gets the files as of its snapshot.
     fn import_origin_files(&self) -> Result<()> {
         let Some(origin) = read_origin(&self.launch.run_directory)? else { return Ok(()) };
-        let directory = &origin.run_directory;
+        let (directory, files) =
+            (&origin.run_directory, SnapshotFiles::of_fork(&self.launch.run_directory));
+        if let Some(step) = origin.fork_step
+            && files.restore_files(step, &self.path)?
+        {
+            return self.remove_export_entries();
+        }
         ensure!(directory.try_exists()?, "--from {} has been removed", directory.display());
         let mut source = None;
         // A new driver of a running source removes the copy that is being read.
@@ -171,10 +179,15 @@ impl ResultsDirectory {
             run_in_pool(|| import_tree(source, &self.path, &[self.path.canonicalize()?]))
                 .with_context(|| format!("cannot copy {}", source.display()))?;
         }
-        if let Some(step) = origin.fork_step
-            && let Some(tree) = read_record(&get_snapshot_files_path(directory, step))?
-        {
-            self.remove_unlisted_files(&self.path, &tree)?;
+        if let Some(step) = origin.fork_step {
+            tracing::warn!(
+                "an earlier release has written the snapshot of step {step} without its result \
+                 files, so the fork starts with their current content in {}",
+                directory.display()
+            );
+            if let Some(tree) = read_record(&get_snapshot_files_path(directory, step))? {
+                self.remove_unlisted_files(&self.path, &tree)?;
+            }
         }
         self.remove_export_entries()
     }
@@ -193,8 +206,23 @@ impl ResultsDirectory {
     }
 
     fn add_files(&self, source: &Path) -> Result<()> {
-        run_in_pool(|| copy_tree(source, &self.path, copy_file, &copy_link))
+        self.copy_results(source, &self.path, copy_file, &self.path)
             .with_context(|| format!("cannot copy {}", source.display()))
+    }
+
+    /// The links in `target` are for `final_path`, which is in the run directory.
+    fn copy_results(
+        &self,
+        source: &Path,
+        target: &Path,
+        copy: fn(&Path, &Path) -> io::Result<()>,
+        final_path: &Path,
+    ) -> io::Result<()> {
+        let parent = final_path.parent().expect("it has a parent").canonicalize()?;
+        let new_root = parent.join(final_path.file_name().expect("it has a name"));
+        let add_link =
+            |link: &Path, path: &Path| symlink(relocate_link(source, link, &new_root)?, path);
+        run_in_pool(|| copy_tree(source, target, copy, &add_link))
     }
 }
 
@@ -215,26 +243,11 @@ pub fn find_results(run_directory: &Path) -> Result<PathBuf> {
     }
 }
 
-/// Records which result files exist at the snapshot of `step`. Call it after that snapshot's cut.
-pub fn record_snapshot_files(launch: &LaunchDirectory, step: u64) -> Result<()> {
-    let run_directory = &launch.run_directory;
-    create_directory(&run_directory.join(RUN_RECORD_DIRECTORY_NAME))?;
-    let tree = list_tree(&find_results(run_directory)?);
-    launch.writer.replace_record(&get_snapshot_files_path(run_directory, step), &tree)
-}
-
-#[derive(Serialize, Deserialize)]
+/// The names of the result files at a snapshot, which is all that release `0bea083a` has recorded.
+#[derive(Deserialize)]
 struct FileTree {
     /// `None` for a file, a link or an unreadable directory, which a fork imports whole.
     entries: Option<BTreeMap<String, FileTree>>,
-}
-
-fn list_tree(path: &Path) -> FileTree {
-    let list_entry = |entry: io::Result<fs::DirEntry>| {
-        entry.map(|it| (it.file_name().to_string_lossy().into_owned(), list_tree(&it.path())))
-    };
-    let list_entries = || fs::read_dir(path)?.map(list_entry).collect::<io::Result<_>>();
-    FileTree { entries: is_real_directory(path).then(list_entries).and_then(Result::ok) }
 }
 
 fn is_real_directory(path: &Path) -> bool {
@@ -256,7 +269,9 @@ fn get_link_path(run_directory: &Path) -> PathBuf {
 }
 
 /// The pool ends with `copy`, so that a hook that forks inherits no threads of it.
-fn run_in_pool(copy: impl FnOnce() -> io::Result<()> + Send) -> io::Result<()> {
+pub(super) fn run_in_pool<T: Send, E: From<io::Error> + Send>(
+    copy: impl FnOnce() -> Result<T, E> + Send,
+) -> Result<T, E> {
     ThreadPoolBuilder::new()
         .num_threads(COPY_THREAD_COUNT)
         .build()
@@ -300,31 +315,19 @@ fn copy_tree(
 /// Like `copy_tree`, but a link that leaves `root` is replaced by a copy of its content, so that no
 /// write in `target` changes the source. `ancestors` are the canonical directories in progress.
 fn import_tree(root: &Path, target: &Path, ancestors: &[PathBuf]) -> io::Result<()> {
-    copy_tree(root, target, import_file, &|link, target| {
-        let (path, parent) = (fs::read_link(link)?, link.parent().expect("it is in root"));
-        let depth = parent.components().count() - root.components().count();
-        let parent_count = path.components().filter(|part| *part == Component::ParentDir).count();
-        if path.is_relative() && parent_count <= depth {
-            return copy_link(link, target);
-        }
-        let ancestors = [ancestors, &[parent.canonicalize()?]].concat();
-        let is_acyclic = |path: &PathBuf| !ancestors.iter().any(|other| other.starts_with(path));
-        match link.canonicalize().ok().filter(is_acyclic) {
-            Some(path) if path.is_dir() => {
+    copy_tree(
+        root,
+        target,
+        import_file,
+        &|link, target| match import_link(root, link, ancestors)? {
+            ImportedLink::Link(path) => symlink(path, target),
+            ImportedLink::File(path) => import_file(&path, target),
+            ImportedLink::Directory(path, ancestors) => {
                 fs::create_dir(target).and_then(|()| import_tree(&path, target, &ancestors))
             }
-            Some(path) if path.is_file() => import_file(&path, target),
-            Some(device) => symlink(device, target),
-            None => {
-                tracing::warn!("--from omits the dangling or cyclic link {}", link.display());
-                Ok(())
-            }
-        }
-    })
-}
-
-fn copy_link(source: &Path, target: &Path) -> io::Result<()> {
-    symlink(fs::read_link(source)?, target)
+            ImportedLink::Omitted => Ok(()),
+        },
+    )
 }
 
 fn ignore_removal(result: io::Result<()>, source: &Path) -> io::Result<()> {

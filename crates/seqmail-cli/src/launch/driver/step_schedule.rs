@@ -7,17 +7,15 @@ use std::sync::Arc;
 use std::thread;
 
 use anyhow::{Result, ensure};
-use seqmail::{Checkpoint, LimitOwner, StepControl, StepCounts, StepError, WaitGoal};
+use seqmail::{LimitOwner, StepControl, StepCounts, StepError, WaitGoal};
 
-use super::results_directory::record_snapshot_files;
 use super::{Driver, poll_until};
 use crate::launch::monitor::{replace_checkpoint, spawn_final_task};
 use crate::launch::origin::read_origin;
 use crate::launch::outage::retry_storage_errors;
 use crate::launch::parameters::find_input_config;
 use crate::launch::records::{Status, StopRequest, StopStep};
-use crate::launch::shared_file::{create_directory, sync_parent};
-use crate::launch::snapshots::{get_snapshot_directory, get_snapshot_path, list_snapshots};
+use crate::launch::snapshots::{add_snapshot, get_snapshot_path, list_snapshots, remove_snapshot};
 
 impl Driver {
     /// Call while the steps are frozen after a restore. Returns a request if the launch must fail.
@@ -92,34 +90,6 @@ impl Driver {
         Ok(())
     }
 
-    /// Call before the cluster is created, which repeats the steps after `checkpoint`.
-    pub(super) fn remove_later_snapshots(&self, checkpoint: Option<&Checkpoint>) -> Result<()> {
-        let directory = &self.launch.directory;
-        let steps = list_snapshots(&directory.run_directory)?;
-        let checkpoint = checkpoint.filter(|_| !steps.is_empty());
-        let backlog = checkpoint.map(|it| it.measure_backlog(&self.app)).transpose()?;
-        let step_count = backlog.map(|backlog| get_highest_step(&backlog.step_counts));
-        steps.into_iter().filter(|step| Some(*step) > step_count).try_for_each(|step| {
-            directory.writer.remove_entry(&get_snapshot_path(&directory.run_directory, step))
-        })
-    }
-
-    /// Gives `checkpoint` the name of a snapshot, unless that exists.
-    pub(super) fn link_snapshot(&self, checkpoint: &Checkpoint, step: u64) -> Result<()> {
-        let directory = &self.launch.directory;
-        let path = get_snapshot_path(&directory.run_directory, step);
-        if !path.try_exists()? {
-            create_directory(&get_snapshot_directory(&directory.run_directory))?;
-            record_snapshot_files(directory, step)?;
-            // A replaced driver has no staging directory.
-            let staging = directory.writer.create_temporary_directory(&path)?;
-            std::fs::rename(checkpoint.link_into(staging.path())?.get_path(), &path)?;
-            sync_parent(&path)?;
-            tracing::info!("wrote {}", path.display());
-        }
-        Ok(())
-    }
-
     fn write_snapshots(&self, interval: &StepCounts) -> Result<()> {
         let control = self.control_steps(LimitOwner::Snapshot);
         let mut limits = control.get_step_limits()?.ok_or(StepError::Replaced)?;
@@ -146,13 +116,11 @@ impl Driver {
         retry_storage_errors(|| {
             ensure!(!directory.has_ended()?, "the launch has ended");
             if !get_snapshot_path(&directory.run_directory, step).try_exists()? {
-                self.link_snapshot(&replace_checkpoint(self)?, step)?;
+                add_snapshot(directory, &replace_checkpoint(self)?, step)?;
             }
             let kept_count = self.steps.kept_snapshot_count.map_or(usize::MAX, Into::into);
             let steps = list_snapshots(&directory.run_directory)?.into_iter().rev();
-            steps.skip(kept_count).try_for_each(|step| {
-                directory.writer.remove_entry(&get_snapshot_path(&directory.run_directory, step))
-            })
+            steps.skip(kept_count).try_for_each(|step| remove_snapshot(directory, step))
         })
     }
 

@@ -12,6 +12,7 @@ use super::Driver;
 use crate::launch::Launch;
 use crate::launch::monitor::spawn_final_task;
 use crate::launch::output_log::{OutputStore, OutputStream, find_gap, list_streams, read_outputs};
+use crate::launch::output_sessions::start_storing;
 use crate::launch::plots::Plots;
 use crate::launch::records::{OutputsChecked, Status, StopRequest};
 use crate::launch::run::poll_until;
@@ -29,7 +30,7 @@ impl Driver {
             let output_count = count_stored_outputs(&self.client, &stream.client_name)?;
             anyhow::Ok(find_gap(&stream.directory, output_count)?)
         };
-        let mut streams = list_streams(&self.app, &directory.get_output_directory()).into_iter();
+        let mut streams = list_streams(&self.app, &directory.get_output_directory())?.into_iter();
         let Some(error) = streams.find_map(|it| find_stream_gap(it).transpose()).transpose()?
         else {
             return directory.publish(&OutputsChecked {}).map(|_| None);
@@ -46,7 +47,7 @@ impl Driver {
     }
 
     pub(super) fn start_storing_outputs(self: &Arc<Self>) -> Result<()> {
-        let streams = list_streams(&self.app, &self.launch.directory.get_output_directory());
+        let streams = list_streams(&self.app, &self.launch.directory.get_output_directory())?;
         streams.into_iter().try_for_each(|stream| self.start_storing_stream(stream))?;
         if self.app.get_recorders().next().is_none() {
             return Ok(());
@@ -85,6 +86,7 @@ impl Driver {
         let store = OutputStore::new(stream.directory.clone(), directory.writer.clone(), config)?;
         // The connection has fenced the earlier drivers, so the count is final.
         let stored_count = count_stored_outputs(&client, name)?;
+        start_storing(&stream.directory, &directory.writer, stored_count)?;
         store.remove_files_after(stored_count)?;
         if let Some(recorder) = stream.recorder_name.clone().filter(|_| stored_count > 0) {
             let driver = self.clone();

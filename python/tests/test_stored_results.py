@@ -1,0 +1,169 @@
+"""A run's snapshots, outputs and result files are never dropped, or mixed with another's."""
+
+import json
+import os
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+
+import seqmail
+from launch_support import Workspace
+from process_support import list_children, wait_until
+from stored_results_application import KEYS, STEP_COUNT
+
+RECORDER_LINE = 'app.add_recorder("scores", Cell, ["score"])'
+MIX_ERROR = "does not belong to the stored outputs"
+
+
+def create_workspace(directory: Path) -> Workspace:
+    workspace = Workspace(directory)
+    shutil.copy(Path(__file__).with_name("stored_results_application.py"), directory / "model.py")
+    (directory / "notes.txt").write_text("first notes")
+    return workspace
+
+
+def list_snapshots(run_directory: Path) -> list[int]:
+    paths = run_directory.glob("snapshots/step-*.seqmail")
+    return sorted(int(path.stem.removeprefix("step-")) for path in paths)
+
+
+def read_scores(export_directory: Path) -> list[int]:
+    table = seqmail.read_table(export_directory / "outputs/launch-results.parquet")
+    return list(table["score"][table["sender_key"] == 0])
+
+
+@pytest.fixture(scope="module")
+def base(tmp_path_factory: pytest.TempPathFactory) -> Workspace:
+    workspace = create_workspace(tmp_path_factory.mktemp("base"))
+    workspace.launch_run("base", 0, "--snapshot-every=5")
+    (workspace.directory / "notes.txt").write_text("later notes")
+    return workspace
+
+
+def test_resumption_keeps_a_snapshot_whose_step_was_skipped(tmp_path: Path) -> None:
+    workspace = create_workspace(tmp_path)
+    workspace.launch_run("run", 0, "--set=first_skipped_step=12", "--stop-at-step=15")
+    workspace.launch_run("run", 0, "--set=first_skipped_step=12")
+    assert list_snapshots(tmp_path / "run") == [15]
+    # The step that skips has its own row.
+    recording = seqmail.read_recording(tmp_path / "run/results/export/recordings/scores.parquet")
+    assert recording.steps.tolist() == [*range(12), *range(20, STEP_COUNT)]
+    assert recording["score"][:, 0].tolist() == list(range(1, len(recording.steps) + 1))
+
+
+@pytest.mark.parametrize("deleted_pattern", ["*", "*2.seqmail"])
+def test_abandon_goes_back_to_a_snapshot_that_is_newer_than_every_checkpoint(
+    tmp_path: Path, deleted_pattern: str
+) -> None:
+    workspace = create_workspace(tmp_path)
+    for step in 5, 25:
+        workspace.launch_run("run", 0, f"--stop-at-step={step}")
+    for path in tmp_path.glob(f"run/checkpoints/{deleted_pattern}"):
+        path.unlink()
+    assert "--abandon 2" in workspace.launch_run("run", 1)
+    assert "goes back to" in workspace.launch_run("run", 0, "--abandon=2", "--snapshot-every=20")
+    # The run has not repeated step 20.
+    assert list_snapshots(tmp_path / "run") == [5, 25, 40]
+    assert read_scores(tmp_path / "run/results/export") == list(range(1, STEP_COUNT + 1))
+
+
+# With the larger limit, all rows are still in the cluster.
+@pytest.mark.parametrize(("backlog", "new_name"), [("32KiB", ""), ("16MiB", "renamed")])
+def test_rows_outlast_the_declaration_of_their_recorder(
+    tmp_path: Path, backlog: str, new_name: str
+) -> None:
+    workspace, setting = create_workspace(tmp_path), f"--set=limits.client_backlog_bytes={backlog}"
+    workspace.launch_run("run", 0, setting, "--stop-at-step=35")
+    workspace.edit_model(RECORDER_LINE, new_name and RECORDER_LINE.replace("scores", new_name))
+    workspace.launch_run("run", 0, setting, "--upgrade-from", workspace.read_code_id("run"))
+    directory = tmp_path / "run/results/export"
+    expected = {"scores": range(1, 36)} | ({new_name: range(36, 41)} if new_name else {})
+    assert {path.stem for path in directory.glob("*/*")} == {"Cell", "launch-results", *expected}
+    for name, scores in expected.items():
+        recording = seqmail.read_recording(directory / f"recordings/{name}.parquet")
+        assert recording["score"].T.tolist() == [list(scores)] * len(KEYS)
+
+
+def test_fork_starts_with_the_result_files_of_its_snapshot(base: Workspace) -> None:
+    arguments, results = ["--from=base", "--from-step=25", "--set=rate=100"], Path("fork/results")
+    base.launch_run("fork", 0, *arguments, "--stop-at-step=25")
+    results = base.directory / results
+    names = "scores.csv", "latest.txt", "weights/10", "weights/absolute", "outside"
+    expected = ["10,10\n20,20\n", "20", "10", "20", "first notes"]
+    assert [(results / name).read_text() for name in names] == expected
+    assert not (results / "weights/30").exists()
+    base.launch_run("fork", 0, *arguments)
+    assert (results / "scores.csv").read_text().split() == ["10,10", "20,20", "30,525", "40,1525"]
+    assert (results / "weights/absolute").read_text() == "40"
+
+
+def test_fork_of_an_earlier_release_gets_the_listed_files(tmp_path: Path) -> None:
+    workspace = create_workspace(tmp_path)
+    workspace.launch_run("run", 0, "--snapshot-every=25")
+    shutil.rmtree(tmp_path / "run/run-record/snapshot-files")
+    for path in tmp_path.glob("run/outputs/**/sessions.json"):
+        path.unlink()
+    record = {"format_version": 1, "entries": {"latest.txt": {"entries": None}}}
+    (tmp_path / "run/run-record/results-at-step-25.json").write_text(json.dumps(record))
+    output = workspace.launch_run("fork", 0, "--from=run", "--from-step=25", "--stop-at-step=25")
+    assert "starts with their current content" in output
+    assert not (tmp_path / "fork/results/weights/30").exists()
+    arguments = "export", "--run-dir=fork", "--checkpoint=run/snapshots/step-25.seqmail", "tables"
+    assert workspace.run_command(*arguments)[0] == 0
+    assert read_scores(tmp_path / "tables") == list(range(1, 26))
+
+
+def test_links_among_the_results_stay_valid(base: Workspace) -> None:
+    results = base.directory / "base/results"
+    assert (results / "weights/absolute").read_text() == "40"
+    assert (results / "outside").read_text() == "later notes"
+
+
+def test_checkpoint_of_another_history_is_not_joined_with_the_outputs(
+    base: Workspace, tmp_path: Path
+) -> None:
+    base.launch_run("other", 0, "--set=rate=2", "--stop-at-step=35")
+    base.launch_run("branch", 0, "--from=base", "--from-step=25", "--set=rate=2")
+    shutil.copy(base.directory / "base/snapshots/step-20.seqmail", tmp_path / "copy")
+    for name, checkpoint, expected_status in [
+        ("base", "other/checkpoints", 1),
+        ("base", "branch/checkpoints", 1),
+        ("branch", "base/snapshots/step-30.seqmail", 1),
+        ("branch", tmp_path / "copy", 0),
+    ]:
+        arguments = f"--run-dir={name}", f"--checkpoint={checkpoint}", str(tmp_path / "tables")
+        status, output = base.run_command("export", *arguments)
+        assert (status, MIX_ERROR in output) == (expected_status, bool(expected_status)), output
+    assert read_scores(tmp_path / "tables") == list(range(1, 21))
+    (path,) = base.directory.glob("other/checkpoints/*")
+    path.unlink()
+    shutil.copy(base.directory / "base/snapshots/step-35.seqmail", path)
+    assert MIX_ERROR in base.launch_run("other", 1, "--set=rate=2")
+
+
+@pytest.mark.parametrize("names", ["checkpoints outputs", "snapshots input-digests"])
+def test_directories_may_link_to_another_file_system(
+    tmp_path: Path, other_file_system: Path, names: str
+) -> None:
+    workspace = create_workspace(tmp_path)
+    (tmp_path / "run").mkdir()
+    for name in names.split():
+        (other_file_system / name).mkdir()
+        (tmp_path / "run" / name).symlink_to(other_file_system / name)
+    with workspace.start_run("run", "--snapshot-every=5", "--keep-snapshots=2") as launcher:
+        staging_paths = list(other_file_system.glob("*/.staging-*"))
+        os.kill(list_children(launcher, "drive")[0], signal.SIGKILL)
+        # The next driver fences the writes there too.
+        wait_until(lambda: [path.is_file() for path in staging_paths] == [True, True])
+        arguments = "checkpoint", "--cluster=run/cluster.toml", "saved"
+        assert workspace.run_command(*arguments)[0] == 0
+        (tmp_path / "hold-run").unlink()
+        assert launcher.wait(120) == 0, workspace.read_log()
+    assert list_snapshots(tmp_path / "run") == [35, 40]
+    assert read_scores(tmp_path / "run/results/export") == list(range(1, STEP_COUNT + 1))
+    assert (tmp_path / "run/results/weights/absolute").read_text() == "40"
+    assert workspace.run_command("export", "--run-dir=run", "--checkpoint=saved", "tables")[0] == 0
+    assert read_scores(tmp_path / "tables") == list(range(1, 11))
+    workspace.launch_run("fork", 0, "--from=run", "--from-step=35")
