@@ -84,7 +84,7 @@ pub use export::{ExportedTable, StoredOutputs, TableKind};
 pub use group::{AddressError, GroupInfo};
 pub use node::lock_wait::{begin_lock_wait, record_lock_wait};
 pub use node::{Node, NodeError, NodeOptions, TurnCheck};
-pub use query::{DiskSpace, Usage};
+pub use query::{BlockedFile, DiskSpace, Usage};
 pub use random::Random;
 pub use recorder::{Element, ElementType, Number, RecordedArray, RecordedRow, Recorder, RowWriter};
 pub use reduction::{Reduction, ReductionPlan};

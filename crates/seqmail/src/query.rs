@@ -33,15 +33,22 @@ pub struct DiskSpace {
     pub free_bytes: u64,
 }
 
+/// A read or a write of a checkpoint that has not returned for a long time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockedFile {
+    pub path: String,
+    pub duration: Duration,
+}
+
 /// The body of `Request::Query`, as `postcard`.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Query {
-    /// Answered by a `Usage`, as `postcard`.
+    /// Answered by a `Usage` and an `Option<BlockedFile>`, as `postcard`.
     Usage,
     /// Answered by the bytes that the `App::on_query` function returns: none if there is no such
     /// function or if it panics.
     Application(Vec<u8>),
-    /// Answered by a `Usage`, the `EventUpdate` since the cursor, and the message of a recent
+    /// Answered like `Usage`, with the `EventUpdate` since the cursor, and the message of a recent
     /// `StorageOutage`, as `postcard`.
     UsageAndEvents(Option<EventCursor>),
     /// Answered by the result of the `App::set_process_check` function, as `postcard`.
@@ -50,11 +57,18 @@ pub(crate) enum Query {
     StorageOutage(String),
     /// Answered by whether the node has read them without an error, as `postcard`.
     CheckExtents(SharedFile, Vec<Extent>),
-    /// Answered by the result of loading the sample, as `postcard`.
-    CheckReplay(SampleQuery),
+    /// Answered by no bytes while the node has too many of them.
+    State(StateQuery),
     /// Has the live actors save their event-sourced values as bytes, now and for a limited time.
     /// Answered by the number of those that have yet to, in an `Ok`, as `postcard`.
     ReplaceEvents,
+}
+
+/// A query that loads saved states.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum StateQuery {
+    /// Answered by the result of loading the sample, as `postcard`.
+    CheckReplay(SampleQuery),
     /// Answered by the result of loading the events that live actors have recorded, as `postcard`.
     CheckEvents,
 }

@@ -19,7 +19,7 @@ use crate::launch::LaunchState;
 const MIN_SLOW_SECONDS: f64 = 2.0;
 
 /// A cause precedes its effects.
-const CHECKS: [fn(&Report, &ClusterStatus) -> Vec<Finding>; 17] = [
+const CHECKS: [fn(&Report, &ClusterStatus) -> Vec<Finding>; 18] = [
     check_run_phase,
     check_step_limits,
     check_conflicts,
@@ -33,6 +33,7 @@ const CHECKS: [fn(&Report, &ClusterStatus) -> Vec<Finding>; 17] = [
     check_slow_machines,
     check_delays,
     check_nodes,
+    check_blocked_files,
     check_controller,
     check_redundancy,
     check_three_copies,
@@ -376,6 +377,23 @@ fn check_nodes(report: &Report, _: &ClusterStatus) -> Vec<Finding> {
         format!("{count} of {expected_count} nodes {verb} missing: {}", format_names(&machines));
     let finding = Finding::new(Health::Degraded, text).with_location(None, machines);
     vec![finding.with_details(describe_nodes(missing))]
+}
+
+fn check_blocked_files(report: &Report, cluster: &ClusterStatus) -> Vec<Finding> {
+    let files =
+        cluster.nodes.iter().filter_map(|it| Some((&it.address, it.blocked_file.as_ref()?)));
+    let is_blocked = |row: &&NodeRow| files.clone().any(|(address, _)| *address == row.address);
+    let machines = list_machines(report.nodes.iter().filter(is_blocked));
+    if machines.is_empty() {
+        return Vec::new();
+    }
+    let text =
+        format!("the storage of checkpoints does not respond on {}", format_names(&machines));
+    let details = files.map(|(address, file)| {
+        format!("{address} has waited {} s for {}", file.duration.as_secs(), file.path)
+    });
+    let finding = Finding::new(Health::Degraded, text).with_location(None, machines);
+    vec![finding.with_details(Vec::from_iter(details).into_iter())]
 }
 
 fn check_controller(report: &Report, _: &ClusterStatus) -> Vec<Finding> {

@@ -68,6 +68,7 @@ impl Fixture {
         let disk_space = Some(DiskSpace { total_bytes: 100 << 30, free_bytes: 40 << 30 });
         let build_node = |(id, status): (u64, &Option<NodeStatus>)| NodeReport {
             is_listed: true,
+            blocked_file: None,
             storage_outage: None,
             address: build_hello(id).address,
             status: status.clone(),

@@ -142,7 +142,7 @@ impl<W: Write + Seek> CheckpointWriter<W> {
 }
 
 /// Returns whether `input` starts like the checkpoint with that id. It reads only a few bytes.
-pub(crate) fn has_checkpoint_id(input: impl Read, checkpoint_id: u64) -> io::Result<bool> {
+pub fn has_checkpoint_id(input: impl Read, checkpoint_id: u64) -> io::Result<bool> {
     let mut start = Vec::new();
     input.take(64).read_to_end(&mut start)?;
     // The id is the manifest's first field.

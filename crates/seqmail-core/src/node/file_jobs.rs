@@ -49,6 +49,11 @@ impl FileJob {
         &self.file.path
     }
 
+    /// Whether the job only checks that the node can write the file.
+    pub fn is_probe(&self) -> bool {
+        matches!(self.task, FileTask::Probe(_))
+    }
+
     pub fn needs_write_access(&self) -> bool {
         !matches!(self.task, FileTask::Import { .. })
     }

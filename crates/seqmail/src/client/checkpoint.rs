@@ -18,7 +18,7 @@ use super::status::{POLL_INTERVAL, QUERIED_NODE_TIMEOUT};
 use crate::checkpoint::{PendingCheckpoint, prepare_directory};
 use crate::clock::{get_instant, measure_elapsed};
 use crate::context::to_wall_time;
-use crate::query::Query;
+use crate::query::{Query, StateQuery};
 use crate::{Checkpoint, CheckpointError, RunPhase};
 
 /// This many cuts may be lost while they are being read, and more until the client's timeout.
@@ -173,7 +173,8 @@ impl Client {
 
     /// Fails if a live actor has recorded events that do not load.
     fn check_events(&self) -> Result<(), CheckpointError> {
-        self.query_primaries::<()>(|| Query::CheckEvents, "check of recorded events").map(drop)
+        let build_query = || Query::State(StateQuery::CheckEvents);
+        self.query_primaries::<()>(build_query, "check of recorded events").map(drop)
     }
 
     /// Waits until no live actor has recorded events, whose replay could differ from its values. The

@@ -144,12 +144,16 @@ impl Client {
         let (mut reader, mut addresses) =
             (checkpoint.open_entries()?, self.shared.seed_addresses.clone());
         let mut unchecked: VecDeque<_> = extents.chunks(CHECKED_EXTENT_COUNT).collect();
+        // Every node imports extents, so the first round also asks those that get none to check.
+        let mut min_check_count = addresses.len();
         while let Some(own_extents) = unchecked.pop_front() {
             let start_check = |(address, extents): (&String, &[Extent])| {
                 let query = encode_value(&Query::CheckExtents(file.clone(), extents.to_vec()));
                 self.shared.start_operation(|core| core.query(address, query.into(), CHECK_TIMEOUT))
             };
-            let round: Vec<_> = unchecked.drain(..addresses.len().min(unchecked.len())).collect();
+            let mut round: Vec<_> =
+                unchecked.drain(..addresses.len().min(unchecked.len())).collect();
+            round.resize(round.len().max(std::mem::take(&mut min_check_count)), &[]);
             let checks: Vec<_> =
                 addresses.iter().zip(round.iter().copied()).map(start_check).collect();
             // This process takes a share too, so the check ends even without any node.
@@ -162,7 +166,9 @@ impl Client {
                     Ok(_) | Err(ClientError::Node { .. }) => drop(addresses.remove(index)),
                     Err(error) => return Err(error.into()),
                 }
-                unchecked.push_front(extents);
+                if !extents.is_empty() {
+                    unchecked.push_front(extents);
+                }
             }
         }
         Ok(addresses.len() == self.shared.seed_addresses.len())
@@ -178,10 +184,11 @@ impl Client {
     ) -> Result<bool, CheckpointError> {
         let mut router =
             ImportRouter::new(checkpoint.manifest.checkpoint_id, table.shard_map.clone());
+        let wait_for_round = |round| self.wait_for_import(round, file.is_some());
         let mut last_round = None;
         let mut start_round = |router: &mut ImportRouter| {
             let round = self.shared.start_operation(|core| core.import(router.take_batches()));
-            last_round.replace(round).map_or(Ok(true), |round| self.wait_for_import(round))
+            last_round.replace(round).map_or(Ok(true), wait_for_round)
         };
         let mut reader = checkpoint.open_entries()?;
         while let Some(entry) = reader.read_entry()? {
@@ -204,25 +211,34 @@ impl Client {
                 return Ok(false);
             }
         }
-        Ok(start_round(&mut router)?
-            && last_round.map_or(Ok(true), |round| self.wait_for_import(round))?)
+        Ok(start_round(&mut router)? && last_round.map_or(Ok(true), wait_for_round)?)
     }
 
-    /// Returns false if a primary cannot read an extent. The timeout restarts with each commit.
-    fn wait_for_import(&self, round: Operation<'_>) -> Result<bool, ClientError> {
+    /// Returns false if a primary cannot read an extent or, with `has_extents`, may hang in a read.
+    /// The timeout restarts with each commit.
+    fn wait_for_import(
+        &self,
+        round: Operation<'_>,
+        has_extents: bool,
+    ) -> Result<bool, ClientError> {
         let (shared, id) = (&self.shared, round.id);
         loop {
             let batch_count = shared.lock().core.count_import_batches(id);
+            let timeout = shared.lock().timeout;
+            let timeout = if has_extents { timeout.min(CHECK_TIMEOUT) } else { timeout };
             let result = shared.wait_until(
-                shared.start_deadline("restore_cluster").allow_transfers(),
+                Deadline::new("restore_cluster", timeout).allow_transfers(),
                 |state| match state.results.remove(&id) {
                     None => (state.core.count_import_batches(id) < batch_count).then_some(None),
                     result => Some(result),
                 },
                 |core| describe_shards(core, &core.get_pending_shards(id), &shared.seed_addresses),
-            )?;
-            if let Some(result) = result {
-                return Ok(!matches!(result?, Reply::Unreadable));
+            );
+            match result {
+                Ok(None) => {}
+                Ok(Some(result)) => return Ok(!matches!(result?, Reply::Unreadable)),
+                Err(ClientError::Timeout { .. }) if has_extents => return Ok(false),
+                Err(error) => return Err(error),
             }
         }
     }

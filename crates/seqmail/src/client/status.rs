@@ -20,8 +20,8 @@ use super::{Client, ClientError};
 use crate::events::EventHistory;
 use crate::query::Query;
 use crate::{
-    ActorFault, ActorId, ActorInspection, CodecError, CopyCount, Member, NodeId, NodeStatus,
-    ShardHealth, Table, Usage,
+    ActorFault, ActorId, ActorInspection, BlockedFile, CodecError, CopyCount, Member, NodeId,
+    NodeStatus, ShardHealth, Table, Usage,
 };
 
 /// How long `get_status` waits for a silent node.
@@ -52,6 +52,7 @@ pub struct NodeReport {
     pub is_listed: bool,
     pub status: Option<NodeStatus>,
     pub usage: Option<Usage>,
+    pub blocked_file: Option<BlockedFile>,
     /// From [`Client::report_storage_outage`]. Only [`Client::get_status_with_history`] reads it.
     pub storage_outage: Option<String>,
     /// Why `status` is `None`.
@@ -310,7 +311,10 @@ impl Client {
     fn fetch_reports(
         &self,
         build_query: impl Fn(&str) -> Query,
-        mut decode_body: impl FnMut(&str, &Bytes) -> Option<(Usage, Option<String>)>,
+        mut decode_body: impl FnMut(
+            &str,
+            &Bytes,
+        ) -> Option<((Usage, Option<BlockedFile>), Option<String>)>,
     ) -> Result<ClusterStatus, ClientError> {
         let timeout = self.scale_by_nodes(NODE_TIMEOUT).min(self.shared.lock().timeout);
         let ask_processes = |timeout| self.ask_processes(|it| Some(build_query(it)), timeout);
@@ -325,8 +329,10 @@ impl Client {
         let mut build_report = |answer: Answer| {
             let body = answer.body.and_then(|body| decode_body(&answer.address, &body));
             let (usage, storage_outage) = body.unzip();
+            let (usage, blocked_file) = usage.unzip();
             NodeReport {
                 usage,
+                blocked_file: blocked_file.flatten(),
                 storage_outage: storage_outage.flatten(),
                 is_listed: listed_addresses.contains(&answer.address),
                 address: answer.address,

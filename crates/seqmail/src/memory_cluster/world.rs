@@ -19,7 +19,7 @@ use super::network::{HostId, Network};
 use crate::checkpoint::describe_run;
 use crate::client::ClientDriver;
 use crate::context::to_wall_time;
-use crate::query::Query;
+use crate::query::{BlockedFile, Query, StateQuery};
 use crate::{ActorId, App, ClusterFile, NodeId, NodeOptions, Usage, clock};
 
 /// The simulated duration of a pass that has work.
@@ -208,9 +208,11 @@ impl World {
 fn answer_query(app: &App, body: &[u8]) -> Bytes {
     let handler = app.query_handler.application.as_ref();
     let answer = match decode_value(body) {
-        Ok(Query::Usage) => encode_value(&Usage::default()),
+        Ok(Query::Usage) => encode_value(&(Usage::default(), None::<BlockedFile>)),
         Ok(Query::Application(body)) => handler.map(|answer| answer(&body)).unwrap_or_default(),
-        Ok(Query::ProcessCheck | Query::CheckEvents) => encode_value(&Ok::<(), String>(())),
+        Ok(Query::ProcessCheck | Query::State(StateQuery::CheckEvents)) => {
+            encode_value(&Ok::<(), String>(()))
+        }
         Ok(Query::ReplaceEvents) => encode_value(&Ok::<usize, String>(0)),
         Ok(Query::CheckExtents(..)) => encode_value(&false),
         _ => Vec::new(),

@@ -215,11 +215,10 @@ impl Io {
                     self.pinger.iter().for_each(|pinger| pinger.send_ping(&address, incarnation))
                 }
                 Output::Write(write) => self.disk.submit(write),
-                // The thread ends only when the node stops.
-                Output::File(job) => drop(self.queries.files.send(FileWork::Job(job))),
-                Output::Convert(job) => drop(self.queries.files.send(FileWork::Convert(job))),
+                Output::File(job) => self.queries.files.submit_work(runtime, FileWork::Job(job)),
+                Output::Convert(job) => self.queries.states.submit_conversion(job),
                 Output::Query { connection, request_id, body } => {
-                    self.handle_query(connection, request_id, &body);
+                    self.handle_query(runtime, connection, request_id, &body);
                 }
             }
         }
@@ -233,16 +232,23 @@ impl Io {
         measure_usage(sent_bytes, written_bytes, &self.data_directory)
     }
 
-    fn handle_query(&mut self, connection: ConnectionId, request_id: RequestId, body: &[u8]) {
+    fn handle_query(
+        &mut self,
+        runtime: &Runtime,
+        connection: ConnectionId,
+        request_id: RequestId,
+        body: &[u8],
+    ) {
         match decode_value(body) {
             Ok(Query::Usage) => {
-                let usage = self.measure_usage();
-                self.inputs.answers.push((connection, request_id, encode_value(&usage).into()));
+                let answer = (self.measure_usage(), self.queries.files.find_blocked_file());
+                self.inputs.answers.push((connection, request_id, encode_value(&answer).into()));
             }
             Ok(Query::UsageAndEvents(cursor)) => {
                 self.storage_outage.take_if(|(time, _)| time.elapsed() >= OUTAGE_RETENTION);
                 let outage = self.storage_outage.as_ref().map(|(_, message)| message);
-                let answer = (self.measure_usage(), self.table_feed.read_events(cursor), outage);
+                let usage = (self.measure_usage(), self.queries.files.find_blocked_file());
+                let answer = (usage, self.table_feed.read_events(cursor), outage);
                 self.inputs.answers.push((connection, request_id, encode_value(&answer).into()));
             }
             Ok(Query::Application(body)) => {
@@ -259,17 +265,18 @@ impl Io {
             }
             Ok(Query::CheckExtents(file, extents)) => {
                 let check = FileWork::Check { connection, request_id, file, extents };
-                drop(self.queries.files.send(check));
+                self.queries.files.submit_work(runtime, check);
             }
-            Ok(Query::CheckReplay(sample)) => {
-                let check = FileWork::CheckReplay { connection, request_id, sample };
-                drop(self.queries.files.send(check));
-            }
-            Ok(Query::CheckEvents) => {
-                drop(self.queries.files.send(FileWork::CheckEvents { connection, request_id }));
+            Ok(Query::State(query)) => {
+                if !self.queries.states.try_submit_query(connection, request_id, query) {
+                    self.inputs.answers.push((connection, request_id, Bytes::new()));
+                }
             }
             Ok(Query::ReplaceEvents) => {
-                drop(self.queries.files.send(FileWork::ReplaceEvents { connection, request_id }));
+                self.queries.replay_checks.suspend_events();
+                let Ok(mut state) = runtime.lock_state() else { return };
+                let answer = encode_value(&Ok::<_, String>(state.core.save_filtered_actors()));
+                self.inputs.answers.push((connection, request_id, answer.into()));
             }
             Ok(Query::StorageOutage(message)) => {
                 self.storage_outage = Some((Instant::now(), message));

@@ -17,6 +17,7 @@ mod replay_checks;
 mod runtime;
 mod scheduler;
 mod spare_cores;
+mod state_loads;
 mod turn_markers;
 mod turn_source;
 mod unchecked_turns;
@@ -188,7 +189,7 @@ impl Node {
         let disk = Disk::start(directory, options.limits.journal_segment_bytes, wake)
             .map_err(NodeError::Start)?;
         let journal_bytes = disk.share_bytes_written();
-        let (query_queue, queries) = create_query_queue();
+        let (query_queue, queries) = create_query_queue(replayer.checks.clone());
         let (creation_feed, creation_ids) = create_creation_feed();
         let path = options.data_directory;
         let redirects = cluster.get_redirects().clone();

@@ -4,7 +4,7 @@ use std::fs;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, Sender, SyncSender, channel, sync_channel};
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
 use rustix::time::{ClockId, clock_gettime};
 use seqmail_core::format::client::RequestId;
@@ -12,11 +12,12 @@ use seqmail_core::format::encode_value;
 use seqmail_core::id::ConnectionId;
 
 use super::NodeError;
-use super::checkpoint_files::{FileWork, serve_files};
+use super::checkpoint_files::{FileQueue, FileServer, create_file_queue};
 use super::replay_checks::Replayer;
 use super::runtime::{Runtime, Stopped};
+use super::state_loads::{StateQueue, StateWork, create_state_queue, serve_state_loads};
 use crate::app::QueryHandlers;
-use crate::{DiskSpace, Usage};
+use crate::{DiskSpace, ReplayChecks, Usage};
 
 /// Bounds the memory behind an `App::on_query` function that does not return.
 const MAX_QUEUED_QUERY_COUNT: usize = 256;
@@ -30,23 +31,25 @@ pub(super) struct ApplicationQuery {
 pub(super) struct QueryQueue {
     pub application: SyncSender<ApplicationQuery>,
     pub process_checks: SyncSender<ApplicationQuery>,
-    /// A client waits for each shard's job before it requests another.
-    pub files: Sender<FileWork>,
+    pub files: FileQueue,
+    pub states: StateQueue,
+    pub replay_checks: ReplayChecks,
 }
 
-pub(super) type QueryReceivers = ([Receiver<ApplicationQuery>; 2], Receiver<FileWork>);
+pub(super) type QueryReceivers = ([Receiver<ApplicationQuery>; 2], FileServer, Receiver<StateWork>);
 
-pub(super) fn create_query_queue() -> (QueryQueue, QueryReceivers) {
+pub(super) fn create_query_queue(replay_checks: ReplayChecks) -> (QueryQueue, QueryReceivers) {
     let [(application, queries), (process_checks, checks)] =
         [(); 2].map(|()| sync_channel(MAX_QUEUED_QUERY_COUNT));
-    let (files, file_work) = channel();
-    (QueryQueue { application, process_checks, files }, ([queries, checks], file_work))
+    let ((files, file_server), (states, state_work)) = (create_file_queue(), create_state_queue());
+    let queue = QueryQueue { application, process_checks, files, states, replay_checks };
+    (queue, ([queries, checks], file_server, state_work))
 }
 
 /// The body of the query thread. Returns when the node stops.
 pub(super) fn serve_queries(
     runtime: &Arc<Runtime>,
-    ([queries, checks], file_work): QueryReceivers,
+    ([queries, checks], file_server, state_work): QueryReceivers,
     QueryHandlers { application, process_check }: QueryHandlers,
     replayer: Replayer,
 ) -> Result<(), Stopped> {
@@ -54,8 +57,11 @@ pub(super) fn serve_queries(
     let check = move |_: &[u8]| encode_value(&process_check.as_ref().map_or(Ok(()), |run| run()));
     (runtime.spawn_thread("seqmail-check", |runtime| answer_queries(runtime, checks, check)))
         .map_err(|error| runtime.fail(NodeError::Start(error)))?;
-    (runtime
-        .spawn_thread("seqmail-files", move |runtime| serve_files(runtime, file_work, &replayer)))
+    (runtime.spawn_thread("seqmail-files", |runtime| file_server.serve_files(runtime)))
+        .map_err(|error| runtime.fail(NodeError::Start(error)))?;
+    (runtime.spawn_thread("seqmail-states", move |runtime| {
+        serve_state_loads(runtime, state_work, &replayer)
+    }))
     .map_err(|error| runtime.fail(NodeError::Start(error)))?;
     answer_queries(runtime, queries, |body| {
         application.as_ref().map(|handler| handler(body)).unwrap_or_default()

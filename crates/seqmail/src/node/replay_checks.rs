@@ -14,7 +14,7 @@ use seqmail_core::status::summarize_error;
 use seqmail_core::turn::{Application, get_panic_message};
 
 use super::runtime::Runtime;
-use crate::query::{Query, SampleQuery};
+use crate::query::{Query, SampleQuery, StateQuery};
 use crate::{App, Client, ClusterFile, ReplayChecks, ReplaySample};
 
 /// Each sample is a whole state.
@@ -124,7 +124,8 @@ fn check_sample(
 ) {
     let state = Bytes::from(std::mem::take(&mut sample.state));
     let (group, name) = sample.get_function();
-    let query = Query::CheckReplay(SampleQuery { group, function_name: name.to_owned(), state });
+    let query = SampleQuery { group, function_name: name.to_owned(), state };
+    let query = Query::State(StateQuery::CheckReplay(query));
     let mut passed_count = 0;
     for (address, answer) in addresses.iter().zip(client.query_addresses(addresses, &query)) {
         match answer.and_then(|body| decode_value::<Result<(), String>>(&body).ok()) {

@@ -16,6 +16,8 @@ const INITIAL_SAMPLE_COUNT: u32 = 3;
 /// The interval between later samples doubles up to the maximum.
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(32);
+/// It outlasts the time from the last `Query::ReplaceEvents` to the pause of a final checkpoint.
+const EVENT_SUSPENSION_TIME: Duration = Duration::from_secs(30);
 
 /// What one node knows about event functions, as one of its actor types sees it.
 #[derive(Clone)]
@@ -104,8 +106,9 @@ impl ReplayChecks {
         functions.rejected_groups.insert(self.group)
     }
 
-    /// Makes the saves of all groups write plain values until `end_time`.
-    pub(crate) fn suspend_events(&self, end_time: Instant) {
+    /// Makes the saves of all groups write plain values for `EVENT_SUSPENSION_TIME`.
+    pub(crate) fn suspend_events(&self) {
+        let end_time = Instant::now() + EVENT_SUSPENSION_TIME;
         let functions = self.functions.lock().unwrap_or_else(PoisonError::into_inner);
         for check in &functions.checks {
             check.lock_results().suspension_end_time = Some(end_time);
