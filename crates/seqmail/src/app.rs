@@ -39,6 +39,7 @@ pub struct App {
     pub(crate) output_types: OutputTypes,
     pub(crate) recorders: Vec<RecorderEntry>,
     pub(crate) has_global_lock: bool,
+    pub(crate) library_versions: BTreeMap<String, String>,
     pub(crate) turn_check: Option<Arc<dyn TurnCheck>>,
 }
 
@@ -72,6 +73,7 @@ impl App {
             output_types: OutputTypes::default(),
             recorders: Vec::new(),
             has_global_lock: false,
+            library_versions: BTreeMap::new(),
             turn_check: None,
         }
     }
@@ -218,6 +220,14 @@ impl App {
     #[must_use]
     pub fn on_query(mut self, handler: impl Fn(&[u8]) -> Vec<u8> + Send + Sync + 'static) -> Self {
         self.query_handler.application = Some(Arc::new(handler));
+        self
+    }
+
+    /// Names the versions of libraries that an event function may call, and that are not part of the
+    /// [`Code`]. A node records no events while a replica has another version of one.
+    #[must_use]
+    pub fn set_library_versions(mut self, versions: BTreeMap<String, String>) -> Self {
+        self.library_versions = versions;
         self
     }
 

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use seqmail_core::checkpoint::{Extent, SharedFile};
-use seqmail_core::id::GroupId;
+use seqmail_core::id::{ActorId, GroupId};
 use serde::{Deserialize, Serialize};
 
 use crate::events::EventCursor;
+use crate::node::numeric_environment::NumericEnvironment;
 
 pub(crate) const OUTAGE_RETENTION: Duration = Duration::from_secs(5);
 
@@ -67,10 +68,12 @@ pub(crate) enum Query {
 /// A query that loads saved states.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum StateQuery {
-    /// Answered by the result of loading the sample, as `postcard`.
+    /// Answered by the node's incarnation and a `SampleResult`, as `postcard`.
     CheckReplay(SampleQuery),
     /// Answered by the result of loading the events that live actors have recorded, as `postcard`.
     CheckEvents,
+    /// Answered by the result of replacing the state's events with plain values, as `postcard`.
+    ConvertState(ActorId, Bytes),
 }
 
 /// A saved state of `group` with events of the function.
@@ -79,4 +82,13 @@ pub(crate) struct SampleQuery {
     pub group: GroupId,
     pub function_name: String,
     pub state: Bytes,
+    pub environment: NumericEnvironment,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum SampleResult {
+    Passed,
+    Failed(String),
+    /// The sample was not loaded, because of this difference.
+    OtherEnvironment(String),
 }

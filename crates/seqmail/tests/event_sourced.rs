@@ -1,5 +1,6 @@
 //! Event-sourced values through failures, checkpoints and changed functions, on in-process nodes.
 
+use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 use seqmail::testing::{TIMEOUT, TestCluster, read_faults, wait_until};
@@ -145,6 +146,35 @@ fn a_replica_with_other_results_makes_every_node_record_bytes() {
 }
 
 #[test]
+fn idle_actors_move_to_a_restarted_node_with_other_results() {
+    let mut cluster = TestCluster::start(build_app::<0>());
+    let client = cluster.connect("test");
+    client.wait_until_redundant().unwrap();
+    let event_count = run_until_most_actors_log(&client);
+    cluster.stop_node(2);
+    cluster.app = build_app::<1>();
+    cluster.start_node(2);
+    wait_until("the node has its shards again", || {
+        let table = client.get_status().unwrap().table?;
+        let is_restarted = table.members.values().any(|member| member.join_version > 1);
+        (is_restarted && table.assignments.iter().all(|it| it.primary == Some(it.home)))
+            .then_some(())
+    });
+    client.wait_until_redundant().unwrap();
+    assert_eq!(count_logging_actors(&client), 0);
+    assert_values_follow_events::<0>(&client, event_count);
+    run_round(&client, false);
+}
+
+#[test]
+fn a_client_with_other_results_reads_the_values_of_the_nodes() {
+    let cluster = TestCluster::start(build_app::<0>());
+    let client = cluster.connect("test");
+    let event_count = run_until_most_actors_log(&client);
+    assert_values_follow_events::<1>(&client, event_count);
+}
+
+#[test]
 fn a_mismatch_reaches_the_nodes_whose_own_replicas_agree() {
     const NODE_COUNT: usize = 12;
     let mut cluster = TestCluster::prepare_nodes(build_app::<1>(), Limits::default(), NODE_COUNT);
@@ -174,7 +204,10 @@ fn an_edited_function_suspends_logging_actors_but_loads_a_checkpoint() {
     assert_values_follow_events::<1>(&restored.connect("test"), event_count);
     drop(restored);
 
-    let is_logging = |address: &Address<Model<1>>| client.read(*address).is_err();
+    let is_logging = |address: &Address<Model<1>>| {
+        let state = client.read_saved_states([(*address).into()]).unwrap().remove(0).unwrap();
+        seqmail::load_state::<Model<1>>(&state).is_err()
+    };
     let actor = list_addresses::<1>().into_iter().find(is_logging).unwrap();
     cluster.stop_all();
     cluster.app = build_app::<1>();
@@ -203,8 +236,13 @@ fn an_edited_function_suspends_logging_actors_but_loads_a_checkpoint() {
 }
 
 /// Hidden input of [`AddIncrement`], by the actor's key. Each test has its own key.
-static INCREMENTS: [AtomicU32; 2] = [const { AtomicU32::new(1) }; 2];
-static IS_TURN_BLOCKED: [AtomicBool; 2] = [const { AtomicBool::new(false) }; 2];
+static INCREMENTS: [AtomicU32; 5] = [const { AtomicU32::new(1) }; 5];
+static IS_TURN_BLOCKED: [AtomicBool; 5] = [const { AtomicBool::new(false) }; 5];
+
+thread_local! {
+    /// Gives only this thread another increment.
+    static IS_PROBING: Cell<bool> = const { Cell::new(false) };
+}
 
 struct AddIncrement;
 
@@ -213,9 +251,16 @@ impl EventFunction for AddIncrement {
     type Event = usize;
 
     fn apply_event(value: &mut [u32], key: &usize) {
-        let increment = INCREMENTS[*key].load(Ordering::SeqCst);
+        let increment = INCREMENTS[*key].load(Ordering::SeqCst) + u32::from(IS_PROBING.get());
         value.iter_mut().for_each(|element| *element += increment);
     }
+}
+
+#[derive(Serialize, Deserialize)]
+enum Action {
+    Apply,
+    Block,
+    Panic,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -223,22 +268,23 @@ struct Accumulator(EventSourced<AddIncrement>);
 
 impl Actor for Accumulator {
     const GROUP: u16 = 1;
-    /// Whether the turn blocks, in place of an event.
-    type Message = bool;
+    type Message = Action;
 
     fn create(_: u64) -> Self {
         Self(EventSourced::new(vec![0; LENGTH]))
     }
 
-    fn handle(&mut self, context: &mut Context, sender: ActorId, should_block: &bool) {
+    fn handle(&mut self, context: &mut Context, sender: ActorId, action: &Action) {
         let key = context.get_key() as usize;
-        if *should_block {
-            IS_TURN_BLOCKED[key].store(true, Ordering::SeqCst);
-            wait_until("the test unblocks the turn", || {
-                (!IS_TURN_BLOCKED[key].load(Ordering::SeqCst)).then_some(())
-            });
-        } else {
-            self.0.apply(&key);
+        match action {
+            Action::Apply => self.0.apply(&key),
+            Action::Block => {
+                IS_TURN_BLOCKED[key].store(true, Ordering::SeqCst);
+                wait_until("the test unblocks the turn", || {
+                    (!IS_TURN_BLOCKED[key].load(Ordering::SeqCst)).then_some(())
+                });
+            }
+            Action::Panic => std::panic::resume_unwind(Box::new("an injected panic")),
         }
         context.send_to(sender, &()).unwrap();
     }
@@ -248,21 +294,30 @@ fn build_accumulator_app() -> App {
     App::new("accumulator", 1).register::<Accumulator>()
 }
 
-/// Returns the value of the accumulator `key`, which has logged events and is in a blocked turn.
-fn block_logging_actor(client: &Client, key: usize) -> u32 {
-    let (address, mut event_count) = (Address::<Accumulator>::new(key as u64), 0);
+fn has_logged_events(client: &Client, key: usize) -> bool {
+    let actor = Address::<Accumulator>::new(key as u64).into();
+    let state = client.read_saved_states([actor]).unwrap().remove(0).unwrap();
+    IS_PROBING.set(true);
+    let result = seqmail::load_state::<Accumulator>(&state);
+    IS_PROBING.set(false);
+    result.is_err()
+}
+
+/// Returns the value of the accumulator `key`, which has logged events.
+fn apply_until_logged(client: &Client, key: usize) -> u32 {
+    let mut event_count = 0;
     wait_until("the actor has logged events", || {
-        client.send(address, &false).unwrap();
+        client.send(Address::<Accumulator>::new(key as u64), &Action::Apply).unwrap();
         client.acknowledge(client.receive().unwrap().number).unwrap();
         event_count += 1;
-        let state = client.read_saved_states([address.into()]).unwrap().remove(0).unwrap();
-        let increment = &INCREMENTS[key];
-        increment.store(2, Ordering::SeqCst);
-        let has_events = seqmail::load_state::<Accumulator>(&state).is_err();
-        increment.store(1, Ordering::SeqCst);
-        has_events.then_some(())
-    });
-    client.send(address, &true).unwrap();
+        has_logged_events(client, key).then_some(event_count)
+    })
+}
+
+/// Like `apply_until_logged`, and leaves the actor in a blocked turn.
+fn block_logging_actor(client: &Client, key: usize) -> u32 {
+    let event_count = apply_until_logged(client, key);
+    client.send(Address::<Accumulator>::new(key as u64), &Action::Block).unwrap();
     wait_until("the turn blocks", || IS_TURN_BLOCKED[key].load(Ordering::SeqCst).then_some(()));
     event_count
 }
@@ -292,4 +347,70 @@ fn a_blocked_turn_with_reproducible_events_allows_the_stop() {
     let result = client.write_checkpoint_and_stop(directory.path());
     IS_TURN_BLOCKED[1].store(false, Ordering::SeqCst);
     result.unwrap();
+}
+
+#[test]
+fn a_turn_that_ends_during_a_stop_keeps_a_value_that_no_load_reproduces() {
+    let cluster = TestCluster::start(build_accumulator_app());
+    let (client, directory) = (cluster.connect("test"), TempDir::new().unwrap());
+    let (expected, address) = (block_logging_actor(&client, 2), Address::<Accumulator>::new(2));
+    client.write_checkpoint_and_stop(directory.path()).unwrap();
+    INCREMENTS[2].store(2, Ordering::SeqCst);
+    IS_TURN_BLOCKED[2].store(false, Ordering::SeqCst);
+    // The turn has ended, and the node has had the time of a checkpoint to commit it wrongly.
+    let counts = client.get_pair_counts(address).unwrap();
+    client.write_checkpoint(directory.path()).unwrap();
+    assert_eq!(client.get_pair_counts(address).unwrap(), counts);
+    client.continue_run().unwrap();
+    client.receive().unwrap();
+    client.write_checkpoint_and_stop(directory.path()).unwrap();
+    assert_eq!(client.read(address).unwrap().unwrap().0[0], expected);
+}
+
+#[test]
+fn a_drain_moves_a_shard_only_after_its_states_with_events_are_saved_again() {
+    let mut cluster = TestCluster::prepare_nodes(build_accumulator_app(), Limits::default(), 4);
+    cluster.start_all();
+    Client::create_cluster(&cluster.file, TIMEOUT).unwrap();
+    let (client, actor) = (cluster.connect("test"), Address::<Accumulator>::new(3).into());
+    client.wait_until_redundant().unwrap();
+    block_logging_actor(&client, 3);
+    let fetch_table = || client.get_status().unwrap().table.unwrap();
+    let index = fetch_table().shard_map.get_shard(actor).to_index();
+    let [primary, backup, ..] = fetch_table().assignments[index].list_roles();
+    let backup_address = fetch_table().members[&backup.unwrap()].address.clone();
+    let backup_index = cluster.file.get_addresses().iter().position(|it| *it == backup_address);
+    cluster.stop_node(backup_index.unwrap());
+    cluster.start_node(backup_index.unwrap());
+    wait_until("the shard is pinned", || fetch_table().assignments[index].is_pinned.then_some(()));
+    std::thread::scope(|scope| {
+        let drain = scope.spawn(|| client.drain(primary.unwrap()));
+        let table = wait_until("the node's other shards have left it", || {
+            let table = fetch_table();
+            let mut entries = table.iter_assignments().filter(|it| it.0.to_index() != index);
+            let has_role = entries.any(|(_, it)| it.list_roles().contains(&primary));
+            drop(entries);
+            (!has_role).then_some(table)
+        });
+        IS_TURN_BLOCKED[3].store(false, Ordering::SeqCst);
+        assert_eq!(table.assignments[index].primary, primary);
+        drain.join().unwrap().unwrap();
+    });
+}
+
+#[test]
+fn a_new_replica_replaces_the_events_of_a_suspended_actor() {
+    let mut cluster = TestCluster::start(build_accumulator_app());
+    let (client, address) = (cluster.connect("test"), Address::<Accumulator>::new(4));
+    client.wait_until_redundant().unwrap();
+    apply_until_logged(&client, 4);
+    client.send(address, &Action::Panic).unwrap();
+    let wait_for_suspension =
+        || wait_until("the actor is suspended", || read_faults(&client).next());
+    wait_for_suspension();
+    let replica_index = (cluster.find_primary(&client, address.into()) + 1) % 3;
+    cluster.stop_node(replica_index);
+    cluster.start_node(replica_index);
+    wait_until("the state has no events", || (!has_logged_events(&client, 4)).then_some(()));
+    wait_for_suspension();
 }

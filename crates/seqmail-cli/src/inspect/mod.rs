@@ -51,8 +51,12 @@ fn inspect_actor(client: &Client, app: &App, address: &str) -> Result<(ActorRepo
     app.get_group(actor.group).map(|group| client.check_placed(group)).transpose()?;
     let result =
         client.inspect(actor).context("the actor's shard did not answer").and_then(|found| {
-            let inspection =
+            let mut inspection =
                 found.with_context(|| format!("actor {} has never had a message", report.actor))?;
+            // A node's replay does not depend on this process's CPU, libraries or hash seed.
+            let converted =
+                inspection.state.as_ref().and_then(|it| client.convert_saved_state(actor, it));
+            inspection.state = converted.or(inspection.state);
             report.details = Some(Details::build(actor, inspection, &app));
             Ok(())
         });

@@ -67,8 +67,8 @@ pub(super) struct Snapshot {
     renewal: Option<PauseRenewal>,
     /// The primaries of the next cut are asked to write their own parts.
     should_share_file: bool,
-    /// The only run state from which a pause may be requested, and until when. `None` allows any.
-    pause_permit: Option<(Option<RunState>, Instant)>,
+    /// The only run state from which a pause may be requested. `None` allows any.
+    pause_permit: Option<Option<RunState>>,
     /// The run needs a pause that `pause_permit` does not allow.
     pub needs_pause_permit: bool,
 }
@@ -106,16 +106,11 @@ impl ClientCore {
         operation_id
     }
 
-    /// Lets a `Final` snapshot request a pause only from the state `run`, and only for `duration`.
+    /// Lets a `Final` snapshot request a pause only from the state `run`.
     /// Call it again whenever [`ClientCore::needs_pause_permit`].
-    pub fn permit_pause(
-        &mut self,
-        operation_id: OperationId,
-        run: Option<RunState>,
-        duration: Duration,
-    ) {
+    pub fn permit_pause(&mut self, operation_id: OperationId, run: Option<RunState>) {
         if let Some(snapshot) = self.snapshots.get_mut(&operation_id) {
-            snapshot.pause_permit = Some((run, self.links.now + duration));
+            snapshot.pause_permit = Some(run);
             snapshot.needs_pause_permit = false;
             self.needs_flush = true;
         }
@@ -264,8 +259,8 @@ impl Snapshot {
         }
         let is_earlier_stop =
             *self.initial_run.get_or_insert(run) == run && run.phase == RunPhase::Stopped;
-        self.needs_pause_permit = run.is_running()
-            && self.pause_permit.is_some_and(|(from, end)| from != Some(run) || links.now >= end);
+        self.needs_pause_permit =
+            run.is_running() && self.pause_permit.is_some_and(|from| from != Some(run));
         let next_phase = match run.phase {
             RunPhase::Running if self.needs_pause_permit => None,
             RunPhase::Running => Some(RunPhase::Paused { renewal_count: 0 }),

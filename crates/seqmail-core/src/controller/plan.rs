@@ -133,6 +133,8 @@ fn apply_shard_report(assignment: &mut Assignment, report: ShardReport) {
         (ShardReport::StandbyReady { standby }, _) => {
             assignment.is_standby_ready |= assignment.standby == Some(standby)
         }
+        (ShardReport::Pinned, _) if !assignment.is_active() => assignment.is_pinned = true,
+        (ShardReport::Unpinned, _) => assignment.is_pinned = false,
         (ShardReport::Stale { floor }, _) if !assignment.is_active() => {
             halt_below_floor(assignment, floor)
         }

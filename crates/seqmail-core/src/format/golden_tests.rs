@@ -279,6 +279,8 @@ impl Listing {
             ShardReport::Overloaded { target: NODE, table_version: 1 },
             ShardReport::Unconfirmed { position: END },
             ShardReport::WitnessReleased { change_version: 1, floor: BASE },
+            ShardReport::Pinned,
+            ShardReport::Unpinned,
         ]);
         let mark = DiskMark { table_version: 1, durable_end: Lsn(2) };
         self.add_enum(&[
@@ -596,6 +598,7 @@ fn build_table() -> Table {
         backup: Some(NodeId(6)),
         standby: Some(NodeId(7)),
         is_standby_ready: true,
+        is_pinned: false,
         complete: [NodeId(8), NodeId(9)].into(),
         complete_epoch: Epoch(10),
         floor: BASE,

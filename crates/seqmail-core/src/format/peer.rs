@@ -300,6 +300,10 @@ pub enum ShardReport {
         change_version: u64,
         floor: Position,
     },
+    /// Precedes `Complete` in a report, while a state may have events that a backup does not reproduce.
+    Pinned,
+    /// No committed state has such events any longer.
+    Unpinned,
 }
 
 impl ControlReport {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::Node;
 use super::divergence::{find_lost_records, read_disk_positions};
 use super::partial_flush::PendingInputs;
+use super::state_conversions::build_actor_filter;
 use crate::controller::SpeedInput;
 use crate::controller::reporter::ReportInput;
 use crate::id::ShardId;
@@ -231,8 +232,14 @@ impl Node {
             let mut host =
                 ShardHost::new(shard, primary_epoch, table.version, application, now, log);
             host.defer_first_steps(self.wall_time, log);
+            host.start_resaves(
+                table,
+                log,
+                build_actor_filter(&self.application, self.state_filter),
+            );
             Box::new(host)
         });
+        self.is_report_due |= host.advance_resaves(commit_index, log);
         host.set_window_budget(self.window_budget);
         self.meter.work_counts += mem::take(&mut host.work_counts);
         let (outbox, sender) = (&mut self.outbox, &mut self.links.sender);
@@ -253,7 +260,7 @@ impl Node {
             let (floors, copies) = (floors.into_iter(), copies.into_iter());
             self.reporter.set_lost_records(find_lost_records(node_id, table, floors, copies));
         }
-        let shards = self.shards.iter().filter_map(|local| local.replica.get_report());
+        let shards = self.shards.iter().flat_map(|local| self.list_shard_reports(local));
         let shards = shards.chain(self.build_overload_report(table)).collect();
         let input = ReportInput {
             is_joined: self.is_joined,

@@ -11,6 +11,7 @@ mod creation;
 mod delays;
 mod dispatch;
 pub(crate) mod divergence;
+mod event_states;
 mod file_jobs;
 mod flush;
 mod imports;
@@ -46,6 +47,7 @@ pub use crate::storage::RecoveryError;
 
 use self::clocks::PeerClocks;
 use self::crashes::Crashes;
+use self::event_states::TableObserver;
 pub use self::file_jobs::{FileJob, FinishedFileJob};
 use self::imports::ShardImport;
 use self::load::LoadMeter;
@@ -55,7 +57,7 @@ use self::partial_flush::PendingInputs;
 use self::schedule::Schedule;
 use self::shards::Shards;
 use self::snapshots::ClientSnapshots;
-pub use self::state_conversions::{ConversionJob, StateFilter};
+pub use self::state_conversions::{ConversionJob, StateFilter, convert_state};
 use self::turn_summary::TurnSummary;
 use self::voter_groups::VoterGroupRegistration;
 use crate::checkpoint::RunDescription;
@@ -166,6 +168,9 @@ pub struct Node {
     run_changed_at: Instant,
     description: RunDescription,
     state_filter: StateFilter,
+    table_observer: Option<TableObserver>,
+    /// They ended during a pause, and their actors count as running until it is over.
+    paused_batches: Vec<TurnBatch>,
     client_queues: client_pacing::ClientQueues,
     snapshots: BTreeMap<ConnectionId, ClientSnapshots>,
     imports: BTreeMap<ShardId, ShardImport>,
@@ -259,6 +264,8 @@ impl Node {
             run_changed_at: now.monotonic,
             description: RunDescription::default(),
             state_filter: |_| false,
+            table_observer: None,
+            paused_batches: Vec::new(),
             client_queues: BTreeMap::new(),
             snapshots: BTreeMap::new(),
             imports: BTreeMap::new(),
@@ -392,6 +399,9 @@ impl Node {
     pub fn finish_turns(&mut self, batch: &mut TurnBatch) {
         self.pending_inputs.needs_full_flush = true;
         self.meter.running_batch_count = self.meter.running_batch_count.saturating_sub(1);
+        if !self.run.is_running() && self.try_pause_batch(batch) {
+            return;
+        }
         let (now, owner) = (self.get_now(), batch.get_turns()[0].owner);
         let suspects = self.crashes.has_suspects().then(|| self.crashes.list_survivors(batch));
         let mut summaries = std::mem::take(&mut self.turn_summaries);

@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use super::file_jobs::FileTask;
 use super::shards::{LocalShard, Shards};
-use super::state_conversions::{ConversionJob, StateFilter};
+use super::state_conversions::{ConversionJob, StateFilter, build_actor_filter};
 use super::{Node, Output};
 use crate::checkpoint::{
     ActorRecord, Extent, ExtentContent, PART_BYTES, Record, RunDescription, SharedFile,
@@ -98,23 +98,17 @@ impl Node {
     /// Like [`Node::save_live_actors`], for those whose recorded state the [`StateFilter`] selects.
     /// Returns their number.
     pub fn save_filtered_actors(&mut self) -> usize {
-        self.save_selected_actors(self.build_actor_filter())
+        self.save_selected_actors(build_actor_filter(&self.application, self.state_filter))
     }
 
     /// Returns the recorded states of the actors that [`Node::save_filtered_actors`] would save.
     pub fn collect_filtered_states(&mut self) -> Vec<(ActorId, Bytes)> {
-        let (is_selected, mut states) = (self.build_actor_filter(), Vec::new());
+        let is_selected = build_actor_filter(&self.application, self.state_filter);
+        let mut states = Vec::new();
         for (host, log) in self.shards.iter_mut().filter_map(LocalShard::get_host) {
             host.collect_live_states(log, &is_selected, &mut states);
         }
         states
-    }
-
-    fn build_actor_filter(&self) -> impl Fn(ActorMut<'_>) -> bool + use<> {
-        let (application, filter) = (self.application.clone(), self.state_filter);
-        move |mut actor| {
-            !application.is_reduction(actor.id.group) && actor.load_state().is_some_and(filter)
-        }
     }
 
     fn save_selected_actors(&mut self, is_selected: impl Fn(ActorMut<'_>) -> bool) -> usize {

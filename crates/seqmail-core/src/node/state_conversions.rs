@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
 
 use bytes::Bytes;
 
@@ -13,6 +14,7 @@ use crate::format::client::SnapshotRequest;
 use crate::format::codec::Reader;
 use crate::format::patch::apply_patches;
 use crate::id::{ActorId, ConnectionId, GroupId};
+use crate::image::ActorMut;
 use crate::turn::{Application, SaveFormat, get_panic_message};
 
 /// Selects the saved states that a snapshot converts.
@@ -34,8 +36,7 @@ impl ConversionJob {
     pub fn run(&mut self, application: &Application) {
         for ActorRecord { id, state, .. } in &mut self.records {
             let Some(state) = state else { continue };
-            let result = catch_unwind(AssertUnwindSafe(|| convert_state(application, *id, state)));
-            match result.unwrap_or_else(|panic| Err(get_panic_message(&*panic).to_owned())) {
+            match convert_state(application, *id, state) {
                 Ok(converted) => *state = converted,
                 Err(error) => self.failures.push((*id, error)),
             }
@@ -49,7 +50,29 @@ impl ConversionJob {
     }
 }
 
-fn convert_state(application: &Application, actor: ActorId, state: &[u8]) -> Result<Bytes, String> {
+pub(super) fn build_actor_filter(
+    application: &Arc<Application>,
+    filter: StateFilter,
+) -> impl Fn(ActorMut<'_>) -> bool + use<> {
+    let application = application.clone();
+    move |mut actor| {
+        // The states of named clients and of reducers have formats of their own.
+        application.groups.get(&actor.id.group).is_some_and(|group| !group.is_reduction)
+            && actor.load_state().is_some_and(filter)
+    }
+}
+
+/// Loads `state`, and saves it again.
+pub fn convert_state(
+    application: &Application,
+    actor: ActorId,
+    state: &[u8],
+) -> Result<Bytes, String> {
+    catch_unwind(AssertUnwindSafe(|| reload_state(application, actor, state)))
+        .unwrap_or_else(|panic| Err(get_panic_message(&*panic).to_owned()))
+}
+
+fn reload_state(application: &Application, actor: ActorId, state: &[u8]) -> Result<Bytes, String> {
     let group = application.groups.get(&actor.group).ok_or("the application has no such group")?;
     let mut output = Vec::new();
     if (group.load)(actor.key, Some(state))?.save_state(&mut output)? == SaveFormat::Whole {
@@ -58,4 +81,20 @@ fn convert_state(application: &Application, actor: ActorId, state: &[u8]) -> Res
     let mut converted = state.to_vec();
     apply_patches(&mut converted, &mut Reader::new(&output)).map_err(|error| error.to_string())?;
     Ok(converted.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::id::CLIENT_GROUP;
+    use crate::image::ShardLog;
+
+    #[test]
+    fn the_filter_does_not_see_the_state_of_a_named_client() {
+        let application = Application { version: String::new(), groups: Default::default() };
+        let mut log = ShardLog::default();
+        let slot = log.create_actor(ActorId { group: CLIENT_GROUP, key: 1 });
+        log.record_state(slot, &[2]);
+        assert!(!build_actor_filter(&application.into(), |_| true)(log.image.get_actor_mut(slot)));
+    }
 }

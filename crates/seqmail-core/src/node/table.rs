@@ -37,6 +37,7 @@ impl Node {
         self.apply_run_state();
         self.compare_voter_groups();
         self.update_admission();
+        self.update_event_states();
     }
 
     fn apply_membership(&mut self) {

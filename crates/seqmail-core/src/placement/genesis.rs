@@ -113,6 +113,7 @@ fn build_assignment(ring: &Ring, shard: ShardId) -> Assignment {
         second_backup,
         standby,
         is_standby_ready: false,
+        is_pinned: false,
         complete: complete.expect("the cluster has a machine for each copy"),
         complete_epoch: Epoch(0),
         floor: Position::default(),

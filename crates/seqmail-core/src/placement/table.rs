@@ -95,6 +95,8 @@ pub struct Assignment {
     pub unconfirmed_position: Option<Position>,
     /// Oldest first.
     pub forks: Vec<Fork>,
+    /// A state may have events that only the primary reproduces, so no move replaces that.
+    pub is_pinned: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -166,6 +168,9 @@ impl Table {
                 if assignment.witnesses.has_current()
                     && assignment.standby.is_some_and(shares_machine) =>
             {
+                ShardHealth::Repairing
+            }
+            ShardHealth::Redundant if assignment.is_pinned && self.run.is_running() => {
                 ShardHealth::Repairing
             }
             health => health,

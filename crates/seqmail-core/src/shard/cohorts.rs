@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::ShardHost;
+use super::resaves::Resave;
 use super::scheduler::TurnState;
 use crate::id::{GroupId, Slot, StepNumber};
 use crate::image::{ActorImage, ShardLog};
@@ -308,7 +309,8 @@ impl ShardHost {
         let has_other_work = step.has_ordinary_message()
             || step.scan.is_due
             || runtime.schedule.is_timer_due
-            || runtime.schedule.is_save_due;
+            || runtime.schedule.is_save_due
+            || runtime.schedule.resave != Resave::None;
         !has_other_work
             && step.has_all_votes(&runtime.inputs, log.image.get_actor(slot))
             && self.cohorts.try_hold(slot)

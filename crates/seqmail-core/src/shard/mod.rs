@@ -26,6 +26,7 @@ mod parking;
 mod recipients;
 mod reclamation;
 mod requests;
+mod resaves;
 mod routes;
 mod scheduler;
 mod sections;
@@ -72,6 +73,7 @@ use self::pacing::RoomWaiters;
 use self::recipients::Recipients;
 use self::reclamation::Reclamation;
 use self::requests::{QueuedResponse, Session};
+use self::resaves::Resaves;
 use self::scheduler::{Schedule, Scheduler, TurnState};
 use self::slow_batches::RunningBatch;
 use self::stale_votes::VoteScan;
@@ -120,6 +122,7 @@ pub(crate) struct ShardHost {
     /// Outbox chunks before this record index are in the node's outbox.
     next_routed_index: RecordIndex,
     holds: Vec<OutputHold>,
+    resaves: Resaves,
     sessions: BTreeMap<Slot, Session>,
     /// Clients with messages that are not parked yet.
     unparked_clients: BTreeSet<Slot>,
@@ -203,6 +206,7 @@ impl ShardHost {
             responses: VecDeque::new(),
             next_routed_index: RecordIndex::default(),
             holds: Vec::new(),
+            resaves: Resaves::default(),
             sessions: BTreeMap::new(),
             unparked_clients: BTreeSet::new(),
             flow: FlowControl::default(),

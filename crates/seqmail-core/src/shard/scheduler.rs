@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::ActorRuntime;
+use super::resaves::Resave;
 use super::timer_queue::TimerQueue;
 use crate::id::{ActorId, Slot};
 use crate::image::TimerSet;
@@ -44,6 +45,8 @@ pub(super) struct Schedule {
     pub is_timer_due: bool,
     /// The next turn must be recorded, even if it only saves.
     pub is_save_due: bool,
+    /// Unlike `is_save_due`, it outlasts a rollback and a turn that was already running.
+    pub resave: Resave,
     /// Timers and messages alternate, so that neither starves.
     pub was_timer_turn: bool,
     /// The last batch left messages waiting: it ran long, or had the maximum length.

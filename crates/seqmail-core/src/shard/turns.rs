@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use super::batch_budget::{self, BatchBudget};
 use super::failures::Retry;
+use super::resaves::Resave;
 use super::scheduler::TurnState;
 use super::{ActorRuntime, SendCredit, ShardHost};
 use crate::config::{Limits, NodeConfig};
@@ -190,13 +191,19 @@ impl ShardHost {
         runtime.inputs.selection.clear();
         let is_isolating =
             runtime.failures.as_ref().is_some_and(|failures| failures.isolated_count > 0);
-        let is_save_due = mem::take(&mut runtime.schedule.is_save_due);
+        let is_resave = runtime.schedule.resave != Resave::None;
+        if is_resave {
+            runtime.schedule.resave = Resave::Started;
+        }
+        let is_save_due = mem::take(&mut runtime.schedule.is_save_due) || is_resave;
+        // An input that fails must not prevent the save.
+        let is_save_only = is_resave && runtime.failures.is_some();
         turn.should_save = is_isolating
             || self.inbox.is_congested()
             || runtime.step.is_some()
             || runtime.inputs.get_counts().parked_count > 0
             || runtime.inputs.get_counts().handled_count >= MAX_TURN_MESSAGE_COUNT;
-        turn.timer = if runtime.schedule.is_timer_due {
+        turn.timer = if runtime.schedule.is_timer_due && !is_save_only {
             self.take_timer(now, slot, credit, log)
         } else {
             None
@@ -210,6 +217,7 @@ impl ShardHost {
                     _ => self.runtimes[slot].prepare_timer_retry(timer.id, &mut turn.context),
                 }
             }
+            None if is_save_only => self.select_messages(0, log, turn, buffers),
             None => match self.discard_stale_votes(slot, limits, log) {
                 Ok(()) => {
                     let max_count = if is_isolating { 1 } else { MAX_TURN_MESSAGE_COUNT };
@@ -261,6 +269,7 @@ impl ShardHost {
         let awaits_pass = turn.timer.is_some() && self.recipients.contains(slot);
         if runtime.schedule.is_timer_due
             || runtime.schedule.is_save_due
+            || runtime.schedule.resave != Resave::None
             || (!awaits_pass && runtime.has_runnable_message(log.image.get_actor(slot)))
         {
             self.scheduler.wake_actor(slot, &mut runtime.schedule);
@@ -412,6 +421,9 @@ impl ShardHost {
         self.update_cohort(slot, turn.is_step, log);
         let schedule = &mut self.runtimes[slot].schedule;
         (schedule.unrecorded_since, schedule.is_save_due) = (None, false);
+        if schedule.resave == Resave::Started {
+            schedule.resave = Resave::None;
+        }
         let fired = turn.timer.map(|timer| (timer.id, None));
         if fired.is_some() || !turn.context.timer_changes.is_empty() {
             // The clock may have jumped since the handler read it.

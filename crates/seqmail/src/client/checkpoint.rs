@@ -27,8 +27,6 @@ const MIN_ATTEMPTS: u32 = 5;
 const UNPAUSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A hung turn must not prevent a final checkpoint, if its actor's recorded events load.
 const SAVE_STALL_TIMEOUT: Duration = Duration::from_secs(10);
-/// Well below the time for which `Query::ReplaceEvents` suspends events.
-const PAUSE_PERMIT_TIME: Duration = Duration::from_secs(10);
 const STARTED_FIRST: &str = "a cut starts before its other steps";
 
 /// One snapshot operation. Dropping it frees the nodes' copies.
@@ -178,7 +176,7 @@ impl Client {
     }
 
     /// Waits until no live actor has recorded events, whose replay could differ from its values. The
-    /// pause of a final checkpoint allows no save, and drops the actors whose turns it interrupts.
+    /// pause of a final checkpoint allows no save, so `check_events` could then only refuse the stop.
     /// Returns the state of the run that may now be paused.
     fn replace_events(&self) -> Result<Option<RunState>, CheckpointError> {
         let (mut min_count, mut progress_time) = (usize::MAX, get_instant());
@@ -234,7 +232,7 @@ impl Client {
         let mut reader = self.start_snapshot("write_checkpoint", |core| {
             let operation_id = core.start_snapshot_to_file(kind);
             // Each pause waits for `replace_events`.
-            core.permit_pause(operation_id, None, Duration::ZERO);
+            core.permit_pause(operation_id, None);
             operation_id
         });
         loop {
@@ -336,7 +334,7 @@ impl SnapshotReader<'_> {
                 return Ok(shared.update(shared.lock(), |_| step));
             }
             let run = self.client.replace_events()?;
-            self.update_core(|core, id| core.permit_pause(id, run, PAUSE_PERMIT_TIME));
+            self.update_core(|core, id| core.permit_pause(id, run));
             // The first replacement is a step of its own.
             if std::mem::take(&mut is_first_permit) {
                 deadline = start_deadline();

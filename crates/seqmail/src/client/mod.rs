@@ -17,6 +17,7 @@ mod refusals;
 mod request;
 mod restore;
 mod send;
+mod state_conversion;
 mod status;
 mod steps;
 
@@ -148,18 +149,23 @@ impl Client {
     ) -> Result<Vec<Option<A>>, ClientError> {
         self.check_placed(&GroupInfo::of::<A>())?;
         let actors = addresses.iter().map(|address| ActorId::from(*address));
-        Self::load_states(addresses, self.read_saved_states(actors)?)
+        self.load_states(addresses, self.read_saved_states(actors)?)
     }
 
     /// Decodes the result of [`Client::read_saved_states`] for `addresses`.
     #[doc(hidden)]
     pub fn load_states<A: Actor>(
+        &self,
         addresses: &[Address<A>],
         values: Vec<Option<impl AsRef<[u8]>>>,
     ) -> Result<Vec<Option<A>>, ClientError> {
         let load = |(address, value): (&Address<A>, Option<&[u8]>)| {
-            let state = value.map(|bytes| load_state(bytes).map(|(state, _)| state)).transpose();
-            state.map_err(|error| ClientError::Decode { actor: (*address).into(), error })
+            let (Some(bytes), actor) = (value, ActorId::from(*address)) else { return Ok(None) };
+            let result = load_state(bytes)
+                .or_else(|error| load_state(&self.convert_saved_state(actor, bytes).ok_or(error)?));
+            result
+                .map(|(state, _)| Some(state))
+                .map_err(|error| ClientError::Decode { actor, error })
         };
         let values = values.iter().map(|value| value.as_ref().map(AsRef::as_ref));
         addresses.iter().zip(values).map(load).collect()

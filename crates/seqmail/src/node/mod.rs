@@ -10,6 +10,7 @@ mod io_pass;
 mod io_thread;
 mod limits;
 pub(crate) mod lock_wait;
+pub(crate) mod numeric_environment;
 mod options;
 mod pool;
 mod queries;
@@ -151,7 +152,7 @@ impl Node {
                 options.timeouts.failure,
             ),
         };
-        let (replayer, samples) = Replayer::new(app);
+        let (replayer, samples) = Replayer::new(app, Incarnation(incarnation));
         let application = Arc::new(app.build_checked_application(Some(&replayer.checks)));
         let location = Location { machine: machine.clone(), address: address.clone() };
         let (mut core, clock) =
@@ -179,6 +180,7 @@ impl Node {
         core.set_code(NodeCode { version: code, replaced_id, is_graph_placed, voter_groups });
         core.add_own_crashes(crashes);
         core.set_state_filter(has_event_log);
+        core.set_table_observer(replayer.build_table_observer(node_id));
 
         let path = options.data_directory.clone();
         let (recorder, table_feed) =
@@ -212,14 +214,14 @@ impl Node {
         // From here on, an error drops `node`, which ends the threads that have started.
         let mut node =
             Self { runtime: runtime.clone(), watchdog: None, recorder: None, journal_bytes };
-        let handler = app.query_handler.clone();
+        let (handler, environment) = (app.query_handler.clone(), replayer.environment.clone());
         (runtime.spawn_thread("seqmail-query", |runtime| {
             serve_queries(runtime, queries, handler, replayer)
         }))
         .map_err(NodeError::Start)?;
         let (weak_runtime, cluster) = (Arc::downgrade(&runtime), cluster.clone());
         (thread::Builder::new().name("seqmail-replay".to_owned()))
-            .spawn(move || send_samples(&weak_runtime, &cluster, node_id, &samples))
+            .spawn(move || send_samples(&weak_runtime, &cluster, node_id, &environment, &samples))
             .map_err(NodeError::Start)?;
         (runtime.spawn_thread("seqmail-creation", move |runtime| {
             record_creation(runtime, &creation_ids, &creation_record, &path)

@@ -7,14 +7,15 @@ use std::sync::mpsc::{Receiver, sync_channel};
 
 use bytes::Bytes;
 use seqmail_core::format::decode_value;
-use seqmail_core::id::{ActorId, GroupId, NodeId};
+use seqmail_core::id::{ActorId, GroupId, Incarnation, NodeId};
 use seqmail_core::node::ConversionJob;
-use seqmail_core::placement::Table;
+use seqmail_core::placement::{Member, Table};
 use seqmail_core::status::summarize_error;
 use seqmail_core::turn::{Application, get_panic_message};
 
+use super::numeric_environment::NumericEnvironment;
 use super::runtime::Runtime;
-use crate::query::{Query, SampleQuery, StateQuery};
+use crate::query::{Query, SampleQuery, SampleResult, StateQuery};
 use crate::{App, Client, ClusterFile, ReplayChecks, ReplaySample};
 
 /// Each sample is a whole state.
@@ -25,15 +26,26 @@ pub(super) struct Replayer {
     /// It has no checks, so it saves plain values.
     pub application: Application,
     pub checks: ReplayChecks,
+    pub environment: NumericEnvironment,
+    incarnation: Incarnation,
 }
 
 impl Replayer {
-    pub fn new(app: &App) -> (Self, Receiver<ReplaySample>) {
+    pub fn new(app: &App, incarnation: Incarnation) -> (Self, Receiver<ReplaySample>) {
         let (sample_feed, samples) = sync_channel(MAX_QUEUED_SAMPLE_COUNT);
-        (
-            Self { application: app.build_application(), checks: ReplayChecks::new(sample_feed) },
-            samples,
-        )
+        let (application, checks) = (app.build_application(), ReplayChecks::new(sample_feed));
+        let environment = NumericEnvironment::read(&app.library_versions);
+        (Self { application, checks, environment, incarnation }, samples)
+    }
+
+    pub fn build_table_observer(&self, node_id: NodeId) -> impl Fn(&Table) + use<> {
+        let (checks, own_incarnation) = (self.checks.clone(), self.incarnation);
+        move |table| {
+            let replicas = list_replicas(table, node_id).map(|member| member.incarnation);
+            let mut replicas = BTreeSet::from_iter(replicas);
+            replicas.extend(replicas.is_empty().then_some(own_incarnation));
+            checks.set_replicas(replicas);
+        }
     }
 
     /// A state that does not load rejects every function of its group.
@@ -55,20 +67,23 @@ impl Replayer {
     pub fn load_sample(
         &self,
         runtime: &Runtime,
-        SampleQuery { group, function_name, state }: &SampleQuery,
-    ) -> Result<(), String> {
+        SampleQuery { group, function_name, state, environment }: &SampleQuery,
+    ) -> (Incarnation, SampleResult) {
         let checks = self.checks.select_group(*group);
-        if checks.has_failed(function_name) {
-            return Err("that node knows of an earlier mismatch".to_owned());
-        }
-        let result = self.load_state(*group, 0, state);
-        if let Err(error) = &result
-            && checks.reject_function(function_name)
-        {
-            report_mismatch(function_name, "another node's sample", error);
-            replace_events(runtime, *group);
-        }
-        result
+        let result = if let Some(difference) = self.environment.find_difference(environment) {
+            SampleResult::OtherEnvironment(difference)
+        } else if checks.has_failed(function_name) {
+            SampleResult::Failed("that node knows of an earlier mismatch".to_owned())
+        } else if let Err(error) = self.load_state(*group, 0, state) {
+            if checks.reject_function(function_name) {
+                report_mismatch(function_name, "another node's sample", &error);
+                replace_events(runtime, *group);
+            }
+            SampleResult::Failed(error)
+        } else {
+            SampleResult::Passed
+        };
+        (self.incarnation, result)
     }
 
     /// Fails if the value of a live actor exists only in memory.
@@ -77,7 +92,7 @@ impl Replayer {
             self.load_state(actor.group, actor.key, state).map_err(|error| {
                 format!(
                     "a stop would lose the event-sourced value of actor {actor}, whose recorded \
-                     events do not load. Try again when its turn has ended: {}",
+                     events do not load. Try again once its turn has ended: {}",
                     summarize_error(&error)
                 )
             })
@@ -98,11 +113,14 @@ pub(super) fn send_samples(
     runtime: &Weak<Runtime>,
     cluster: &ClusterFile,
     node_id: NodeId,
+    environment: &NumericEnvironment,
     samples: &Receiver<ReplaySample>,
 ) {
     while let Ok(first_sample) = samples.recv() {
         let addresses = runtime.upgrade().and_then(|runtime| {
-            Some(list_replica_addresses(runtime.lock_state().ok()?.core.get_table()?, node_id))
+            let state = runtime.lock_state().ok()?;
+            let replicas = list_replicas(state.core.get_table()?, node_id);
+            Some(Vec::from_iter(replicas.map(|member| member.address.clone())))
         });
         let Some((addresses, client)) = addresses.zip(Client::connect_anonymous(cluster).ok())
         else {
@@ -110,35 +128,48 @@ pub(super) fn send_samples(
         };
         let queued_samples = samples.try_iter().take(MAX_QUEUED_SAMPLE_COUNT);
         for sample in [first_sample].into_iter().chain(queued_samples) {
-            check_sample(runtime, &client, &addresses, sample);
+            check_sample(runtime, &client, &addresses, environment, sample);
         }
     }
 }
 
-/// A sample that some replica has not answered decides nothing.
 fn check_sample(
     runtime: &Weak<Runtime>,
     client: &Client,
     addresses: &[String],
+    environment: &NumericEnvironment,
     mut sample: ReplaySample,
 ) {
-    let state = Bytes::from(std::mem::take(&mut sample.state));
+    let (state, environment) =
+        (Bytes::from(std::mem::take(&mut sample.state)), environment.clone());
     let (group, name) = sample.get_function();
-    let query = SampleQuery { group, function_name: name.to_owned(), state };
-    let query = Query::State(StateQuery::CheckReplay(query));
+    let query = SampleQuery { group, function_name: name.to_owned(), state, environment };
+    let answers = client.query_addresses(addresses, &Query::State(StateQuery::CheckReplay(query)));
     let mut passed_count = 0;
-    for (address, answer) in addresses.iter().zip(client.query_addresses(addresses, &query)) {
-        match answer.and_then(|body| decode_value::<Result<(), String>>(&body).ok()) {
-            Some(Ok(())) => passed_count += 1,
-            Some(Err(error)) if sample.reject() => {
+    for (address, answer) in addresses.iter().zip(answers) {
+        match answer.and_then(|body| decode_value(&body).ok()) {
+            Some((replica, SampleResult::Passed)) => {
+                sample.confirm_replica(replica);
+                passed_count += 1;
+            }
+            Some((_, SampleResult::Failed(error))) if sample.reject() => {
                 report_mismatch(name, &format!("a sample on {address}"), &error);
                 runtime.upgrade().inspect(|runtime| replace_events(runtime, group));
+            }
+            Some((replica, SampleResult::OtherEnvironment(difference)))
+                if sample.exclude_replica(replica) =>
+            {
+                tracing::warn!(
+                    difference,
+                    "the replica {address} has another CPU or other libraries, so this node records \
+                     the bytes of the values of {name}, which is slower"
+                );
             }
             _ => {}
         }
     }
     if passed_count == addresses.len() && passed_count > 0 {
-        sample.confirm();
+        sample.finish_round();
     }
 }
 
@@ -160,13 +191,13 @@ fn report_mismatch(function_name: &str, sample_name: &str, error: &str) {
 }
 
 /// Lists the nodes that can take over from `node_id`, or that node itself if there are none.
-fn list_replica_addresses(table: &Table, node_id: NodeId) -> Vec<String> {
+fn list_replicas(table: &Table, node_id: NodeId) -> impl Iterator<Item = &Member> {
     let assignments = table.assignments.iter().filter(|it| it.primary == Some(node_id));
     let mut replicas: BTreeSet<_> =
         assignments.flat_map(|it| [it.backup, it.second_backup, it.standby]).flatten().collect();
     if replicas.is_empty() {
         replicas.insert(node_id);
     }
-    let members = replicas.iter().filter_map(|replica| table.members.get(replica));
-    members.filter(|member| member.is_up).map(|member| member.address.clone()).collect()
+    let members = replicas.into_iter().filter_map(|replica| table.members.get(&replica));
+    members.filter(|member| member.is_up)
 }

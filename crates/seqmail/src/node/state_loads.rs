@@ -6,7 +6,7 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use seqmail_core::format::client::RequestId;
 use seqmail_core::format::encode_value;
 use seqmail_core::id::ConnectionId;
-use seqmail_core::node::ConversionJob;
+use seqmail_core::node::{ConversionJob, convert_state};
 
 use super::replay_checks::Replayer;
 use super::runtime::{Runtime, Stopped};
@@ -72,6 +72,9 @@ pub(super) fn serve_state_loads(
                 let answer = match query {
                     StateQuery::CheckReplay(sample) => {
                         encode_value(&replayer.load_sample(runtime, &sample))
+                    }
+                    StateQuery::ConvertState(actor, state) => {
+                        encode_value(&convert_state(&replayer.application, actor, &state))
                     }
                     StateQuery::CheckEvents => {
                         let states = runtime.lock_state()?.core.collect_filtered_states();

@@ -173,6 +173,10 @@ impl EventLog {
             None => Trust::Never,
         };
         self.sample.take_if(|_| self.needs_snapshot || trust == Trust::Never);
+        // Any function reproduces an event that changes nothing, such as one with a rate of 0.
+        if self.sample.take_if(|bytes| bytes == value).is_some() {
+            self.check.iter().for_each(|check| check.release_claim());
+        }
         if let Some(bytes) = &mut self.sample {
             bytes.extend_from_slice(&self.pending);
             collector.sample_count += 1;
@@ -181,8 +185,8 @@ impl EventLog {
         self.capacity = old.map_or(self.capacity, |old| old.capacity - value.len());
         let is_logged = |logged_bytes| match trust {
             Trust::Never => self.capacity == 0 && self.pending.is_empty(),
-            _ if self.pending.is_empty() => true,
-            Trust::Unverified => false,
+            Trust::Unverified => logged_bytes == 0 && self.pending.is_empty(),
+            Trust::Verified if self.pending.is_empty() => true,
             Trust::Verified => self.is_within_limits(value.len(), logged_bytes),
         };
         let origin = match old {
@@ -250,7 +254,8 @@ impl SavedValue {
             CodecError::new(format!(
                 "the events of {function_name} do not reproduce the saved value: {cause}. The \
                  snapshot and the events are intact. If the actor is not suspended, write a \
-                 checkpoint, which makes its node record the value from memory. Otherwise \
+                 checkpoint, which makes its node record the value from memory. Otherwise stop \
+                 this node if only it has changed, so that a replica takes over. Or \
                  restore the function, the library versions and the kind of CPU that recorded them, \
                  and resume it. To change any of those, restore a checkpoint, which holds plain values"
             ))

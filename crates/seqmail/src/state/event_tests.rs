@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
+use seqmail_core::id::Incarnation;
 use serde::{Deserialize, Serialize};
 
 use super::*;
@@ -27,7 +28,7 @@ impl EventFunction for Mix {
 
     fn apply_event(value: &mut [u32], event: &[u8]) {
         for element in value {
-            *element = element.wrapping_mul(31).wrapping_add(1 + BIAS.get());
+            *element = element.wrapping_mul(31).wrapping_add(256 + BIAS.get());
             *element ^= u32::from(*event.first().unwrap_or_else(|| resume_unwind(Box::new(()))));
         }
     }
@@ -153,8 +154,57 @@ fn bytes_are_recorded_until_three_samples_have_passed() {
     assert!(!has_event_log(&host.saved));
     assert!(host.check_samples() >= 3);
     let smallest_save = (0..20).map(|_| host.apply_and_save(&[1; 100])).min().unwrap();
-    assert!(smallest_save < 140, "{smallest_save} bytes");
+    assert!(smallest_save < 160, "{smallest_save} bytes");
     host.reload();
+}
+
+#[test]
+fn an_event_that_changes_nothing_is_no_sample() {
+    struct Add;
+    impl EventFunction for Add {
+        type Element = u32;
+        type Event = u32;
+
+        fn apply_event(value: &mut [u32], event: &u32) {
+            value.iter_mut().for_each(|element| *element += event);
+        }
+    }
+    let (mut value, host) = (EventSourced::<Add>::new(vec![0; LENGTH]), Host::new(&[]));
+    let mut saver = StateSaver::default();
+    for (event, expected_count) in [(0, 0), (1, 1)] {
+        for _ in 0..10 {
+            value.apply(&event);
+            let save = || saver.save_state(&value, false, &mut Vec::new());
+            ReplayChecks::run_save(Some(&host.checks), save).unwrap();
+        }
+        assert_eq!(host.samples.try_iter().take(1).count(), expected_count);
+    }
+}
+
+#[test]
+fn a_new_replica_replaces_the_logged_events_with_bytes_until_it_has_passed_samples() {
+    let mut host = Host::start_logging(&[LENGTH], &[1; 100]);
+    while host.apply_and_save(&[2; 100]) > VALUE_BYTES {}
+    host.checks.set_replicas([Incarnation(0), Incarnation(1)].into());
+    assert!(host.save() > VALUE_BYTES);
+    let mut samples = Vec::new();
+    for _ in 0..10 {
+        assert!(host.apply_and_save(&[3; 100]) > VALUE_BYTES);
+        samples.extend(host.samples.try_iter().inspect(|it| it.confirm_replica(Incarnation(0))));
+    }
+    samples.iter().for_each(|sample| sample.confirm_replica(Incarnation(1)));
+    assert!((0..20).any(|_| host.apply_and_save(&[4; 100]) < 160));
+}
+
+#[test]
+fn a_suspension_of_events_covers_a_function_that_is_first_used_later() {
+    let mut host = Host::new(&[LENGTH]);
+    host.checks.suspend_events();
+    for _ in 0..10 {
+        host.apply_and_save(&[1; 100]);
+        host.check_samples();
+    }
+    assert!(!has_event_log(&host.saved));
 }
 
 #[test]
@@ -219,11 +269,12 @@ fn a_slow_function_gets_a_snapshot_before_its_log_is_full() {
             self.0.borrow_mut().serialize_value("slow", &self.1, serializer)
         }
     }
-    let (value, host) = (SlowValue(Default::default(), vec![0; 1 << 20]), Host::new(&[]));
+    let (mut value, host) = (SlowValue(Default::default(), vec![0; 1 << 20]), Host::new(&[]));
     let mut saver = StateSaver::default();
     let mut count_snapshots = |event_count: usize, duration: Duration| {
         let is_snapshot = |_: &usize| {
             let start = value.0.borrow_mut().begin_event(&value.1, Instant::now());
+            value.1[0] = value.1[0].wrapping_add(1);
             value.0.borrow_mut().end_event(start, &[1], value.1.len(), duration);
             let mut output = Vec::new();
             let save = || saver.save_state(&value, false, &mut output);

@@ -1,23 +1,25 @@
 //! Decides whether the events of a function may be recorded in place of its values' bytes.
 //!
-//! They may once the other replicas have replayed some samples, and until one fails to. A sample
-//! is a whole saved state with the events of one save. `node/replay_checks.rs` sends them.
+//! They may while the current process of every replica has replayed some samples, and until one
+//! fails to. A sample is a whole saved state with the events of one save, which have changed the
+//! value. `node/replay_checks.rs` sends them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::SyncSender;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use scoped_tls_hkt::scoped_thread_local;
-use seqmail_core::id::{CLIENT_GROUP, GroupId};
+use seqmail_core::id::{CLIENT_GROUP, GroupId, Incarnation};
 
-/// The samples that must pass before a function's events are recorded.
+/// The samples that each replica must pass before a function's events are recorded.
 const INITIAL_SAMPLE_COUNT: u32 = 3;
 /// The interval between later samples doubles up to the maximum.
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(32);
-/// It outlasts the time from the last `Query::ReplaceEvents` to the pause of a final checkpoint.
+/// If the pause of a final checkpoint comes later, events that do not load only refuse the stop.
 const EVENT_SUSPENSION_TIME: Duration = Duration::from_secs(30);
+const LOCAL_REPLICA: Incarnation = Incarnation(0);
 
 /// What one node knows about event functions, as one of its actor types sees it.
 #[derive(Clone)]
@@ -27,9 +29,11 @@ pub struct ReplayChecks {
     samples: SyncSender<ReplaySample>,
 }
 
-#[derive(Default)]
 struct Functions {
     checks: Vec<Arc<FunctionCheck>>,
+    /// The processes that can take over a shard from this one. It is never empty.
+    replicas: BTreeSet<Incarnation>,
+    suspension_end_time: Option<Instant>,
     /// Each of their functions has failed, also one that is not in `checks` yet.
     rejected_groups: BTreeSet<GroupId>,
 }
@@ -56,8 +60,10 @@ pub(super) struct FunctionCheck {
 #[derive(Default)]
 struct Results {
     has_failed: bool,
+    /// Since the replicas last changed.
     claimed_count: u32,
-    passed_count: u32,
+    /// For each replica. `None` if it has another CPU or other libraries.
+    passed_counts: BTreeMap<Incarnation, Option<u32>>,
     next_sample_time: Option<Instant>,
     suspension_end_time: Option<Instant>,
 }
@@ -82,8 +88,24 @@ pub(super) fn submit_sample(state: Vec<u8>, check: Arc<FunctionCheck>) {
 }
 
 impl ReplayChecks {
+    /// It starts with one replica, which [`ReplaySample::confirm`] answers for.
     pub fn new(samples: SyncSender<ReplaySample>) -> Self {
-        Self { group: CLIENT_GROUP, functions: Arc::default(), samples }
+        let functions = Functions {
+            checks: Vec::new(),
+            replicas: [LOCAL_REPLICA].into(),
+            suspension_end_time: None,
+            rejected_groups: BTreeSet::new(),
+        };
+        Self { group: CLIENT_GROUP, functions: Arc::new(functions.into()), samples }
+    }
+
+    /// A function is unverified until each new one of `replicas` has passed its samples.
+    pub(crate) fn set_replicas(&self, replicas: BTreeSet<Incarnation>) {
+        let mut functions = self.functions.lock().unwrap_or_else(PoisonError::into_inner);
+        if functions.replicas != replicas {
+            functions.checks.iter().for_each(|check| check.lock_results().set_replicas(&replicas));
+            functions.replicas = replicas;
+        }
     }
 
     pub(crate) fn select_group(&self, group: GroupId) -> Self {
@@ -106,12 +128,12 @@ impl ReplayChecks {
         functions.rejected_groups.insert(self.group)
     }
 
-    /// Makes the saves of all groups write plain values for `EVENT_SUSPENSION_TIME`.
+    /// Makes all saves write plain values for `EVENT_SUSPENSION_TIME`, also those of a new function.
     pub(crate) fn suspend_events(&self) {
-        let end_time = Instant::now() + EVENT_SUSPENSION_TIME;
-        let functions = self.functions.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut functions = self.functions.lock().unwrap_or_else(PoisonError::into_inner);
+        functions.suspension_end_time = Some(Instant::now() + EVENT_SUSPENSION_TIME);
         for check in &functions.checks {
-            check.lock_results().suspension_end_time = Some(end_time);
+            check.lock_results().suspension_end_time = functions.suspension_end_time;
         }
     }
 
@@ -126,11 +148,14 @@ impl ReplayChecks {
 
     fn find_function(&self, name: &str) -> Arc<FunctionCheck> {
         let mut functions = self.functions.lock().unwrap_or_else(PoisonError::into_inner);
-        let Functions { checks, rejected_groups } = &mut *functions;
+        let Functions { checks, replicas, suspension_end_time, rejected_groups } = &mut *functions;
         let index = checks.iter().position(|it| it.group == self.group && *it.name == *name);
         let index = index.unwrap_or_else(|| {
             let has_failed = rejected_groups.contains(&self.group);
-            let results = Mutex::new(Results { has_failed, ..Results::default() });
+            let suspension_end_time = *suspension_end_time;
+            let mut results = Results { has_failed, suspension_end_time, ..Results::default() };
+            results.set_replicas(replicas);
+            let results = Mutex::new(results);
             checks.push(Arc::new(FunctionCheck { group: self.group, name: name.into(), results }));
             checks.len() - 1
         });
@@ -143,9 +168,26 @@ impl ReplaySample {
         (self.check.group, &self.check.name)
     }
 
-    /// Every replica has loaded the state.
+    /// This process has loaded the state, in place of the replicas that it lacks.
     pub fn confirm(self) {
-        self.check.lock_results().passed_count += 1;
+        self.confirm_replica(LOCAL_REPLICA);
+    }
+
+    pub(crate) fn confirm_replica(&self, replica: Incarnation) {
+        let mut results = self.check.lock_results();
+        if let Some(Some(count)) = results.passed_counts.get_mut(&replica) {
+            *count = count.saturating_add(1);
+        }
+    }
+
+    /// No sample of `replica` counts. Returns whether that is new.
+    pub(crate) fn exclude_replica(&self, replica: Incarnation) -> bool {
+        self.check.lock_results().passed_counts.get_mut(&replica).and_then(Option::take).is_some()
+    }
+
+    /// Every replica has answered, so missing samples need not wait for the interval.
+    pub(crate) fn finish_round(&self) {
+        self.check.release_claim();
     }
 
     /// A replica could not load the state. Returns whether that is the function's first failure.
@@ -158,7 +200,7 @@ impl FunctionCheck {
     pub fn get_trust(&self) -> Trust {
         let mut results = self.lock_results();
         results.suspension_end_time.take_if(|time| *time <= Instant::now());
-        match results.passed_count >= INITIAL_SAMPLE_COUNT {
+        match results.is_verified() {
             _ if results.has_failed || results.suspension_end_time.is_some() => Trust::Never,
             true => Trust::Verified,
             false => Trust::Unverified,
@@ -168,16 +210,30 @@ impl FunctionCheck {
     /// Returns whether the event that starts `now` is to be a sample.
     pub fn claim_sample(&self, now: Instant) -> bool {
         let mut results = self.lock_results();
-        if results.has_failed || results.next_sample_time.is_some_and(|time| now < time) {
+        if results.has_failed
+            || results.next_sample_time.is_some_and(|time| now < time)
+            || results.passed_counts.values().any(Option::is_none)
+        {
             return false;
         }
-        results.claimed_count += 1;
+        results.claimed_count = results.claimed_count.saturating_add(1);
         if results.claimed_count >= INITIAL_SAMPLE_COUNT {
-            let exponent = results.passed_count.saturating_sub(INITIAL_SAMPLE_COUNT);
+            // It also grows while a replica does not answer.
+            let exponent = results.claimed_count - INITIAL_SAMPLE_COUNT;
             let interval = MIN_SAMPLE_INTERVAL * 2_u32.saturating_pow(exponent);
             results.next_sample_time = Some(now + interval.min(MAX_SAMPLE_INTERVAL));
         }
         true
+    }
+
+    /// Lets the next event be a sample, if the function is unverified.
+    pub fn release_claim(&self) {
+        let mut results = self.lock_results();
+        if !results.is_verified() {
+            results.claimed_count =
+                results.claimed_count.min(INITIAL_SAMPLE_COUNT).saturating_sub(1);
+            results.next_sample_time = None;
+        }
     }
 
     fn reject(&self) -> bool {
@@ -186,5 +242,21 @@ impl FunctionCheck {
 
     fn lock_results(&self) -> MutexGuard<'_, Results> {
         self.results.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Results {
+    fn is_verified(&self) -> bool {
+        self.passed_counts.values().all(|count| *count >= Some(INITIAL_SAMPLE_COUNT))
+    }
+
+    fn set_replicas(&mut self, replicas: &BTreeSet<Incarnation>) {
+        self.passed_counts.retain(|replica, _| replicas.contains(replica));
+        for &replica in replicas {
+            self.passed_counts.entry(replica).or_insert(Some(0));
+        }
+        if !self.is_verified() {
+            (self.claimed_count, self.next_sample_time) = (0, None);
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::fmt::Display;
 use std::panic::Location;
 
 use anyhow::{Context, Result};
-use seqmail::{Actor, ActorId, Address, Client, ClientError, GroupInfo, Payload};
+use seqmail::{Actor, ActorId, Address, ClientError, GroupInfo, Payload};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -109,8 +109,15 @@ impl RecordedCall<'_> {
     /// See [`Run::read_many`].
     pub fn read_many<A: Actor>(self, addresses: &[Address<A>]) -> Result<Vec<Option<A>>> {
         let actors: Vec<_> = addresses.iter().map(|address| ActorId::from(*address)).collect();
+        let client = self.run.get_live_client();
         let states = self.read_saved_states(&GroupInfo::of::<A>(), &actors)?;
-        Ok(Client::load_states(addresses, states)?)
+        Ok(client.load_states(addresses, states)?)
+    }
+
+    /// For an interpreter: see `Client::convert_saved_state`. Its result needs no record.
+    #[doc(hidden)]
+    pub fn convert_saved_state(self, actor: ActorId, saved_state: &[u8]) -> Option<Vec<u8>> {
+        self.run.get_live_client().convert_saved_state(actor, saved_state).map(Vec::from)
     }
 
     /// For an interpreter: like `Client::read_saved_states`, for `actors` of `group`.

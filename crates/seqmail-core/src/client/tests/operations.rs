@@ -339,8 +339,7 @@ fn frequent_requests_do_not_keep_a_half_open_connection() {
 #[test]
 fn each_pause_of_a_final_snapshot_needs_a_current_permit() {
     let mut script = Script::with_cluster(None);
-    let (id, duration) =
-        (script.client.start_snapshot(SnapshotKind::Final), Duration::from_secs(3));
+    let id = script.client.start_snapshot(SnapshotKind::Final);
     let check_permit = |script: &mut Script, has_permit: bool| {
         script.advance(300);
         script.take_requests();
@@ -350,11 +349,9 @@ fn each_pause_of_a_final_snapshot_needs_a_current_permit() {
         assert_eq!(requests.any(|(_, it)| matches!(it, Request::Administer(_))), has_permit);
         assert_eq!(script.client.needs_pause_permit(id), !has_permit);
     };
-    script.client.permit_pause(id, Some(script.get_table().run), duration);
-    check_permit(&mut script, true);
-    script.advance(1000);
+    script.client.permit_pause(id, None);
     check_permit(&mut script, false);
-    script.client.permit_pause(id, Some(script.get_table().run), duration * 100);
+    script.client.permit_pause(id, Some(script.get_table().run));
     check_permit(&mut script, true);
     // A pause has started and lapsed.
     script.change_table(|table| table.run.generation += 2);

@@ -94,7 +94,8 @@ impl Batch {
                     ShardReport::WitnessReleased { change_version, .. } => {
                         entry.witnesses.change_version == Some(change_version)
                     }
-                    ShardReport::Overloaded { .. } => false,
+                    ShardReport::Unpinned => entry.is_pinned,
+                    ShardReport::Overloaded { .. } | ShardReport::Pinned => false,
                     ShardReport::Unconfirmed { .. } | ShardReport::Stale { .. } => return None,
                 };
                 reported.extend(is_new.then_some(shard));

@@ -209,6 +209,7 @@ fn list_steps(assignments: &[Assignment], ring: &Ring, decision: &MoveDecision) 
         if (decision.is_membership_stable || is_urgent || is_draining || has_new_primary)
             && (room > 0 || !needs_room)
             && let Some(next) = choose_step(assignment, planned, ring)
+            && !(assignment.is_pinned && next.primary != assignment.primary)
         {
             room -= usize::from(needs_room);
             let is_optional = !has_new_primary && are_backups_sufficient(assignment, planned, ring);

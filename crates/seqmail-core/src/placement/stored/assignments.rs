@@ -4,7 +4,28 @@ use serde::Deserialize;
 
 use super::recovery::ForkVersion3;
 use crate::id::{Epoch, NodeId, Position};
-use crate::placement::{Assignment, Witnesses};
+use crate::placement::{Assignment, Fork, ReplicaSet, Witnesses};
+
+#[derive(Deserialize)]
+pub(super) struct AssignmentVersion4 {
+    epoch: Epoch,
+    primary_epoch: Epoch,
+    primary: Option<NodeId>,
+    backup: Option<NodeId>,
+    second_backup: Option<NodeId>,
+    standby: Option<NodeId>,
+    is_standby_ready: bool,
+    complete: ReplicaSet,
+    complete_epoch: Epoch,
+    floor: Position,
+    confirmed_position: Option<Position>,
+    is_halted: bool,
+    home: NodeId,
+    substitute: Option<NodeId>,
+    witnesses: Witnesses,
+    unconfirmed_position: Option<Position>,
+    forks: Vec<Fork>,
+}
 
 #[derive(Deserialize)]
 pub(super) struct AssignmentVersion3 {
@@ -44,7 +65,33 @@ pub(super) struct AssignmentVersion1 {
     load_home: Option<NodeId>,
 }
 
-impl From<AssignmentVersion3> for Assignment {
+impl From<AssignmentVersion4> for Assignment {
+    fn from(entry: AssignmentVersion4) -> Self {
+        Self {
+            epoch: entry.epoch,
+            primary_epoch: entry.primary_epoch,
+            primary: entry.primary,
+            backup: entry.backup,
+            second_backup: entry.second_backup,
+            standby: entry.standby,
+            is_standby_ready: entry.is_standby_ready,
+            complete: entry.complete,
+            complete_epoch: entry.complete_epoch,
+            floor: entry.floor,
+            confirmed_position: entry.confirmed_position,
+            is_halted: entry.is_halted,
+            home: entry.home,
+            substitute: entry.substitute,
+            witnesses: entry.witnesses,
+            unconfirmed_position: entry.unconfirmed_position,
+            forks: entry.forks,
+            // The upgrade restarts every primary, which then reports it.
+            is_pinned: false,
+        }
+    }
+}
+
+impl From<AssignmentVersion3> for AssignmentVersion4 {
     fn from(entry: AssignmentVersion3) -> Self {
         Self {
             epoch: entry.epoch,

@@ -8,6 +8,7 @@ mod members;
 mod recovery;
 mod run_state;
 mod tables;
+mod version_4;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -46,12 +47,12 @@ impl Stored for Table {
     type Version1 = tables::TableVersion1;
     type Version2 = tables::TableVersion2;
     type Version3 = tables::TableVersion3;
-    type Version4 = Self;
+    type Version4 = version_4::TableVersion4;
 }
 
 impl Stored for TableDelta {
     type Version1 = tables::DeltaVersion1;
     type Version2 = tables::DeltaVersion2;
     type Version3 = tables::DeltaVersion3;
-    type Version4 = Self;
+    type Version4 = version_4::DeltaVersion4;
 }

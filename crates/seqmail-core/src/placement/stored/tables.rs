@@ -1,4 +1,4 @@
-//! The released layouts of [`Table`] and [`TableDelta`].
+//! The released layouts of tables and deltas, up to version 3.
 
 use std::collections::BTreeMap;
 
@@ -8,8 +8,9 @@ use super::assignments::{AssignmentVersion1, AssignmentVersion3};
 use super::members::{MemberVersion1, MemberVersion2, MemberVersion3};
 use super::recovery::RecoveryStateVersion3;
 use super::run_state::{RunStateVersion2, RunStateVersion3};
+use super::version_4::{DeltaVersion4, TableVersion4};
 use crate::id::{CreationId, GroupId, NodeId, ShardId};
-use crate::placement::{CopyCount, GraphMap, ShardMap, Table, TableDelta};
+use crate::placement::{CopyCount, GraphMap, ShardMap};
 
 #[derive(Deserialize)]
 pub(crate) struct TableVersion3 {
@@ -78,7 +79,7 @@ pub(crate) struct DeltaVersion1 {
     run: Option<RunStateVersion2>,
 }
 
-impl From<TableVersion3> for Table {
+impl From<TableVersion3> for TableVersion4 {
     fn from(table: TableVersion3) -> Self {
         Self {
             version: table.version,
@@ -96,7 +97,7 @@ impl From<TableVersion3> for Table {
     }
 }
 
-impl From<DeltaVersion3> for TableDelta {
+impl From<DeltaVersion3> for DeltaVersion4 {
     fn from(delta: DeltaVersion3) -> Self {
         Self {
             base_version: delta.base_version,
@@ -173,7 +174,7 @@ impl From<DeltaVersion1> for DeltaVersion2 {
     }
 }
 
-fn convert_entries<Key, Old: Into<New>, New, Entries: FromIterator<(Key, New)>>(
+pub(super) fn convert_entries<Key, Old: Into<New>, New, Entries: FromIterator<(Key, New)>>(
     entries: impl IntoIterator<Item = (Key, Old)>,
 ) -> Entries {
     entries.into_iter().map(|(key, value)| (key, value.into())).collect()

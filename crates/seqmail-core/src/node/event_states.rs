@@ -1,0 +1,80 @@
+//! Keeps a pause or a move from stranding a state that the [`StateFilter`](super::StateFilter) selects.
+//!
+//! Such a state has events, which may load only on some nodes, or on none. So a pause drops no such
+//! actor's object, and a shard keeps its primary until it has saved them all for its current replicas.
+
+use std::mem;
+
+use super::Node;
+use super::shards::LocalShard;
+use super::state_conversions::build_actor_filter;
+use crate::format::peer::ShardReport;
+use crate::id::{Epoch, ShardId};
+use crate::placement::Table;
+use crate::turn::TurnBatch;
+
+pub(super) type TableObserver = Box<dyn Fn(&Table) + Send>;
+
+impl Node {
+    /// `observer` gets each table before any turn starts under it. The saves of those turns must then
+    /// load on every replica of this node's shards.
+    pub fn set_table_observer(&mut self, observer: impl Fn(&Table) + Send + 'static) {
+        self.tables.table.iter().for_each(&observer);
+        self.table_observer = Some(Box::new(observer));
+    }
+
+    /// Takes `batch`, which has ended while the run is paused, if a rollback would have to replay events.
+    #[cold]
+    pub(super) fn try_pause_batch(&mut self, batch: &mut TurnBatch) -> bool {
+        let is_selected = build_actor_filter(&self.application, self.state_filter);
+        let turns = batch.get_turns();
+        let has_events = self.shards.get_owner(turns[0].owner).is_some_and(|(_, log)| {
+            turns.iter().any(|turn| is_selected(log.image.get_actor_mut(turn.owner.slot)))
+        });
+        if has_events {
+            self.paused_batches.push(mem::take(batch));
+        }
+        has_events
+    }
+
+    /// Call once the node has applied a table.
+    pub(super) fn update_event_states(&mut self) {
+        let Some(table) = &self.tables.table else { return };
+        let is_selected = build_actor_filter(&self.application, self.state_filter);
+        self.table_observer.iter().for_each(|observer| observer(table));
+        for (host, log) in self.shards.iter_mut().filter_map(LocalShard::get_host) {
+            host.start_resaves(table, log, &is_selected);
+        }
+        if self.run.is_running() {
+            for mut batch in mem::take(&mut self.paused_batches) {
+                self.meter.running_batch_count += 1;
+                self.finish_turns(&mut batch);
+            }
+        }
+    }
+
+    /// Returns the replica's report, with what the controller must know about the shard's resaves.
+    pub(super) fn list_shard_reports(
+        &self,
+        local: &LocalShard,
+    ) -> impl Iterator<Item = (ShardId, Epoch, ShardReport)> + use<> {
+        let mut report = local.replica.get_report();
+        let pin = local.host.as_ref().and_then(|host| {
+            let assignment = local.replica.copy.get_assignment();
+            let pin = match (host.has_resaves(), report) {
+                (true, Some((.., ShardReport::Complete { .. }))) => ShardReport::Pinned,
+                // A paused run has no saves, and the pin then suffices to delay a move.
+                (true, Some((.., ShardReport::StandbyReady { .. }))) if self.run.is_running() => {
+                    report = None;
+                    return None;
+                }
+                (false, _) if assignment.is_pinned && assignment.is_active() => {
+                    ShardReport::Unpinned
+                }
+                _ => return None,
+            };
+            Some((local.id, assignment.epoch, pin))
+        });
+        pin.into_iter().chain(report)
+    }
+}
