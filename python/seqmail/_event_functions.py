@@ -4,11 +4,13 @@ import contextlib
 import pkgutil
 import sys
 from collections.abc import Callable
+from types import ModuleType
 from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from seqmail import _native
 from seqmail._errors import StateError
 from seqmail._main_module import get_import_name
 from seqmail._plain_numbers import check_plain_numbers
@@ -44,3 +46,37 @@ def find_function(name: str) -> Any:
             f"the event function {name} is not defined ({error}). Define it again, or replace a "
             "value from a checkpoint with EventSourced(old.value, new_function)"
         ) from None
+
+
+def restore_value(value: NDArray[Any], function_name: str) -> Any:
+    """Pickles refer to it by name."""
+    return _native.EventSourced(value, find_function(function_name))
+
+
+def assign_argument(
+    function_name: str,
+    event: tuple[Any, ...],
+    index: int,
+    row_index: int | None,
+    changed: NDArray[Any],
+) -> None:
+    """Gives the array `event[index]`, or its row, the change that the function made to its copy."""
+    array = event[index]
+    subject = f"the event function {function_name} has changed argument {index} of apply"
+    if not array.flags.writeable:
+        raise ValueError(f"{subject}, which is read-only. Pass a copy, or leave it unchanged")
+    for other_index, other in enumerate(event):
+        if other_index != index and type(other) is np.ndarray and np.shares_memory(array, other):
+            raise ValueError(f"{subject}, which overlaps argument {other_index}. Pass a copy")
+    array[... if row_index is None or not array.ndim else slice(row_index, row_index + 1)] = changed
+
+
+def list_library_versions() -> dict[str, str]:
+    """Of the interpreter and the imported packages. It loads no lazy module."""
+    versions = {"Python": ".".join(map(str, sys.version_info[:3]))}
+    for name, module in sys.modules.copy().items():
+        if "." not in name and issubclass(type(module), ModuleType):
+            version = object.__getattribute__(module, "__dict__").get("__version__")
+            if isinstance(version, str):
+                versions[name] = version
+    return versions

@@ -65,9 +65,35 @@ def add_then_divide(value: NDArray[Any], divisor: int) -> None:
 
 def add_argument_digest(value: NDArray[Any], *arguments: Any) -> None:
     value += sum(pickle.dumps([(type(argument), repr(argument)) for argument in arguments]))
-    for argument in arguments:
-        if isinstance(argument, np.ndarray) and argument.dtype.kind == "f":
-            argument += 1
+
+
+def descend_with_momentum(value: NDArray[Any], velocity: Any, gradient: Any) -> None:
+    velocity *= 0.5
+    velocity += gradient
+    value -= velocity[..., None]
+
+
+def add_noise(value: NDArray[Any], generator: np.random.Generator) -> None:
+    value += generator.random(value.shape, np.float32)
+
+
+def add_nested_trace(value: NDArray[Any], state: dict[str, Any]) -> None:
+    state["traces"][0] += 1
+    state["count"].apply(1)
+    value += state["traces"][0][0] * state["count"].value
+
+
+class CompiledFunction:
+    """Like a function of Numba, it has a name and is pickled by value."""
+
+    def __init__(self, name: str) -> None:
+        self.__qualname__ = name
+
+    def __call__(self, value: NDArray[Any]) -> None:
+        value += 1
+
+
+add_compiled_one = CompiledFunction("add_compiled_one")
 
 
 def raise_to_power(value: NDArray[Any], exponent: NDArray[Any]) -> None:
@@ -308,7 +334,63 @@ def test_the_function_gets_the_same_copies_of_its_arguments_in_a_load() -> None:
     recorder = create_recorder(add_argument_digest, *event)
     record_event(recorder, *event, np.empty((0, 3)), matrix.astype(">f4"))
     assert_same_after_reload(recorder)
-    assert matrix.ravel().tolist() == list(range(12))
+
+
+def test_a_changed_array_argument_has_the_result_of_a_plain_call() -> None:
+    recorder = create_recorder(descend_with_momentum, np.zeros(SHAPE[0]), 1.0)
+    expected, velocities = recorder.actor.weights.value.copy(), np.zeros((SHAPE[0], 2))
+    byte_counts = []
+    for gradient in range(20):
+        descend_with_momentum(expected, velocities[:, 0], gradient)
+        recorder.actor.weights.apply(velocities[:, 1], gradient)
+        byte_counts.append(recorder.save())
+    assert np.array_equal(velocities[:, 0], velocities[:, 1])
+    assert np.array_equal(recorder.reload().weights.value, expected)
+    assert np.median(byte_counts) < VALUE_BYTES // 10
+
+
+def test_a_stack_changes_the_rows_of_an_array_argument() -> None:
+    expected, velocities = np.zeros((3, 4, 5)), np.ones((2, 3, 4))
+    values = [EventSourced(row, descend_with_momentum) for row in expected]
+    stack, gradients = EventSourcedStack._from_values(values), np.arange(3.0)[:, None]
+    for _ in range(3):
+        descend_with_momentum(expected, velocities[0], gradients)
+        stack.apply(velocities[1], gradients)
+    assert np.array_equal(velocities[0], velocities[1])
+    assert np.array_equal(stack.value, expected)
+
+
+def test_a_generator_argument_advances_as_in_a_plain_call() -> None:
+    recorder = create_recorder(add_noise, np.random.default_rng(0))
+    expected = recorder.actor.weights.value.copy()
+    generators, byte_counts = [np.random.default_rng(1) for _ in range(2)], []
+    for _ in range(20):
+        add_noise(expected, generators[0])
+        recorder.actor.weights.apply(generators[1])
+        byte_counts.append(recorder.save())
+    assert np.array_equal(recorder.reload().weights.value, expected)
+    assert np.median(byte_counts) < VALUE_BYTES // 10
+
+
+def test_objects_inside_an_argument_change_as_in_a_plain_call() -> None:
+    trace, count = np.zeros(1), EventSourced(0, add_number)
+    weights = EventSourced([0.0], add_nested_trace)
+    for _ in range(3):
+        weights.apply({"traces": [trace], "count": count})
+    assert (trace[0], count.value.item(), weights.value[0]) == (3, 3, 1 + 4 + 9)
+
+
+def test_a_change_that_an_argument_cannot_take_is_an_error() -> None:
+    weights, velocity = EventSourced(np.zeros((2, 3)), descend_with_momentum), np.ones(2)
+    with pytest.raises(ValueError, match="changed argument 0 of apply, which is read-only"):
+        weights.apply(EventSourced(velocity, add_number).value, 1.0)
+    with pytest.raises(ValueError, match="argument 0 of apply, which overlaps argument 1"):
+        weights.apply(velocity, velocity)
+
+
+def test_a_pickle_names_a_function_that_pickles_itself_by_value() -> None:
+    loaded = pickle.loads(pickle.dumps(EventSourced([1.0], add_compiled_one)))
+    assert loaded.function is add_compiled_one
 
 
 def test_values_keep_their_identity_and_their_events_anywhere_in_the_state() -> None:

@@ -9,6 +9,7 @@ import random
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
+from unittest.mock import Mock
 
 import numpy as np
 import pandas as pd
@@ -18,12 +19,14 @@ from numpy.typing import NDArray
 import learn_seqmail
 import learning_model as model
 import seqmail
-from seqmail import Address, Context, EventSourced, ReplyTo, StackContext, StackedVotes, StateError
+from seqmail import Address, Context, EventSourced, ReplyTo, StackContext, StackedVotes
+from seqmail._node_process import build_command
 from seqmail.testing import LocalCluster
 from test_event_sourced import write_through_alias
 
 MODULE_COUNT, WEIGHT_BYTES = 80, 16_000
 KEYS, LENGTH = range(60), 2000
+CHANGED_GLOBAL: list[int] = []
 
 app = seqmail.App("event-sourced-faults")
 
@@ -97,6 +100,8 @@ class Accumulator:
         self.total.apply(1, failure == "in the event")
         if failure == "alias":
             write_through_alias(self.total.value)
+        elif failure == "global":
+            CHANGED_GLOBAL.append(1)
         elif failure == "after the event":
             raise ArithmeticError("a failure after the event")
 
@@ -123,15 +128,14 @@ class StackedAccumulator:
 
 
 def count_logging_actors(client: seqmail.Client, cls: type, keys: range, function: Any) -> int:
-    """Counts the actors that do not load without `function`."""
+    """Counts the actors whose loads call `function`."""
     count = 0
     with pytest.MonkeyPatch.context() as patch:
-        patch.delattr(f"{function.__module__}.{function.__name__}")
+        patch.setattr(f"{function.__module__}.{function.__name__}", spy := Mock(wraps=function))
         for key in keys:
-            try:
-                client.read(Address(cls, key))
-            except StateError:
-                count += 1
+            spy.reset_mock()
+            client.read(Address(cls, key))
+            count += spy.called
     return count
 
 
@@ -216,9 +220,8 @@ def test_learned_weights_survive_a_kill_a_wipe_a_restart_and_a_restore(
         checkpoint = run.client.write_checkpoint(tmp_path, stop=True)
     with LocalCluster(learn_seqmail.app, 4, checkpoint=checkpoint) as cluster:
         run.connect(cluster)
-        with pytest.MonkeyPatch.context() as patch:
-            patch.delattr(model, "add_outer_product")
-            run.read_modules()
+        run.read_modules()
+        assert not count_logging_actors(run.client, run.cls, run.keys, model.add_outer_product)
         run.run_until_most_log()
         weights = np.stack([module.weights.value for module in run.read_modules()])
     assert weights.tobytes() == compute_weights(run.step_count)
@@ -369,3 +372,40 @@ def test_an_impure_function_gets_a_warning_and_survives_a_failover() -> None:
         expected = client.request(address, "impure")
         cluster.kill(cluster.find_machine(address))
         assert client.request(address, "pure") == expected
+
+
+def test_a_client_with_another_result_reads_the_value_of_the_nodes(
+    cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    client = cluster.connect()
+    count = add_until_logged(cluster, client, 104)
+    monkeypatch.setattr(f"{__name__}.add_number", lambda *_: None)
+    assert client.read(Address(Accumulator, 104)).total.value.tolist() == [count] * LENGTH
+
+
+def test_a_checkpoint_has_plain_values_after_a_global_has_changed(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with LocalCluster(app) as cluster:
+        client, address = cluster.connect(), Address(Accumulator, 0)
+        count = add_until_logged(cluster, client, address.key)
+        client.send(address, "global")
+        cluster.wait_until(client.get_failures, allow_failures=True)
+        checkpoint = client.write_checkpoint(tmp_path, stop=True)
+    monkeypatch.delattr(f"{__name__}.add_number")
+    actors: dict[int, Any] = seqmail.Checkpoint(checkpoint, app).read_all(Accumulator)
+    assert actors[address.key].total.value.tolist() == [count] * LENGTH
+
+
+def test_no_sample_counts_on_a_replica_that_selects_other_kernels() -> None:
+    command = ["sh", "-c", 'MKL_CBWR=$$ exec "$@"', "sh", *build_command(app)]
+    with LocalCluster(app, command=command) as cluster:
+        client = cluster.connect()
+
+        def add_one() -> bool:
+            client.request(Address(Accumulator, 0), "pure")
+            assert not count_logging_actors(client, Accumulator, range(1), add_number)
+            return "has another CPU or other libraries" in cluster.format_logs()
+
+        cluster.wait_until(add_one)
+        assert all(add_one() for _ in range(20))

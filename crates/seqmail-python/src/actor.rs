@@ -16,7 +16,7 @@ use crate::context::{Context, Timer};
 use crate::errors::is_caused_by_refusal;
 use crate::forked_child::call_in_parent;
 use crate::format::Format;
-use crate::globals::{begin_turns, check_globals};
+use crate::globals::{begin_load, begin_turns, check_globals};
 use crate::interpreter::{attach_worker, check_call_result, import_cached};
 use crate::message::{Header, ReplyTo};
 use crate::recorder::record_step;
@@ -76,12 +76,13 @@ impl ActorLoader for Loader {
         attach_worker(|py| {
             let actor_type = self.get_type();
             let actor = ActorId { group: actor_type.info.id, key };
-            let (activity, result) = match (begin_turns(&[actor]), saved) {
-                (Err(error), _) => (CHECKING_GLOBALS, Err(error)),
-                (_, Some(bytes)) => ("loading the state", ActorState::load(py, actor_type, bytes)),
-                (_, None) => {
-                    ("__init__", ActorState::create(py, actor_type, self.registry.seed, actor))
-                }
+            let (activity, result) = if let Some(bytes) = saved {
+                begin_load(actor);
+                ("loading the state", ActorState::load(py, actor_type, bytes))
+            } else if let Err(error) = begin_turns(&[actor]) {
+                (CHECKING_GLOBALS, Err(error))
+            } else {
+                ("__init__", ActorState::create(py, actor_type, self.registry.seed, actor))
             };
             match result {
                 Ok(state) => Ok(Box::new(PythonActor { loader: self.clone(), key, state }) as _),

@@ -17,6 +17,7 @@ use crate::actor::{Loader, render_output};
 use crate::errors::convert_error;
 use crate::format::Format;
 use crate::globals::{GlobalCheck, check_all_globals};
+use crate::interpreter::import_cached;
 use crate::message::add_message_header;
 use crate::recorder::AttributeRecorder;
 use crate::reduction::ReductionType;
@@ -80,14 +81,16 @@ impl Application {
         command: Command,
         saved_code_command: Option<Command>,
         arguments: Vec<OsString>,
-    ) -> u8 {
-        let app = self.app.clone().set_code(code.into());
+    ) -> PyResult<u8> {
+        let versions = import_cached!(py, "seqmail._event_functions", "list_library_versions")?;
+        let app = self.app.clone().set_library_versions(versions.call0()?.extract()?);
+        let app = app.set_code(code.into());
         let mut program = Program::new(app).set_command_line(command.into());
         if let Some(command) = saved_code_command {
             program = program.set_saved_code_command_line(command.into());
         }
         let program = hooks.add_to_program(program.set_seed(self.registry.seed), &self.registry);
-        py.detach(|| program.run_with_arguments(arguments))
+        Ok(py.detach(|| program.run_with_arguments(arguments)))
     }
 }
 

@@ -479,7 +479,8 @@ impl Client {
             client.check_placed(&actor_type.info)?;
             client.read_saved_states(keys.iter().map(|key| ActorId { group, key: *key }))
         })?;
-        let load = |bytes: &[u8]| Ok(ActorState::load(py, actor_type, bytes)?.object);
-        states.into_iter().map(|bytes| bytes.as_deref().map(load).transpose()).collect()
+        ActorState::load_objects(py, actor_type, keys, &states, |actor, bytes| {
+            self.call(py, |client| Ok(client.convert_saved_state(actor, bytes)))
+        })
     }
 }

@@ -57,6 +57,13 @@ pub fn begin_turns(actors: &[ActorId]) -> PyResult<()> {
     Ok(())
 }
 
+/// Like `begin_turns`, for the load of a saved state. Only the commit of a turn fails after a change,
+/// so a checkpoint can still replace the state's events, which their checksum verifies.
+pub fn begin_load(actor: ActorId) {
+    install_fault_handler();
+    lock_watch().unchecked_actors.insert(actor);
+}
+
 /// Checks the globals that are quick to compare. If there are others, the turns stay pending.
 #[inline]
 pub fn check_globals(py: Python<'_>, actors: &[ActorId]) -> PyResult<()> {

@@ -63,8 +63,9 @@ impl Run {
         let read = || self.start_call(key).read_saved_states(&actor_type.info, &actors);
         let states = run_blocking(py, read)?
             .map_err(|error| error.downcast().map_or_else(convert_error, convert_client_error))?;
-        let load = |bytes: &[u8]| Ok(ActorState::load(py, actor_type, bytes)?.object);
-        states.into_iter().map(|bytes| bytes.as_deref().map(load).transpose()).collect()
+        ActorState::load_objects(py, actor_type, actor_keys, &states, |actor, bytes| {
+            run_blocking(py, || self.start_call(None).convert_saved_state(actor, bytes))
+        })
     }
 }
 

@@ -61,6 +61,25 @@ pub struct ActorState {
 }
 
 impl ActorState {
+    /// Loads the result of a read of `keys`. `convert` has a node replay events that fail here.
+    pub fn load_objects<B: AsRef<[u8]>>(
+        py: Python<'_>,
+        actor_type: &ActorType,
+        keys: &[u64],
+        states: &[Option<B>],
+        convert: impl Fn(ActorId, &[u8]) -> PyResult<Option<B>>,
+    ) -> PyResult<Vec<Option<Py<PyAny>>>> {
+        let load_object = |(&key, bytes): (&u64, &Option<B>)| {
+            let Some(bytes) = bytes.as_ref().map(B::as_ref) else { return Ok(None) };
+            let state = Self::load(py, actor_type, bytes).or_else(|error| {
+                let converted = convert(ActorId { group: actor_type.info.id, key }, bytes)?;
+                Self::load(py, actor_type, converted.ok_or(error)?.as_ref())
+            });
+            Ok(Some(state?.object))
+        };
+        keys.iter().zip(states).map(load_object).collect()
+    }
+
     pub fn create(
         py: Python<'_>,
         actor_type: &ActorType,

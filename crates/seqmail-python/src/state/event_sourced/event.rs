@@ -31,6 +31,14 @@ enum Argument<B> {
     Pickle(B),
 }
 
+/// What a function has done to its copies of the arguments.
+#[derive(Default)]
+pub struct ArgumentChanges<'py> {
+    /// Each changed array, with its argument's index.
+    pub arrays: Vec<(usize, Bound<'py, PyAny>)>,
+    pub has_changed_object: bool,
+}
+
 /// Serializes in one copy.
 type EventBytes<'a> = &'a serde_bytes::Bytes;
 
@@ -47,6 +55,12 @@ impl Event<Vec<u8>> {
         };
         let arguments = arguments.iter().enumerate().map(copy_argument).collect::<PyResult<_>>()?;
         Ok(Self { is_stacked: row_count.is_some(), arguments })
+    }
+
+    /// Whether one of `arguments`, of which this is the copy, is mutable and no plain array.
+    pub fn has_mutable_object(&self, arguments: &Bound<'_, PyTuple>) -> bool {
+        (self.arguments.iter().zip(arguments))
+            .any(|(copy, object)| matches!(copy, Argument::Pickle(_)) && !is_immutable(&object))
     }
 
     /// Replaces `output` with the event of one value: for a stack, that of the row `index`.
@@ -70,53 +84,85 @@ impl Event<Vec<u8>> {
     }
 }
 
-/// Applies the encoded `event` to the one value in `memory`.
-///
-/// Libraries select their loops, and so their rounding, by an array's shape and address. The
-/// function therefore never gets a larger stack than a load has, nor another alignment.
-pub fn run_event(
-    function: &Bound<'_, PyAny>,
-    memory: &Bound<'_, Memory>,
+/// Applies the encoded `event` to the one value in `memory`. A replay needs no `changes`.
+pub fn run_event<'py>(
+    function: &Bound<'py, PyAny>,
+    memory: &Bound<'py, Memory>,
     array_type: &ArrayType,
     event: &[u8],
+    changes: Option<&mut ArgumentChanges<'py>>,
 ) -> PyResult<()> {
-    if !memory.get().is_aligned() {
-        let copy = Bound::new(memory.py(), Memory::concatenate([memory.get().get_bytes()]))?;
-        let result = run_event(function, &copy, array_type, event);
-        memory.get().assign_bytes(copy.get().get_bytes());
-        return result;
-    }
     let event: Event<&[u8]> = postcard::from_bytes(event)
         .map_err(|error| StateError::new_err(format!("invalid event: {error}")))?;
     let array_type = if event.is_stacked { &array_type.stack_rows(1) } else { array_type };
-    let result = run_with_default_float_mode(|| event.call_function(function, memory, array_type));
-    memory.get().canonicalize_nans(array_type);
+    let copies = event.arguments.iter().map(|argument| argument.create_copy(function.py()));
+    let copies: SmallVec<[_; 4]> = run_with_default_float_mode(|| copies.collect::<PyResult<_>>())?;
+    let result = call_function(function, memory, array_type, copies.iter().map(|it| it.0.clone()));
+    let Some(changes) = changes else { return result };
+    for (index, (argument, (object, memory))) in event.arguments.iter().zip(copies).enumerate() {
+        match (argument, memory) {
+            (Argument::Array(array_type, bytes), Some(it)) if it.get().get_bytes() != *bytes => {
+                changes.arrays.push((index, Memory::create_view(&it, array_type, false)?));
+            }
+            (Argument::Pickle(bytes), _) if !is_immutable(&object) => {
+                changes.has_changed_object |= !is_unchanged(&object, bytes).unwrap_or(false);
+            }
+            _ => {}
+        }
+    }
     result
 }
 
-impl Event<&[u8]> {
-    /// Calls `function` with a writeable view of `memory`, and then the arguments.
-    fn call_function(
-        &self,
-        function: &Bound<'_, PyAny>,
-        memory: &Bound<'_, Memory>,
-        array_type: &ArrayType,
-    ) -> PyResult<()> {
-        let (py, value) = (function.py(), Memory::create_view(memory, array_type, true)?);
-        let arguments = self.arguments.iter().map(|argument| argument.create_object(py));
-        let arguments: SmallVec<[_; 5]> =
-            [Ok(value.clone())].into_iter().chain(arguments).collect::<PyResult<_>>()?;
-        let result = function.call1(PyTuple::new(py, arguments)?)?;
-        if result.is_none() || result.is(&value) {
-            return Ok(());
-        }
-        Err(PyTypeError::new_err(format!(
-            "the event function {} must change its first argument in place and return None, but \
-             returned a {}",
-            function.getattr("__qualname__")?,
-            result.get_type().name()?
-        )))
+/// Calls `function` with a writeable view of `memory`, and then `arguments`.
+///
+/// Libraries select their loops, and so their rounding, by an array's shape and address. The
+/// function therefore never gets a larger stack than a load has, nor another alignment.
+pub fn call_function<'py>(
+    function: &Bound<'py, PyAny>,
+    memory: &Bound<'py, Memory>,
+    array_type: &ArrayType,
+    arguments: impl Iterator<Item = Bound<'py, PyAny>>,
+) -> PyResult<()> {
+    let py = function.py();
+    if !memory.get().is_aligned() {
+        let copy = Bound::new(py, Memory::concatenate([memory.get().get_bytes()]))?;
+        let result = call_function(function, &copy, array_type, arguments);
+        memory.get().assign_bytes(copy.get().get_bytes());
+        return result;
     }
+    let value = Memory::create_view(memory, array_type, true)?;
+    let arguments: SmallVec<[_; 5]> = [value.clone()].into_iter().chain(arguments).collect();
+    let arguments = PyTuple::new(py, arguments)?;
+    let result = run_with_default_float_mode(|| function.call1(arguments));
+    memory.get().canonicalize_nans(array_type);
+    let result = result?;
+    if result.is_none() || result.is(&value) {
+        return Ok(());
+    }
+    Err(PyTypeError::new_err(format!(
+        "the event function {} must change its first argument in place and return None, but \
+         returned a {}",
+        function.getattr("__qualname__")?,
+        result.get_type().name()?
+    )))
+}
+
+fn is_immutable(object: &Bound<'_, PyAny>) -> bool {
+    object.is_none()
+        || object.is_exact_instance_of::<PyFloat>()
+        || object.is_exact_instance_of::<PyInt>()
+        || object.is_exact_instance_of::<PyBool>()
+        || object.is_exact_instance_of::<PyString>()
+}
+
+/// `object` was loaded from `pickle`. A load alone can change its pickle, as by a set's order.
+fn is_unchanged(object: &Bound<'_, PyAny>, pickle: &[u8]) -> PyResult<bool> {
+    let current = Format::Pickle.encode(object)?.read(<[u8]>::to_vec);
+    if current == pickle {
+        return Ok(true);
+    }
+    let loaded = Format::Pickle.decode(object.py(), pickle)?;
+    Ok(Format::Pickle.encode(&loaded)?.read(|bytes| bytes == current))
 }
 
 impl Argument<Vec<u8>> {
@@ -142,11 +188,6 @@ impl Argument<Vec<u8>> {
         index: usize,
         row_count: usize,
     ) -> PyResult<()> {
-        let is_shared = object.is_none()
-            || object.is_exact_instance_of::<PyFloat>()
-            || object.is_exact_instance_of::<PyInt>()
-            || object.is_exact_instance_of::<PyBool>()
-            || object.is_exact_instance_of::<PyString>();
         match self {
             Self::Array(ArrayType { shape, .. }, _)
                 if shape.first().is_some_and(|it| *it != row_count) =>
@@ -156,7 +197,7 @@ impl Argument<Vec<u8>> {
                      for each of its {row_count} actors"
                 )))
             }
-            Self::Pickle(_) if !is_shared => Err(PyTypeError::new_err(format!(
+            Self::Pickle(_) if !is_immutable(object) => Err(PyTypeError::new_err(format!(
                 "argument {index} of a stack's apply must be a numeric NumPy array with one row for \
                  each actor, a number, a string or None, not a {}",
                 object.get_type().name()?
@@ -167,17 +208,23 @@ impl Argument<Vec<u8>> {
 }
 
 impl Argument<&[u8]> {
-    fn create_object<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+    /// Also returns the memory of an array.
+    fn create_copy<'py>(
+        &self,
+        py: Python<'py>,
+    ) -> PyResult<(Bound<'py, PyAny>, Option<Bound<'py, Memory>>)> {
         let create_array = |array_type: &ArrayType, bytes: &[u8]| {
-            Memory::create_view(&Bound::new(py, Memory::concatenate([bytes]))?, array_type, true)
+            let memory = Bound::new(py, Memory::concatenate([bytes]))?;
+            Ok((Memory::create_view(&memory, array_type, true)?, Some(memory)))
         };
         match self {
             Self::Array(array_type, bytes) => create_array(array_type, bytes),
             Self::Scalar(bytes) => {
                 let (&type_code, bytes) = bytes.split_first().unwrap_or((&0, &[]));
-                create_array(&ArrayType { type_code, shape: SmallVec::new() }, bytes)?.get_item(())
+                let array_type = ArrayType { type_code, shape: SmallVec::new() };
+                Ok((create_array(&array_type, bytes)?.0.get_item(())?, None))
             }
-            Self::Pickle(bytes) => Format::Pickle.decode(py, bytes),
+            Self::Pickle(bytes) => Ok((Format::Pickle.decode(py, bytes)?, None)),
         }
     }
 }

@@ -20,7 +20,7 @@ use seqmail::{EventLog, SavedValue};
 use serde::ser::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use self::event::{Event, run_event};
+use self::event::{ArgumentChanges, Event, call_function, run_event};
 use self::memory::{ArrayType, Memory};
 pub use self::stack::EventSourcedStack;
 use crate::array::{Array, read_contiguous};
@@ -49,6 +49,15 @@ struct Content {
     log: EventLog,
     /// Identifies the members of the value's last stack.
     stack_id: u64,
+}
+
+/// The caller's own arguments of an event.
+#[derive(Clone, Copy)]
+struct EventCall<'a, 'py> {
+    arguments: &'a Bound<'py, PyTuple>,
+    /// The value's row of each array, if the call is a stack's.
+    row_index: Option<usize>,
+    has_mutable_object: bool,
 }
 
 /// One of the values of a `Snapshot`.
@@ -92,19 +101,23 @@ impl EventSourced {
         Ok(self.function.get_or_try_init(py, find_function)?.bind(py).clone())
     }
 
-    /// Calls the function with the writeable value and copies of `event`, and records those.
+    /// Calls the function with the writeable value and `event`, and records a copy of `event`. The
+    /// function may change its other arguments too.
     #[pyo3(signature = (*event))]
     fn apply(&self, event: &Bound<'_, PyTuple>) -> PyResult<()> {
-        let (py, mut bytes) = (event.py(), Vec::new());
-        Event::copy_arguments(event, None)?.encode_row(0, &mut bytes);
+        let (py, copy, mut bytes) = (event.py(), Event::copy_arguments(event, None)?, Vec::new());
+        copy.encode_row(0, &mut bytes);
+        let has_mutable_object = copy.has_mutable_object(event);
+        let call = EventCall { arguments: event, row_index: None, has_mutable_object };
         run_with_script_settings(py, |is_reproducible| {
-            self.apply_event(&self.get_memory(py), &bytes, is_reproducible)
+            self.apply_event(&self.get_memory(py), &bytes, call, is_reproducible)
         })
     }
 
+    /// The pickle names the function, as a saved state does. Numba would pickle its own by value.
     fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<impl IntoPyObject<'py> + use<'py>> {
-        let value = self.value(py)?.call_method0("copy")?;
-        Ok((py.get_type::<Self>(), (value, self.function(py)?)))
+        let restore = import_cached!(py, "seqmail._event_functions", "restore_value")?.clone();
+        Ok((restore, (self.value(py)?.call_method0("copy")?, self.function_name.clone())))
     }
 
     fn __repr__(&self, py: Python<'_>) -> PyResult<String> {
@@ -144,25 +157,53 @@ impl EventSourced {
 
     /// Applies the encoded `event` to `memory`, which is the value or its copy in a stack, and
     /// records it. Call it inside `run_with_script_settings`, which provides `is_reproducible`.
-    fn apply_event(
+    fn apply_event<'py>(
         &self,
-        memory: &Bound<'_, Memory>,
+        memory: &Bound<'py, Memory>,
         event: &[u8],
+        call: EventCall<'_, 'py>,
         is_reproducible: bool,
     ) -> PyResult<()> {
         let function = self.function(memory.py())?;
         self.check_bytes(&self.lock_content().log, memory.get().get_bytes())?;
         let (start_time, draw_count) = (Instant::now(), get_draw_count());
         let start = self.lock_content().log.begin_event(memory.get().get_bytes(), start_time);
-        let result = run_event(&function, memory, &self.array_type, event);
+        let result = self.run_call(&function, memory, event, call);
         let (log, bytes) = (&mut self.lock_content().log, memory.get().get_bytes());
         log.update_checksum(bytes);
         // A replay cannot repeat a draw or an exception, which a handler may catch. The next save
         // then has the value as the function has left it.
-        if is_reproducible && result.is_ok() && get_draw_count() == draw_count {
+        if is_reproducible && matches!(result, Ok(true)) && get_draw_count() == draw_count {
             log.end_event(start, event, bytes.len(), start_time.elapsed());
         }
-        result
+        result.map(drop)
+    }
+
+    /// Runs `event`, and gives the caller's arguments the changes of their copies. Returns whether
+    /// the value is the result of `event`.
+    fn run_call<'py>(
+        &self,
+        function: &Bound<'py, PyAny>,
+        memory: &Bound<'py, Memory>,
+        event: &[u8],
+        call: EventCall<'_, 'py>,
+    ) -> PyResult<bool> {
+        let previous = call.has_mutable_object.then(|| memory.get().get_bytes().to_vec());
+        let mut changes = ArgumentChanges::default();
+        let result = run_event(function, memory, &self.array_type, event, Some(&mut changes));
+        // Only the function can change an arbitrary object, so it runs again on the originals.
+        if let Some(previous) = previous.filter(|_| changes.has_changed_object) {
+            let expected = memory.get().get_bytes().to_vec();
+            memory.get().assign_bytes(&previous);
+            call_function(function, memory, &self.array_type, call.arguments.iter())?;
+            return Ok(result.is_ok() && memory.get().get_bytes() == expected);
+        }
+        for (index, array) in changes.arrays {
+            let assign =
+                import_cached!(memory.py(), "seqmail._event_functions", "assign_argument")?;
+            assign.call1((&self.function_name, call.arguments, index, call.row_index, array))?;
+        }
+        result.map(|()| true)
     }
 
     fn from_memory(
@@ -190,7 +231,7 @@ impl EventSourced {
         let value = Self::from_memory(py, name.clone(), array_type.clone(), memory)?;
         let mut memory = value.get_memory(py);
         let replay_event = |memory: &mut Bound<'_, Memory>, event: &[u8]| {
-            let run = |_| run_event(&value.function(py)?, memory, array_type, event);
+            let run = |_| run_event(&value.function(py)?, memory, array_type, event, None);
             run_with_script_settings(py, run).map_err(|error| error.to_string())
         };
         let log = saved.replay_events(name, &mut memory, |it| it.get().get_bytes(), replay_event);

@@ -12,9 +12,9 @@ use pyo3::types::PyTuple;
 use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 
-use super::EventSourced;
 use super::event::Event;
 use super::memory::Memory;
+use super::{EventCall, EventSourced};
 use crate::errors::StateError;
 use crate::settings::run_with_script_settings;
 
@@ -49,13 +49,15 @@ impl EventSourcedStack {
     fn apply(&self, event: &Bound<'_, PyTuple>) -> PyResult<()> {
         self.check_unfinished()?;
         let (py, stack) = (event.py(), self.memory.bind(event.py()));
-        let event = Event::copy_arguments(event, Some(self.values.len()))?;
+        let (arguments, event) = (event, Event::copy_arguments(event, Some(self.values.len()))?);
         let (row_bytes, mut bytes) = (self.values[0].get().get_byte_count(), Vec::new());
         run_with_script_settings(py, |is_reproducible| {
             let apply_row = |(index, value): (usize, &Py<EventSourced>)| {
                 event.encode_row(index, &mut bytes);
                 let row = Bound::new(py, Memory::slice_row(stack, index, row_bytes))?;
-                value.get().apply_event(&row, &bytes, is_reproducible)
+                let call =
+                    EventCall { arguments, row_index: Some(index), has_mutable_object: false };
+                value.get().apply_event(&row, &bytes, call, is_reproducible)
             };
             self.values.iter().enumerate().map(apply_row).reduce(Result::and).unwrap_or(Ok(()))
         })
