@@ -25,7 +25,9 @@ _MAX_DEPTH = 100
 _SEGMENT_DEPTH = 10
 _MAX_KEY_DEPTH = 8
 # A mapping with one of these keys would be read as another value.
-_RESERVED_KEYS = frozenset({"$float", "$dtype", "$text", "$class", "$ref", "$segments"})
+_RESERVED_KEYS = frozenset(
+    {"$float", "$dtype", "$text", "$class", "$key_types", "$ref", "$segments"}
+)
 _NUMERIC_TYPE_CODES = "?bBhHiIlLqQefd"
 # An array with this many elements is passed as its bytes.
 _MIN_PACKED_LENGTH = 1024
@@ -52,6 +54,7 @@ def render_value(value: Any) -> str:
 
 def _remove_type(fields: dict[str, Any]) -> Any:
     fields.pop("$class", None)
+    fields.pop("$key_types", None)
     return fields.get("$text", fields)
 
 
@@ -239,6 +242,7 @@ def _convert_mapping(mapping: Mapping[Any, Any]) -> _Composite:
     names = [_convert_key(key) for key, _ in entries]
     name_counts = Counter(names)
     fields: dict[str, Any] = {}
+    key_types: dict[str, str] = {}
     for name, (key, item) in zip(names, entries, strict=True):
         if name is None:
             return _Composite([{"key": key, "value": item} for key, item in entries])
@@ -249,7 +253,21 @@ def _convert_mapping(mapping: Mapping[Any, Any]) -> _Composite:
             while name in name_counts:
                 name += "_"
         fields[name] = item
+        if type(key) is not str and (key_type := _describe_key_type(key)):
+            key_types[name] = key_type
+    if len(key_types) == len(fields) and len(set(key_types.values())) == 1:
+        fields["$key_types"] = key_types.popitem()[1]
+    elif key_types:
+        fields["$key_types"] = json.dumps(key_types, sort_keys=True)
     return _Composite(fields)
+
+
+def _describe_key_type(key: Any) -> str:
+    """Keys with equal names and equal results are equal. The result for text is empty."""
+    converted = key if isinstance(key, float) else _convert_level(key)
+    if isinstance(converted, TaggedText):
+        return converted["$type"]
+    return "" if isinstance(converted, str) else "JSON"
 
 
 def _convert_key(key: Any) -> str | None:

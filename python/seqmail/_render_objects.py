@@ -52,7 +52,20 @@ _EXACT_TEXT_TYPES = (
 
 def tag_text(text: str, value: Any) -> dict[str, str]:
     """Marks `text` as standing for `value`, so that an export can tell it from an equal string."""
-    return TaggedText({"$text": text, "$type": type(value).__qualname__})
+    return TaggedText({"$text": text, "$type": _describe_text_type(value)})
+
+
+def _describe_text_type(value: Any) -> str:
+    """Includes what the text of a time omits."""
+    details = []
+    if isinstance(value, datetime.datetime | datetime.time):
+        # `zoneinfo` and `pytz` name a zone, of which the text has only the offset.
+        zone = getattr(value.tzinfo, "key", None) or getattr(value.tzinfo, "zone", None)
+        details = [zone, "fold=1" if value.fold == 1 else None]
+    elif is_instance_of_library(value, "pandas", "Period"):
+        details = [value.freqstr]
+    text = ", ".join(filter(None, details))
+    return f"{type(value).__qualname__}[{text}]" if text else type(value).__qualname__
 
 
 class TaggedText(dict[str, str]):
@@ -96,7 +109,10 @@ def simplify_object(value: Any) -> Any:
     ):
         return {"$value": value.magnitude, "$attributes": {"units": str(get_unit(value))}}
     if hasattr(type(value), "tolist") and not is_user_class(type(value)):
-        return value.tolist()
+        attributes = _get_pandas_attributes(value)
+        return (
+            {"$value": value.tolist(), "$attributes": attributes} if attributes else value.tolist()
+        )
     has_own_reducer = is_overridden(value, "__reduce__") or is_overridden(value, "__reduce_ex__")
     if has_own_reducer or type(value) in copyreg.dispatch_table or _has_native_base(type(value)):
         fields = _reduce_to_fields(value)
@@ -173,7 +189,27 @@ def _simplify_table(table: Any) -> dict[str, Any]:
     for field_name, axis in zip(("index_names", "column_names"), table.axes, strict=False):
         if any(name is not None for name in axis.names):
             fields[field_name] = list(axis.names)
+    dtypes = [axis.dtype for axis in table.axes]
+    dtypes += [table.dtype] if table.ndim == 1 else list(table.dtypes)
+    if any(categories := [_describe_categories(dtype) for dtype in dtypes]):
+        axis_count = len(table.axes)
+        fields["categories"] = {"axes": categories[:axis_count], "data": categories[axis_count:]}
     return fields | ({"attrs": table.attrs} if table.attrs else {})
+
+
+def _get_pandas_attributes(value: Any) -> dict[str, Any]:
+    """Returns what `tolist` omits of an index or a categorical array."""
+    attributes = _describe_categories(getattr(value, "dtype", None)) or {}
+    is_index = is_instance_of_library(value, "pandas", "Index")
+    if is_index and any(name is not None for name in value.names):
+        attributes["names"] = list(value.names)
+    return attributes
+
+
+def _describe_categories(dtype: Any) -> dict[str, Any] | None:
+    if not is_instance_of_library(dtype, "pandas", "CategoricalDtype"):
+        return None
+    return {"categories": dtype.categories.tolist(), "ordered": dtype.ordered}
 
 
 def _simplify_tensor(tensor: Any) -> Any:

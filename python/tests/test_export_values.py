@@ -2,6 +2,7 @@
 
 import collections
 import dataclasses
+import datetime
 import enum
 import functools
 import json
@@ -67,6 +68,22 @@ class Node:
     successors: list["Node"]
 
 
+@dataclasses.dataclass
+class NamedZone(datetime.tzinfo):
+    """Like `zoneinfo.ZoneInfo`, which needs the system's database."""
+
+    key: str
+
+    def utcoffset(self, _: datetime.datetime | None) -> datetime.timedelta:
+        return datetime.timedelta(0)
+
+    def dst(self, _: datetime.datetime | None) -> None:
+        return None
+
+    def tzname(self, _: datetime.datetime | None) -> None:
+        return None
+
+
 def set_threshold(target: Any, threshold: int) -> Any:
     target.threshold = threshold
     return target
@@ -113,6 +130,17 @@ def build_fields(key: int) -> dict[str, Any]:
         "missing_float": [0.5, [None, np.nan][key]],
         "counts": [[1, 2], [1, None]][key],
         "mixed_keys": {1: key, "1": 7},
+        "key_type": [{1: "a"}, {"1": "a"}][key],
+        "bytes_key": [{b"a": 1, "b": 2}, {61: 1, "b": 2}][key],
+        "element_key_type": [[{1: "a"}], [{"1": "a"}]][key],
+        "map_key_type": dict.fromkeys(map([int, str][key], range(300))),
+        "period": pd.Period("2020-01-01", ["D", "3D"][key]),
+        "fold": datetime.datetime(2020, 11, 1, 1, 30, fold=key),
+        "zone": datetime.datetime(2020, 1, 1, tzinfo=NamedZone(f"Zone/{key}")),
+        "level_names": pd.MultiIndex.from_tuples([(1, 2)], names=list(["ab", "ba"][key])),
+        "named_index": pd.Index([1], name=f"axis-{key}"),
+        "category_order": pd.Categorical(["a"], list(["ab", "ba"][key]), ordered=True),
+        "column_categories": pd.DataFrame({"x": pd.Categorical(["a"], ordered=bool(key))}),
         "enum_keys": dict([(Column.LEFT, key), (Hemisphere.LEFT, 7)][:: 1 - 2 * key]),
         "object_keys": {Node(weights.copy(), []): 1},
         "object_class": [KeyError("a"), ValueError("a")][key],
@@ -143,7 +171,8 @@ class Module:
         pass
 
     def render_state(self) -> dict[str, Any]:
-        return build_fields(self.key) | {"options": {}, "sides": [{"side": Column.LEFT, "a": "b"}]}
+        equal_fields = {"options": {}, "sides": [{"side": Column.LEFT, "a": "b"}]}
+        return build_fields(self.key) | equal_fields | {"table": [{(0, 1): {2: {"a": 3}}}]}
 
 
 @app.actor(2)
@@ -218,6 +247,7 @@ def test_cells_hold_the_exact_values(export: Export) -> None:
         "time_unit": ["5 nanoseconds", "5 picoseconds"],
         "object_class.$class": ["KeyError", "ValueError"],
         "options": ["{}", "{}"],
+        "table": ['[{"[0, 1]":{"2":{"a":3}}}]'] * 2,
     }
     assert {name: table[name].tolist() for name in expected_columns} == expected_columns
 

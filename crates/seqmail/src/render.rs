@@ -27,6 +27,10 @@ const TYPE_KEY: &str = "$type";
 /// The key for the class of a Python object. It is shown only where classes differ.
 pub(crate) const CLASS_KEY: &str = "$class";
 
+/// The key for the type of a Python mapping's keys, unless they are text. With several types, it has
+/// a JSON object with that of each key. It is shown only where keys would be ambiguous.
+pub(crate) const KEY_TYPES_KEY: &str = "$key_types";
+
 /// The parts of a typed array. `data` is nested lists, or a `PackedArray`.
 pub(crate) struct TypedArray<'a> {
     pub dtype: &'a str,
@@ -73,7 +77,7 @@ pub(crate) fn claim_name(mut name: String, names: &mut BTreeSet<String>) -> Stri
 
 /// Replaces each typed array by its data, and each value that is shown as text by that text.
 pub(crate) fn convert_to_plain_json(value: Value) -> Value {
-    let json = UntypedJson { value: &value, keeps_tags: false };
+    let json = UntypedJson { value: &value, keeps_tags: false, keeps_key_types: false };
     serde_json::to_value(json).expect("JSON converts to JSON")
 }
 
@@ -82,12 +86,13 @@ pub(crate) fn convert_to_plain_json(value: Value) -> Value {
 pub(crate) struct UntypedJson<'a> {
     pub value: &'a Value,
     pub keeps_tags: bool,
+    pub keeps_key_types: bool,
 }
 
 impl Serialize for UntypedJson<'_> {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { value, keeps_tags } = *self;
-        let convert_item = |value| Self { value, keeps_tags };
+        let Self { value, keeps_tags, keeps_key_types } = *self;
+        let convert_item = |value| Self { value, ..*self };
         let find_text = |value: &Value| Some(parse_text(value).filter(|_| !keeps_tags)?.0.into());
         if let Some((text, _)) = parse_text(value).filter(|_| !keeps_tags) {
             return text.serialize(serializer);
@@ -99,7 +104,11 @@ impl Serialize for UntypedJson<'_> {
         match value {
             Value::Array(elements) => serializer.collect_seq(elements.iter().map(convert_item)),
             Value::Object(fields) => {
-                let fields = fields.iter().filter(|(name, _)| keeps_tags || *name != CLASS_KEY);
+                let fields = fields.iter().filter(|(name, _)| match name.as_str() {
+                    CLASS_KEY => keeps_tags,
+                    KEY_TYPES_KEY => keeps_key_types,
+                    _ => true,
+                });
                 serializer.collect_map(fields.map(|(name, field)| (name, convert_item(field))))
             }
             _ => value.serialize(serializer),
@@ -120,7 +129,7 @@ fn convert_large_integer(digits: String) -> Value {
 
 /// A key whose name is taken gets an underscore. String keys have precedence.
 fn convert_map(entries: Vec<(Content<'_>, Content<'_>)>) -> Value {
-    let reserved_keys = [FLOAT_KEY, SOME_KEY, DTYPE_KEY, TEXT_KEY, CLASS_KEY];
+    let reserved_keys = [FLOAT_KEY, SOME_KEY, DTYPE_KEY, TEXT_KEY, CLASS_KEY, KEY_TYPES_KEY];
     let entries: Vec<_> =
         entries.into_iter().map(|(key, value)| (convert_value(key), value)).collect();
     let string_keys = entries.iter().filter_map(|(key, _)| key.as_str());

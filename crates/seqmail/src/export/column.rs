@@ -141,7 +141,10 @@ impl Column {
                 write_batch::<FloatType>(writer, &mut self.small_floats, levels)
             }
             ScalarType::Float => write_batch::<DoubleType>(writer, &mut self.floats, levels),
-            ScalarType::Text | ScalarType::Json | ScalarType::TaggedJson => {
+            ScalarType::Text
+            | ScalarType::Json
+            | ScalarType::TaggedJson
+            | ScalarType::KeyedJson => {
                 write_batch::<ByteArrayType>(writer, &mut self.texts, levels)
             }
         }?;
@@ -208,8 +211,10 @@ impl Column {
                 self.small_floats.extend(parse_float().map(|float| float as f32))
             }
             ScalarType::Text => self.texts.extend(parse_text(value).map(|(text, _)| text.into())),
-            scalar @ (ScalarType::Json | ScalarType::TaggedJson) => {
-                let json = UntypedJson { value, keeps_tags: scalar == ScalarType::TaggedJson };
+            scalar @ (ScalarType::Json | ScalarType::TaggedJson | ScalarType::KeyedJson) => {
+                let (keeps_tags, keeps_key_types) =
+                    (scalar != ScalarType::Json, scalar == ScalarType::KeyedJson);
+                let json = UntypedJson { value, keeps_tags, keeps_key_types };
                 self.texts.push(serde_json::to_vec(&json).expect("JSON converts to JSON").into())
             }
         }
@@ -237,9 +242,10 @@ impl Column {
                 }
                 ScalarType::Float16 | ScalarType::Float32 => (PhysicalType::FLOAT, None),
                 ScalarType::Float => (PhysicalType::DOUBLE, None),
-                ScalarType::Text | ScalarType::Json | ScalarType::TaggedJson => {
-                    (PhysicalType::BYTE_ARRAY, Some(LogicalType::String))
-                }
+                ScalarType::Text
+                | ScalarType::Json
+                | ScalarType::TaggedJson
+                | ScalarType::KeyedJson => (PhysicalType::BYTE_ARRAY, Some(LogicalType::String)),
             };
             Type::primitive_type_builder(name, physical_type)
                 .with_repetition(Repetition::OPTIONAL)

@@ -2,6 +2,7 @@
 
 mod collector;
 mod column;
+mod key_types;
 mod outputs;
 mod recorded_type;
 mod recording;

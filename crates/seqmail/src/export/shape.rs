@@ -10,6 +10,7 @@ use rustc_hash::FxBuildHasher;
 use serde_json::Value;
 
 pub(super) use self::row::RowShape;
+use super::key_types::KeyTypes;
 use super::source::{ColumnSource, Property, iter_fields};
 use crate::packed_array::PackedArray;
 use crate::render::{CLASS_KEY, TypedArray, parse_non_finite, parse_text, parse_typed_array};
@@ -35,6 +36,7 @@ pub(super) struct Shape {
     text_type: Common<u64>,
     /// The same for the class names of objects.
     class: Common<u64>,
+    key_types: KeyTypes,
     /// For `Kind::Object`, its fields at any depth.
     field_count: usize,
 }
@@ -86,6 +88,8 @@ pub(super) enum ScalarType {
     Json,
     /// JSON in which objects, and values that are shown as text, keep their types.
     TaggedJson,
+    /// Like `TaggedJson`, with the types of keys too.
+    KeyedJson,
 }
 
 /// The type of a column: a scalar inside `list_depth` lists.
@@ -198,6 +202,7 @@ impl Shape {
             (Kind::Object(shapes), Value::Object(fields)) if !is_text => {
                 self.has_empty_value |= has_only_nulls(value);
                 self.class.add_class(value);
+                self.key_types.add_object(fields);
                 for (name, field) in iter_fields(fields) {
                     let shape = shapes.entry(name.clone()).or_insert_with(|| {
                         self.field_count += 1;
@@ -229,6 +234,7 @@ impl Shape {
                 Some(array) => self.add_types(array.data),
                 None => {
                     self.class.add_class(value);
+                    self.key_types.add_object(fields);
                     iter_fields(fields).for_each(|(_, field)| self.add_types(field))
                 }
             },
@@ -246,6 +252,7 @@ impl Shape {
             child.mark_mixed();
             self.text_type.merge(child.text_type);
             self.class.merge(child.class);
+            self.key_types.merge(&child.key_types);
         }
     }
 
@@ -284,16 +291,33 @@ impl Shape {
                     matches!(field.kind, Kind::Object(_)) && field.has_empty_value;
                 (field.has_null || has_empty_object) && field.value_count < self.value_count
             });
-        let class_column =
-            (Property::Class.into(), ColumnType { scalar: ScalarType::Text, list_depth: 0 });
-        let columns = columns.chain((self.class == Common::Varying).then_some(class_column));
+        let text_column = ColumnType { scalar: ScalarType::Text, list_depth: 0 };
+        let tags = [
+            (self.class == Common::Varying).then_some(Property::Class),
+            self.key_types.is_ambiguous().then_some(Property::KeyTypes),
+        ];
+        let columns = columns.chain(tags.into_iter().flatten().map(|it| (it.into(), text_column)));
         columns.chain(has_ambiguous_null.then(|| (Property::Keys.into(), JSON_COLUMN))).collect()
     }
 
     fn choose_json_type(&self) -> ColumnType {
-        let scalar =
-            if self.has_varying_types() { ScalarType::TaggedJson } else { ScalarType::Json };
+        let scalar = if self.has_ambiguous_keys() {
+            ScalarType::KeyedJson
+        } else if self.has_varying_types() {
+            ScalarType::TaggedJson
+        } else {
+            ScalarType::Json
+        };
         ColumnType { scalar, list_depth: 0 }
+    }
+
+    fn has_ambiguous_keys(&self) -> bool {
+        self.key_types.is_ambiguous()
+            || match &self.kind {
+                Kind::List(element, _) => element.has_ambiguous_keys(),
+                Kind::Object(shapes) => shapes.values().any(Self::has_ambiguous_keys),
+                _ => false,
+            }
     }
 
     fn has_varying_types(&self) -> bool {

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use serde_json::{Map, Value};
 
-use crate::render::{CLASS_KEY, parse_typed_array};
+use crate::render::{CLASS_KEY, KEY_TYPES_KEY, parse_typed_array};
 
 #[derive(Debug)]
 pub(super) struct ColumnSource {
@@ -20,6 +20,7 @@ pub(super) enum Property {
     /// The keys of an object.
     Keys,
     Class,
+    KeyTypes,
     /// The shape of each empty array, by its JSON pointer. An empty Parquet list has no inner axes.
     EmptyShapes,
 }
@@ -36,6 +37,7 @@ impl ColumnSource {
         match self.property {
             Property::Value => name,
             Property::Class => name + ".$class",
+            Property::KeyTypes => name + ".$key_types",
             Property::Keys => name + ".$keys",
             Property::EmptyShapes => name + ".$empty_shapes",
         }
@@ -46,6 +48,7 @@ impl ColumnSource {
         match self.property {
             Property::Value => Cow::Borrowed(field),
             Property::Class => Cow::Borrowed(&field[CLASS_KEY]),
+            Property::KeyTypes => Cow::Borrowed(&field[KEY_TYPES_KEY]),
             Property::Keys => Cow::Owned(field.as_object().map_or(Value::Null, |fields| {
                 iter_fields(fields).map(|(name, _)| name.clone()).collect()
             })),
@@ -59,7 +62,7 @@ impl ColumnSource {
 }
 
 pub(super) fn iter_fields(object: &Map<String, Value>) -> impl Iterator<Item = (&String, &Value)> {
-    object.iter().filter(|(name, _)| *name != CLASS_KEY)
+    object.iter().filter(|(name, _)| *name != CLASS_KEY && *name != KEY_TYPES_KEY)
 }
 
 fn collect_empty_shapes(value: &Value, pointer: &str, shapes: &mut Map<String, Value>) {
