@@ -23,8 +23,13 @@ pub fn fuzz_checkpoint_file(input: &[u8]) {
     let shard_map =
         ShardMap { shard_count: 16, graphs: [(1, vec![ShardId(15); 40].into())].into() };
     let description = RunDescription::default();
-    let manifest =
-        encode_value(&Manifest { checkpoint_id: 1, created_at: 2, description, shard_map });
+    let manifest = encode_value(&Manifest {
+        checkpoint_id: 1,
+        created_at: 2,
+        description,
+        shard_map,
+        held_senders: None,
+    });
     let records: Vec<_> = build_records().iter().flat_map(encode_value).collect();
     let valid_file = build_file(&manifest, &records);
     assert!(restore_file(&valid_file).is_some());

@@ -71,7 +71,7 @@ def test_fork_from_a_snapshot_within_a_pause_is_refused(tmp_path: Path) -> None:
     workspace.launch_run("first", 75)
     workspace.launch_run("first", 0, "--stop-at-step=10")
     output = workspace.launch_run("fork", 1, "--from=first", "--from-step=10", "--set=gain=5")
-    assert "snapshot of step 10 has messages of the hook's pause" in output, output
+    assert "has no snapshot of step 10" in output, output
 
 
 def test_send_with_parameters_outside_a_pause_is_refused() -> None:

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use seqmail::{App, StepControl, StepError, StepLimit};
+use anyhow::{Context, Result, bail};
+use seqmail::{App, LimitOwner, RunLimits, StepControl, StepError, StepLimit};
 
 use crate::arguments::{ClusterPath, parse_timeout};
 use crate::write_output;
@@ -62,6 +62,17 @@ impl RunToStepArguments {
 impl AdvanceArguments {
     pub(crate) fn run(self, app: &App) -> Result<()> {
         let count = StepLimit::parse(&self.count, app)?;
+        // This process cannot tell whether it repeats a command that has raised the limit.
+        let client = self.connection.cluster.connect(self.connection.timeout)?;
+        if let RunLimits { step_limits: Some(limits), are_timers_held: false, .. } =
+            client.get_run_limits(LimitOwner::Client)?
+        {
+            bail!(
+                "the run has not paused at its limit, {}, which an interrupted `advance` may have \
+                 set. Use `run-to-step` with the step that you need",
+                app.display_steps(&limits)
+            );
+        }
         self.connection.pause_run(app, |control| control.advance_steps(count))
     }
 }

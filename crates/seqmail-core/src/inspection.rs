@@ -32,6 +32,8 @@ pub struct ActorInspection {
     /// Each with the sequence number of its last accepted message.
     pub recipients: Vec<(ActorId, u64)>,
     pub faults: Vec<ActorFault>,
+    /// Whether it is a client that acknowledges nothing, while its backlog restricts its senders.
+    pub is_full_client: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

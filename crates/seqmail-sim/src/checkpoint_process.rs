@@ -251,7 +251,13 @@ impl CheckpointProcess {
             match step {
                 SnapshotStep::Started { description, shard_map } => {
                     let (checkpoint_id, created_at) = (self.rng.u64(..), 0);
-                    let manifest = Manifest { checkpoint_id, created_at, description, shard_map };
+                    let manifest = Manifest {
+                        checkpoint_id,
+                        created_at,
+                        description,
+                        shard_map,
+                        held_senders: None,
+                    };
                     environment.shared_file = FileHandle::default();
                     task.writer =
                         CheckpointWriter::new(environment.shared_file.clone(), &manifest).ok();

@@ -53,7 +53,7 @@ pub use seqmail_core::journal::{Damage, JournalError, JournalSummary};
 pub use seqmail_core::metrics;
 pub use seqmail_core::node::RecoveryError;
 pub use seqmail_core::placement::{
-    Assignment, CopyCount, CopyCountError, FailureTolerance, GenesisError, LimitOwner,
+    Assignment, CopyCount, CopyCountError, FailureTolerance, GenesisError, HeldSenders, LimitOwner,
     MAX_FORK_COUNT, Member, RunLimits, RunPhase, RunState, ShardHealth, StepCounts, Table,
 };
 pub use seqmail_core::reduction::{
@@ -67,9 +67,10 @@ pub use address::Address;
 pub use app::{App, RegistrationError};
 pub use checkpoint::{Checkpoint, CheckpointError, ClientSession, accept_own_link};
 pub use client::{
-    BlockedWork, CallGuard, Client, ClientError, ClusterStatus, GraphError, NodeReport, PauseWait,
-    PendingRequest, PendingSend, Received, RequestError, RestoreOptions, SendFailure, SendMode,
-    StepControl, StepError, StepLimit, WaitGoal, run_interruptibly,
+    Advance, BlockedWork, BlockedWorkVersion4, CallGuard, Client, ClientError, ClusterStatus,
+    GraphError, NodeReport, PauseWait, PendingRequest, PendingSend, Received, RequestError,
+    RestoreOptions, SendFailure, SendMode, StepControl, StepError, StepLimit, WaitGoal,
+    run_interruptibly,
 };
 pub use cluster_file::{ClusterFile, ClusterFileError};
 pub use code::{Code, CodeUpgrade};

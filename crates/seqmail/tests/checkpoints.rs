@@ -442,7 +442,7 @@ fn run_limits_outlast_a_stop_and_a_continuation() {
     let (cluster, directory) = (TestCluster::start(build_app()), TempDir::new().unwrap());
     let client = cluster.connect("operator");
     let get_limits = || client.get_status().unwrap().table.unwrap().limits.combine_limits();
-    let expected = RunLimits { step_limits: Some([(1, 7)].into()), are_timers_held: true };
+    let expected = RunLimits { step_limits: Some([(1, 7)].into()), ..RunLimits::FROZEN };
     client.set_run_limits(LimitOwner::Launch, &expected).unwrap();
     client.continue_run().unwrap();
     assert_eq!(get_limits(), expected);

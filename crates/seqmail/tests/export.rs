@@ -151,6 +151,7 @@ fn each_output_is_exported_once_wherever_it_is_stored() {
     let directory = TempDir::new().unwrap();
     let path = directory.path().join("checkpoint");
     let manifest = Manifest {
+        held_senders: None,
         checkpoint_id: 1,
         created_at: 0,
         description: RunDescription {

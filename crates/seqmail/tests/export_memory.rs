@@ -26,6 +26,7 @@ fn export_outputs(
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("checkpoint");
     let manifest = Manifest {
+        held_senders: None,
         checkpoint_id: 1,
         created_at: 0,
         description: RunDescription { application_name: "memory".into(), ..Default::default() },

@@ -31,6 +31,7 @@ mod rewiring;
 mod slow_batches;
 mod step_actors;
 mod step_adoption;
+mod step_clients;
 mod step_control;
 mod unused_votes;
 mod vote_numbering;

@@ -48,7 +48,7 @@ use super::plots::Plots;
 use super::records::{
     CLUSTER_FILE_NAME, Created, LaunchDirectory, Outcome, Status, StopRequest, StopStep, Stopped,
 };
-use super::run::{Run, poll_until};
+use super::run::{RepeatedPause, Run, poll_until};
 use super::saved_run::SavedRun;
 use super::shared_file::{create_directory, link_file};
 use super::snapshots::{StepArguments, add_snapshot};
@@ -114,6 +114,7 @@ impl DriveArguments {
             steps: self.steps.clone(),
             hook_activity: Arc::default(),
             plots: Plots::default(),
+            repeated_pause: RepeatedPause::default(),
             ending: Mutex::default(),
         })))
     }
@@ -130,6 +131,7 @@ pub struct Driver {
     pub events: EventCopier,
     pub hook_activity: Arc<HookActivity>,
     plots: Plots,
+    repeated_pause: RepeatedPause,
     terms: Terms,
     term: u32,
     /// Held while the final checkpoint is written, so that no other thread exits meanwhile.
@@ -179,7 +181,7 @@ impl Driver {
         if !directory.has_ended()? {
             let checkpoint = self.write_final_checkpoint()?;
             let path = checkpoint.get_path().display();
-            if let Some(StopStep { step }) = directory.read()? {
+            if let Some(StopStep { step, has_hook_input: false }) = directory.read()? {
                 add_snapshot(directory, &checkpoint, step)?;
             }
             let change = if status == Status::Paused { " without --stop-at-step" } else { "" };
@@ -231,7 +233,7 @@ impl Driver {
         // Ending that stop also voids a request of that driver to end it later.
         self.client.fence_run_limits()?;
         let is_held =
-            needs_step_hold && self.client.get_run_limits(LimitOwner::Launch)? == RunLimits::FROZEN;
+            needs_step_hold && self.client.get_run_limits(LimitOwner::Launch)?.is_frozen();
         if self.wait_for_foreign_stop()? {
             if !is_held {
                 self.client.set_run_limits(LimitOwner::Launch, &RunLimits::NONE)?;
@@ -273,7 +275,7 @@ impl Driver {
         write_labels(directory, config, program.seed, &self.results.path)?;
         self.start_step_schedule(run.has_earlier_input())?;
         run.open_input_log(directory, self.hook_activity.clone())?;
-        run.end_initial_freeze()?;
+        run.end_initial_freeze(self.repeated_pause.clone())?;
         if needs_step_hold {
             StepHold::start(self.clone(), program, &run, is_held)?;
         }
@@ -327,7 +329,10 @@ impl Driver {
         if let Some(name) = &plan.checkpoint {
             let checkpoint = Checkpoint::open(directory.get_checkpoint_directory().join(name))?;
             check_checkpoint(&directory.get_output_directory(), &checkpoint)?;
-            match self.restore_cluster(&checkpoint, needs_step_hold, timeout) {
+            let options = self.build_restore_options(&checkpoint, needs_step_hold)?;
+            let Self { cluster, app, .. } = self;
+            match Client::restore_cluster_with_options(cluster, app, &checkpoint, &options, timeout)
+            {
                 Err(CheckpointError::ClusterExists(_)) => {}
                 result => result?,
             }

@@ -52,7 +52,7 @@ use self::hosts::{HostArguments, Hosts};
 use self::nodes::Nodes;
 use self::outage::{is_storage_error, start_outage_reporter};
 pub use self::outcome::OutcomeArguments;
-use self::records::{LaunchDirectory, Outcome, Plan, Status};
+use self::records::{LaunchDirectory, Outcome, Plan, Status, StopStep};
 use self::rendezvous::{Registration, poll_cluster_file};
 pub use self::run::{PendingReply, RecordFunction, RecordedCall, Run};
 pub(crate) use self::saved_run::{LiveRun, SavedRun};
@@ -70,7 +70,8 @@ pub struct LaunchArguments {
     /// The run's key, logs, checkpoints and results, on storage that every host shares
     #[arg(long = "run-dir", value_name = "DIRECTORY")]
     run_directory: PathBuf,
-    /// Start from the newest checkpoint of the run in that directory, which may have finished
+    /// Start from the newest checkpoint of the run in that directory, which may have finished.
+    /// Without --config, the configuration is that run's
     #[arg(long = "from", value_name = "DIRECTORY")]
     origin_directory: Option<PathBuf>,
     /// Start from that run's snapshot of this step instead, and call `on_fork` there
@@ -78,8 +79,7 @@ pub struct LaunchArguments {
     fork_step: Option<u64>,
     #[command(flatten)]
     config: ConfigPath,
-    /// Replace a key of the `application` section. With --from and without --config, the other
-    /// keys are that run's
+    /// Replace a key of the `application` section
     #[arg(long = "set", value_name = "KEY=VALUE")]
     overrides: Vec<String>,
     #[command(flatten)]
@@ -136,7 +136,7 @@ impl LaunchArguments {
     }
 
     fn load_config(&self, program: &Program) -> Result<Config> {
-        let is_derived = self.fork_step.is_some() || !self.overrides.is_empty();
+        let is_derived = self.fork_step.is_some() || !self.config.is_given();
         let Some(source) = self.origin_directory.as_deref().filter(|_| is_derived) else {
             return self.config.load()?.apply_overrides(&self.overrides);
         };
@@ -179,8 +179,9 @@ impl LaunchArguments {
             copy_count: self.copy_count,
             origin_directory: self.origin_directory.as_deref(),
         })?;
-        let config = self.code.choose_config(&directory, &plan, config)?;
-        let launch = Launch::join(directory, plan, &config)?;
+        let was_stopping = directory.read::<StopStep>()?.is_some();
+        let launch_config = self.code.choose_config(&directory, &plan, config.clone())?;
+        let launch = Launch::join(directory, plan, &launch_config)?;
         tracing::info!(host = hosts.own_name, "joining {}", launch.directory.get_path().display());
 
         // A launcher that was started twice fails here, and must leave the launch alone.
@@ -216,7 +217,25 @@ impl LaunchArguments {
             Err(error) if is_storage_error(&error) => return Err(error),
             Err(error) => launch.fail_registration(&hosts.own_name, &error, signals)?,
         };
+        if outcome.status != Status::Paused || self.is_own_stop(program, &launch)? {
+            return Ok(outcome::report_outcome(&launch.directory, &outcome));
+        } else if was_stopping && signals.poll_signal().is_none() {
+            tracing::info!(
+                "completed the stop of an earlier command; resuming from its checkpoint"
+            );
+            signals.clear_outcome();
+            return self.run_launch(program, config, signals);
+        }
+        // The other hosts run another command, and do not start the next launch.
+        let outcome = Outcome { status: Status::Interrupted, ..outcome };
         Ok(outcome::report_outcome(&launch.directory, &outcome))
+    }
+
+    /// Whether `launch` has stopped at this command's `--stop-at-step`.
+    fn is_own_stop(&self, program: &Program, launch: &Launch) -> Result<bool> {
+        let limits = self.steps.parse_stop_step(&program.app)?;
+        let own_step = limits.and_then(|limits| limits.into_values().max());
+        Ok(launch.directory.read::<StopStep>()?.map(|stop| stop.step) == own_step)
     }
 
     /// Compares the seed and the parameters with the run's, before anything is changed.
@@ -237,8 +256,13 @@ impl LaunchArguments {
             Checkpoint::find_newest(launch.get_checkpoint_directory())?.is_some()
         } else if let Some(outcome) = launch.read::<Outcome>()? {
             outcome.status != Status::Finished
+        } else if self.code.replaces_latest_launch(directory, own_code)? {
+            true
+        } else if self.code.is_keeping_code() {
+            false
         } else {
-            self.code.replaces_latest_launch(directory, own_code)?
+            // This command joins the launch, which keeps its configuration.
+            return parameters::compare_parameters(&launch.get_config_path(), config);
         };
         if is_config_used && !self.code.is_keeping_code() {
             parameters::check_parameters(directory, config)?;

@@ -46,8 +46,13 @@ pub fn read_seed(run_directory: &Path) -> Result<Option<u64>> {
 
 /// Fails if the run has accepted input with another `[application]` section.
 pub fn check_parameters(run_directory: &Path, config: &Config) -> Result<()> {
-    if let Some(path) = find_input_config(run_directory)?
-        && let Some(key) = find_changed_parameter(&Config::load(&path)?, config)
+    find_input_config(run_directory)?.map_or(Ok(()), |path| compare_parameters(&path, config))
+}
+
+/// Fails if the file at `path` exists, and has another `[application]` section.
+pub fn compare_parameters(path: &Path, config: &Config) -> Result<()> {
+    if read_text(path)?.is_some()
+        && let Some(key) = find_changed_parameter(&Config::load(path)?, config)
     {
         bail!("application.{key} differs from {}, {ADVICE}", path.display());
     }

@@ -55,6 +55,9 @@ pub struct StopRequest {
 #[derive(Serialize, Deserialize)]
 pub struct StopStep {
     pub step: u64,
+    /// Whether the checkpoint has a hook's messages at `step`, and so is no snapshot.
+    #[serde(default)]
+    pub has_hook_input: bool,
 }
 
 /// The cluster has stopped for good at the outcome's checkpoint, and only the results are still to be

@@ -57,6 +57,11 @@ impl StopSignals {
         self.update_state().has_outcome = true;
     }
 
+    /// Call it before the same process joins another launch.
+    pub fn clear_outcome(&self) {
+        self.update_state().has_outcome = false;
+    }
+
     fn exit_if_stalled(&self) {
         let state = self.update_state();
         if state.has_outcome {

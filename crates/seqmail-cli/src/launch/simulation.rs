@@ -171,7 +171,7 @@ impl Simulation {
         // The hook's requests may need timers, and the caller may continue the model.
         let limits = self.client.get_run_limits(LimitOwner::Launch)?;
         self.client
-            .set_run_limits(LimitOwner::Client, &RunLimits { are_timers_held: false, ..limits })?;
+            .set_run_limits(LimitOwner::Client, &RunLimits::from_step_limits(limits.step_limits))?;
         self.apply_limits(&RunLimits::NONE)?;
         result?.map_err(|error| anyhow!(StopRequest::from(error).reason))?;
         self.check_suspensions()?;

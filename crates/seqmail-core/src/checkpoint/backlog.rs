@@ -32,6 +32,8 @@ pub struct Backlog {
     pub ready_steps: Vec<(ActorId, u64)>,
     /// The actors with a `wake_when_room` timer.
     pub retrying_actors: Vec<ActorId>,
+    /// For each of those timers, its actor and the recipient that it waits for.
+    pub retries: Vec<(ActorId, ActorId)>,
     /// Whether any actor has a timer.
     pub has_timers: bool,
     /// By type, the lowest and highest next step of the actors that have run a step since they
@@ -134,7 +136,13 @@ impl<'a> BacklogCounter<'a> {
         let (sender, payload) = match record {
             Record::Actor(actor) => {
                 self.backlog.has_timers |= !actor.timers.is_empty();
-                if actor.timers.iter().any(|timer| matches!(timer.pacing, Pacing::Recipient(_))) {
+                let retry_count = self.backlog.retries.len();
+                for timer in &actor.timers {
+                    if let Pacing::Recipient(recipient) = timer.pacing {
+                        self.backlog.retries.push((actor.id, recipient));
+                    }
+                }
+                if self.backlog.retries.len() > retry_count {
                     self.backlog.retrying_actors.push(actor.id);
                 }
                 if actor.id.group == CLIENT_GROUP {

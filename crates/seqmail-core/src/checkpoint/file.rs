@@ -3,6 +3,7 @@
 //! A block can announce an extent, which follows it and is outside that chain of checksums.
 
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::sync::Arc;
 use std::vec;
 
 use crc_fast::{CrcAlgorithm, Digest};
@@ -11,13 +12,13 @@ use serde::{Deserialize, Serialize};
 use super::extent::{
     CHECKSUM_BYTES, MAX_PADDING_BYTES, get_min_length, read_extent, validate_extent,
 };
-use super::migration::ManifestVersion3;
+use super::migration::{ManifestVersion3, ManifestVersion4};
 use super::{Record, RunDescription};
 use crate::format::client::{Extent, ExtentSize, SnapshotContent};
 use crate::format::codec::Reader;
 use crate::format::{DecodeError, decode_value, encode_value};
 use crate::io::MAX_FRAME_BYTES;
-use crate::placement::ShardMap;
+use crate::placement::{HeldSenders, ShardMap};
 use crate::time::WallTime;
 
 const MAGIC: [u8; 8] = *b"SEQMAILC";
@@ -41,6 +42,8 @@ pub struct Manifest {
     pub created_at: WallTime,
     pub description: RunDescription,
     pub shard_map: ShardMap,
+    /// `None` unless the steps were paused.
+    pub held_senders: Option<Arc<HeldSenders>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -214,6 +217,7 @@ impl<R: Read> CheckpointReader<R> {
         }
         let manifest = match version {
             ..=3 => decode_value::<ManifestVersion3>(&reader.content).map(Manifest::from),
+            4 => decode_value::<ManifestVersion4>(&reader.content).map(Manifest::from),
             _ => decode_value(&reader.content),
         };
         let manifest =

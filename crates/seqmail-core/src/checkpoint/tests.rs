@@ -89,7 +89,8 @@ fn audit_cut(damage: impl FnOnce(&mut Cut)) -> AuditReport {
 fn write_file(blocks: &[&[Record]]) -> Vec<u8> {
     let shard_map = ShardMap { shard_count: 16, graphs: [(1, vec![ShardId(15)].into())].into() };
     let description = RunDescription::default();
-    let manifest = Manifest { checkpoint_id: 1, created_at: 2, description, shard_map };
+    let manifest =
+        Manifest { checkpoint_id: 1, created_at: 2, description, shard_map, held_senders: None };
     let mut writer = CheckpointWriter::new(Vec::new(), &manifest).unwrap();
     for block in blocks {
         writer.write_records(&block.iter().flat_map(encode_value).collect::<Vec<_>>()).unwrap();
@@ -249,6 +250,12 @@ fn encoding_is_stable() {
 /// Converts the output of `write_file` to an earlier `version`, with new checksums.
 fn replace_version(mut file: Vec<u8>, version: u32) -> Vec<u8> {
     let (manifest_length_offset, voter_groups_offset) = (13, 22);
+    if version < 5 {
+        // The manifest's last field is the held senders.
+        let end = manifest_length_offset + 4 + usize::from(file[manifest_length_offset]);
+        assert_eq!(file.remove(end - 1), 0);
+        file[manifest_length_offset] -= 1;
+    }
     if version < 4 {
         assert_eq!(file.remove(voter_groups_offset), 0);
         file[manifest_length_offset] -= 1;

@@ -112,9 +112,7 @@ fn is_applied(administration: &Administration, table: &Table) -> bool {
     match administration {
         Administration::PlaceGraph { group, .. } => table.shard_map.graphs.contains_key(group),
         Administration::SetRunPhase { expected, .. } => table.run != *expected,
-        Administration::SetRunLimits { expected_version, .. } => {
-            table.limits.version != *expected_version
-        }
+        Administration::SetRunLimits(limits) => table.limits.version != limits.version,
         Administration::DeclareLost { node_id, .. } => table.is_lost(*node_id),
         Administration::DeclareAddressesLost { .. }
         | Administration::RecordConflict(_)

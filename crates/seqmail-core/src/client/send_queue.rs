@@ -132,6 +132,12 @@ impl SendQueue {
         self.unseen_refusals.get(&recipient).map(|(_, error)| *error)
     }
 
+    /// Whether the node has refused an unresolved send to `recipient` for lack of room.
+    pub fn is_waiting_for_room(&self, recipient: ActorId) -> bool {
+        self.held.recipients.contains(&recipient)
+            || self.sends.iter().any(|it| it.recipient == recipient && it.refusal_time.is_some())
+    }
+
     pub fn acknowledge_refusal(&mut self, recipient: ActorId, send_id: SendId) {
         if self.unseen_refusals.get(&recipient).is_some_and(|(first, _)| *first <= send_id) {
             self.unseen_refusals.remove(&recipient);

@@ -13,10 +13,10 @@ use super::send_queue::SendQueue;
 use super::{
     ClientCore, Event, IncomingMessage, REDIRECT_DELAY, SLOW_THRESHOLD, SendId, SessionError,
 };
-use crate::format::DecodeError;
-use crate::format::client::{Request, Response, SessionId};
+use crate::format::client::{NameOwner, Request, Response, SessionId};
 use crate::format::codec::Reader;
 use crate::format::message::Message;
+use crate::format::{DecodeError, decode_value};
 use crate::id::{ActorId, ConnectionId, Position};
 use crate::time::Instant;
 use crate::turn::SendError;
@@ -76,6 +76,22 @@ impl ClientCore {
     /// application has not seen an earlier refusal.
     pub fn get_unseen_refusal(&self, recipient: ActorId) -> Option<SendError> {
         self.session.as_ref()?.sends.get_unseen_refusal(recipient)
+    }
+
+    /// Whether the unresolved sends to `recipient` wait for room in the cluster.
+    pub fn is_waiting_for_room(&self, recipient: ActorId) -> bool {
+        self.session.as_ref().is_some_and(|session| session.sends.is_waiting_for_room(recipient))
+    }
+
+    /// Fails if `state`, a read of the client's own actor, shows that another client has the name.
+    pub fn check_name_owner(&self, state: Option<&[u8]>) -> Result<(), SessionError> {
+        let owner = state.and_then(|state| decode_value::<NameOwner>(state).ok());
+        match &self.session {
+            Some(session) if owner.is_some_and(|owner| owner.instance != session.instance) => {
+                Err(SessionError::Fenced { name: session.name.clone() })
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Applies only to the session that held the name before this call.

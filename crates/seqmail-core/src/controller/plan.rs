@@ -206,9 +206,10 @@ fn apply_administration(table: &mut Table, request: &Administration) {
             }
             table.run = next;
         }
-        Administration::SetRunLimits { expected_version, owner, limits } => {
-            if table.limits.version == *expected_version {
-                table.limits.set_limits(*owner, limits);
+        Administration::SetRunLimits(limits) => {
+            if table.limits.version == limits.version {
+                table.limits.clone_from(limits);
+                table.limits.version = limits.version.wrapping_add(1);
             }
         }
         // The request is repeated, and a node that does not answer is evicted meanwhile.

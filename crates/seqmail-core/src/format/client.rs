@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::id::{ActorId, GroupId, Incarnation, NodeId, Position, ShardId};
 pub use crate::placement::ConflictReport;
-use crate::placement::{GraphMap, LimitOwner, RunLimits, RunPhase, RunState, Table, TableDelta};
+use crate::placement::{GraphMap, RunPhase, RunState, Table, TableDelta, VersionedRunLimits};
 use crate::status::NodeStatus;
 use crate::types::{SendError, VoterGroups};
 
@@ -251,8 +251,8 @@ pub enum Administration {
     DeclareAddressesLost { addresses: BTreeSet<String> },
     /// Ignored in a generation that it does not name.
     RecordConflict(ConflictReport),
-    /// A compare-and-swap: ignored unless the table's limits have `expected_version`.
-    SetRunLimits { expected_version: u64, owner: LimitOwner, limits: RunLimits },
+    /// A compare-and-swap: ignored unless the table's limits have the same `version`, which it raises.
+    SetRunLimits(VersionedRunLimits),
     /// Gives up the commits that only `generation` has. Ignored in a generation that does not conflict with it.
     /// It is answered by `Response::Clock` and never forwarded, and expires a fixed time after `clock`.
     DiscardGeneration { generation: u64, clock: Option<NodeClock> },

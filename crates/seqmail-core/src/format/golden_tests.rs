@@ -389,11 +389,7 @@ impl Listing {
                 machine: "m".into(),
                 records: vec![LOST_RECORDS],
             }),
-            Administration::SetRunLimits {
-                expected_version: 3,
-                owner: LimitOwner::Hook,
-                limits: build_table().limits.combine_limits(),
-            },
+            Administration::SetRunLimits(build_table().limits),
             Administration::DiscardGeneration { generation: 7, clock: Some(CLOCK) },
             Administration::RecordVoterGroups(build_voter_groups()),
         ]);
@@ -475,6 +471,7 @@ impl Listing {
         self.add_value("PairCounts", &counts);
         let (voters, missing_voters) = (vec![ACTOR], vec![PEER]);
         let inspection = ActorInspection {
+            is_full_client: true,
             activity: Activity::Queued,
             state: Some(BODY),
             mailbox_count: 2,
@@ -568,6 +565,7 @@ fn build_voter_groups() -> VoterGroups {
 }
 
 fn build_table() -> Table {
+    let held_senders = HeldSenders { retrying_actors: [ACTOR].into(), relays: [PEER].into() };
     let member = Member {
         is_lost: false,
         drain_sequence: 17,
@@ -632,6 +630,8 @@ fn build_table() -> Table {
             version: 17,
             step_limits: [(LimitOwner::Hook, [(1, 18)].into())].into(),
             timer_holders: [LimitOwner::Client].into(),
+            held_senders: [(LimitOwner::Hook, held_senders.into())].into(),
+            freezes: [(4, Duration::from_secs(10))].into(),
         },
         creation_id: CreationId(16),
         voter_groups: build_voter_groups(),

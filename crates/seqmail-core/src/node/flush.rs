@@ -139,6 +139,7 @@ impl Node {
         self.continue_snapshots();
         self.reset_copied_bytes();
         self.expire_pause();
+        self.expire_freezes();
         self.process_crashes();
     }
 

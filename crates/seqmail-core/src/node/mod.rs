@@ -163,8 +163,7 @@ pub struct Node {
     client_context: TurnContext,
     /// A copy of the table's.
     run: RunState,
-    /// Of the table's run limits.
-    limits_version: u64,
+    limits: pause::AppliedLimits,
     run_changed_at: Instant,
     description: RunDescription,
     state_filter: StateFilter,
@@ -260,7 +259,7 @@ impl Node {
             sessions: BTreeMap::new(),
             client_context: TurnContext::default(),
             run: RunState::default(),
-            limits_version: 0,
+            limits: pause::AppliedLimits::default(),
             run_changed_at: now.monotonic,
             description: RunDescription::default(),
             state_filter: |_| false,

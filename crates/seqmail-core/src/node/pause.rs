@@ -1,23 +1,39 @@
 //! What a node does while the table says that the actors must not run, or limits their turns.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use super::Node;
 use super::shards::LocalShard;
 use crate::format::client::Administration;
 use crate::image::ShardLog;
 use crate::placement::{LimitOwner, PAUSE_LEASE, RunLimits, RunPhase, Table};
+use crate::time::Instant;
 use crate::turn::{Turn, TurnBatch};
+
+/// What the node derives from the table's run limits.
+#[derive(Default)]
+pub(super) struct AppliedLimits {
+    version: u64,
+    /// By id, when this node has first seen each freeze.
+    freeze_times: BTreeMap<u64, Instant>,
+}
 
 impl Node {
     pub(super) fn apply_run_state(&mut self) {
         let Some(Table { run, limits, .. }) = &self.tables.table else { return };
         let run = *run;
-        if (run, limits.version) == (self.run, self.limits_version) {
+        if (run, limits.version) == (self.run, self.limits.version) {
             return;
         }
+        let get_time = |id: &u64| (*id, *self.limits.freeze_times.get(id).unwrap_or(&self.now));
+        let freeze_times = limits.freezes.keys().map(get_time).collect();
         if !matches!(run.phase, RunPhase::Paused { renewal_count: 1.. }) {
-            tracing::info!(phase = ?run.phase, limits = ?limits.combine_limits(), "the run changed its state");
+            let RunLimits { step_limits, are_timers_held, .. } = limits.combine_limits();
+            tracing::info!(phase = ?run.phase, ?step_limits, are_timers_held, "the run changed its state");
         }
-        (self.run, self.limits_version, self.run_changed_at) = (run, limits.version, self.now);
+        self.limits = AppliedLimits { version: limits.version, freeze_times };
+        (self.run, self.run_changed_at) = (run, self.now);
         let wall_time = self.get_now().wall;
         for (host, log) in self.shards.iter_mut().filter_map(LocalShard::get_host) {
             if run.is_running() {
@@ -47,6 +63,7 @@ impl Node {
         !self.run.is_running()
             || limits.get_limits(LimitOwner::Launch) != RunLimits::NONE
             || !limits.timer_holders.is_empty()
+            || !limits.freezes.is_empty()
             || [LimitOwner::Client, LimitOwner::Hook].into_iter().any(is_reached)
     }
 
@@ -60,6 +77,19 @@ impl Node {
             self.controller.handle_administration(Administration::SetRunPhase { expected, phase });
         }
     }
+
+    /// Like `expire_pause`, for the freezes of clients.
+    pub(super) fn expire_freezes(&mut self) {
+        let Some(Table { limits, .. }) = &self.tables.table else { return };
+        let is_expired = |id: &u64, lease: Duration| {
+            self.limits.freeze_times.get(id).is_some_and(|time| self.now - *time >= lease)
+        };
+        if limits.freezes.iter().any(|(id, lease)| is_expired(id, *lease)) {
+            let mut limits = limits.clone();
+            limits.freezes.retain(|id, lease| !is_expired(id, *lease));
+            self.controller.handle_administration(Administration::SetRunLimits(limits));
+        }
+    }
 }
 
 /// Whether the turns of `batch`, which may have started under an earlier table, may commit.
@@ -69,15 +99,18 @@ pub(super) fn allows_turns(table: Option<&Table>, batch: &mut TurnBatch, log: &S
     if limits.is_unlimited() {
         return run.is_running();
     }
-    let limits = limits.combine_limits();
-    let allows_turn = |turn: &Turn| match turn.timer {
-        Some(timer) => limits.allows_timer(timer.pacing),
-        None => {
-            let actor = log.image.get_actor(turn.owner.slot);
-            !turn.is_step
-                || planted_bug!(StepSurvivesFreeze)
-                || limits.allows_step(actor.id.group, || actor.estimate_next_step().0)
+    let allows_turn = |limits: &RunLimits, turn: &Turn| {
+        let actor = log.image.get_actor(turn.owner.slot);
+        match turn.timer {
+            Some(timer) => limits.allows_timer(actor.id, timer.pacing),
+            None if turn.is_step => {
+                planted_bug!(StepSurvivesFreeze)
+                    || limits.allows_step(actor.id.group, || actor.estimate_next_step().0)
+            }
+            None => turn.inputs.is_empty() || limits.allows_messages(actor.id),
         }
     };
-    run.is_running() && batch.get_turns().iter().all(allows_turn)
+    let turns = batch.get_turns();
+    run.is_running()
+        && limits.iter_limits().all(|limits| turns.iter().all(|turn| allows_turn(&limits, turn)))
 }

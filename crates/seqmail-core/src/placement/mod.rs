@@ -31,7 +31,7 @@ pub(crate) use lookup::ShardLookup;
 pub use recovery::{Divergence, Fork, LostRecords, MAX_FORK_COUNT, RecoveryState, get_generation};
 pub(crate) use recovery::{EPOCH_SHIFT, get_first_version};
 pub use replica_set::{CopyCount, CopyCountError, ReplicaSet};
-pub use run_limits::{LimitOwner, RunLimits, StepCounts, VersionedRunLimits};
+pub use run_limits::{HeldSenders, LimitOwner, RunLimits, StepCounts, VersionedRunLimits};
 pub(crate) use run_state::PAUSE_LEASE;
 pub use run_state::{RunPhase, RunState};
 pub(crate) use stored::Stored;

@@ -1,26 +1,41 @@
-//! Which steps and timers may run. Messages and `wake_when_room` timers always may.
+//! Which steps, timers and blocked senders may run.
 //!
 //! Tables spread asynchronously, so a step limit is set in three stages: hold all steps, read each
 //! type's highest step from a cut, and set limits that are not below it. A node rolls back a turn
 //! that its table does not allow when the turn ends, so no step commits after that cut.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::id::GroupId;
+use crate::id::{ActorId, GroupId};
 use crate::types::Pacing;
 
 /// A number of steps for each actor type.
 pub type StepCounts = BTreeMap<GroupId, u64>;
 
 /// The limits of one owner, or those that are in effect. The default allows everything.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RunLimits {
     /// For each actor type, the first step that does not run. A type without an entry runs no step.
     /// `None` allows every step.
     pub step_limits: Option<StepCounts>,
+    /// It does not apply to `wake_when_room` timers, which complete the handling of a message.
     pub are_timers_held: bool,
+    /// `None` unless the run is paused.
+    pub held_senders: Option<Arc<HeldSenders>>,
+}
+
+/// The actors that waited for room at the start of a pause. A failover or a restore resets flow
+/// control, and would let them continue for a time that depends on the host.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeldSenders {
+    /// Their `wake_when_room` timers do not fire.
+    pub retrying_actors: BTreeSet<ActorId>,
+    /// They handle no message.
+    pub relays: BTreeSet<ActorId>,
 }
 
 /// Each sets its own limits, and a turn runs only if all allow it. Stored, so only append.
@@ -45,12 +60,26 @@ pub struct VersionedRunLimits {
     pub version: u64,
     pub step_limits: BTreeMap<LimitOwner, StepCounts>,
     pub timer_holders: BTreeSet<LimitOwner>,
+    pub held_senders: BTreeMap<LimitOwner, Arc<HeldSenders>>,
+    /// By a random id, the lease of each client that holds all steps while it checks a new limit.
+    pub freezes: BTreeMap<u64, Duration>,
 }
 
 impl RunLimits {
-    pub const NONE: Self = Self { step_limits: None, are_timers_held: false };
+    pub const NONE: Self = Self::from_step_limits(None);
     /// Holds every step and timer.
-    pub const FROZEN: Self = Self { step_limits: Some(BTreeMap::new()), are_timers_held: true };
+    pub const FROZEN: Self =
+        Self { step_limits: Some(BTreeMap::new()), are_timers_held: true, held_senders: None };
+
+    /// Returns limits that hold only steps.
+    pub const fn from_step_limits(step_limits: Option<StepCounts>) -> Self {
+        Self { step_limits, are_timers_held: false, held_senders: None }
+    }
+
+    /// Whether they hold what `FROZEN` holds.
+    pub fn is_frozen(&self) -> bool {
+        self.are_timers_held && self.step_limits.as_ref().is_some_and(BTreeMap::is_empty)
+    }
 
     /// `get_step` is called only if there is a limit.
     #[inline]
@@ -60,39 +89,86 @@ impl RunLimits {
     }
 
     #[inline]
-    pub(crate) fn allows_timer(&self, pacing: Pacing) -> bool {
-        !self.are_timers_held || matches!(pacing, Pacing::Recipient(_))
+    pub fn allows_messages(&self, actor: ActorId) -> bool {
+        self.held_senders.as_ref().is_none_or(|held| !held.relays.contains(&actor))
+    }
+
+    /// Whether the `wake_when_room` timers of `actor` may fire.
+    #[inline]
+    pub fn allows_retries(&self, actor: ActorId) -> bool {
+        self.held_senders.as_ref().is_none_or(|held| !held.retrying_actors.contains(&actor))
+    }
+
+    #[inline]
+    pub(crate) fn allows_timer(&self, actor: ActorId, pacing: Pacing) -> bool {
+        match pacing {
+            Pacing::Recipient(_) => self.allows_retries(actor),
+            _ => !self.are_timers_held,
+        }
+    }
+}
+
+impl HeldSenders {
+    pub fn merge(mut self: Arc<Self>, other: Arc<Self>) -> Arc<Self> {
+        if self != other {
+            let Self { retrying_actors, relays } = Arc::make_mut(&mut self);
+            retrying_actors.extend(&other.retrying_actors);
+            relays.extend(&other.relays);
+        }
+        self
     }
 }
 
 impl VersionedRunLimits {
     #[inline]
     pub fn is_unlimited(&self) -> bool {
-        self.step_limits.is_empty() && self.timer_holders.is_empty()
+        self.step_limits.is_empty()
+            && self.timer_holders.is_empty()
+            && self.held_senders.is_empty()
+            && self.freezes.is_empty()
     }
 
     pub fn get_limits(&self, owner: LimitOwner) -> RunLimits {
         RunLimits {
             step_limits: self.step_limits.get(&owner).cloned(),
             are_timers_held: self.timer_holders.contains(&owner),
+            held_senders: self.held_senders.get(&owner).cloned(),
         }
+    }
+
+    /// Iterates over the limits of each owner, and that of the freezes.
+    pub fn iter_limits(&self) -> impl Iterator<Item = RunLimits> {
+        use LimitOwner::{Client, Hook, Launch, Snapshot, Stop};
+        let freeze = RunLimits::from_step_limits((!self.freezes.is_empty()).then(StepCounts::new));
+        let owners = [Launch, Client, Hook, Snapshot, Stop].into_iter();
+        (owners.map(|owner| self.get_limits(owner)).chain([freeze]))
+            .filter(|limits| *limits != RunLimits::NONE)
     }
 
     /// Returns the limits that are in effect.
     pub fn combine_limits(&self) -> RunLimits {
-        let step_limits = self.step_limits.values().cloned().reduce(|left, right| {
+        let step_limits = self.iter_limits().flat_map(|it| it.step_limits).reduce(|left, right| {
             let find_minimum = |(group, limit)| Some((group, *right.get(&group)?.min(&limit)));
             left.into_iter().filter_map(find_minimum).collect()
         });
-        RunLimits { step_limits, are_timers_held: !self.timer_holders.is_empty() }
+        RunLimits {
+            step_limits,
+            are_timers_held: !self.timer_holders.is_empty(),
+            held_senders: self.held_senders.values().cloned().reduce(HeldSenders::merge),
+        }
     }
 
-    pub(crate) fn set_limits(&mut self, owner: LimitOwner, limits: &RunLimits) {
-        self.version = self.version.wrapping_add(1);
-        self.step_limits.remove(&owner);
-        self.step_limits.extend(limits.step_limits.clone().map(|limits| (owner, limits)));
-        self.timer_holders.remove(&owner);
-        self.timer_holders.extend(limits.are_timers_held.then_some(owner));
+    /// Returns a copy in which `owner` has `limits`.
+    #[must_use]
+    pub fn with_limits(&self, owner: LimitOwner, limits: &RunLimits) -> Self {
+        let mut copy = self.clone();
+        copy.step_limits.remove(&owner);
+        copy.step_limits.extend(limits.step_limits.clone().map(|limits| (owner, limits)));
+        copy.timer_holders.remove(&owner);
+        copy.timer_holders.extend(limits.are_timers_held.then_some(owner));
+        copy.held_senders.remove(&owner);
+        copy.held_senders.extend(limits.held_senders.clone().map(|senders| (owner, senders)));
+        copy
     }
 }
 
@@ -105,14 +181,16 @@ mod tests {
         let build_limits = |entries: &[_], are_timers_held| RunLimits {
             step_limits: Some(entries.iter().copied().collect()),
             are_timers_held,
+            held_senders: None,
         };
-        let (mut limits, first) = (VersionedRunLimits::default(), [(1, 5), (2, 9), (3, 1)]);
-        limits.set_limits(LimitOwner::Snapshot, &build_limits(&first, false));
-        limits.set_limits(LimitOwner::Client, &build_limits(&[(1, 7), (2, 8)], true));
+        let (limits, first) = (VersionedRunLimits::default(), [(1, 5), (2, 9), (3, 1)]);
+        let limits = limits.with_limits(LimitOwner::Snapshot, &build_limits(&first, false));
+        let limits = limits.with_limits(LimitOwner::Client, &build_limits(&[(1, 7), (2, 8)], true));
         assert_eq!(limits.combine_limits(), build_limits(&[(1, 5), (2, 8)], true));
-        limits.set_limits(LimitOwner::Client, &RunLimits::NONE);
+        let mut limits = limits.with_limits(LimitOwner::Client, &RunLimits::NONE);
         assert_eq!(limits.combine_limits(), build_limits(&first, false));
-        limits.set_limits(LimitOwner::Snapshot, &RunLimits::NONE);
-        assert_eq!(limits, VersionedRunLimits { version: 4, ..VersionedRunLimits::default() });
+        assert!(limits.with_limits(LimitOwner::Snapshot, &RunLimits::NONE).is_unlimited());
+        limits.freezes.insert(1, Duration::ZERO);
+        assert_eq!(limits.combine_limits(), build_limits(&[], false));
     }
 }

@@ -64,6 +64,7 @@ impl ShardHost {
             handled_total: actor.handled_total,
             senders,
             recipients,
+            is_full_client: self.flow.idle_clients.contains_key(&slot),
             faults: (suspension.into_iter().chain(find_unknown_step(runtime, actor)))
                 .chain(gaps.map(|(_, gap)| gap.clone()))
                 .collect(),

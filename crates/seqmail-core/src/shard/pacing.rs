@@ -59,9 +59,11 @@ impl<'a> SendCredit<'a> {
         self.has_room_for(actor, blockers.iter_awaited(TurnKind::Step, self.iter_recipients(actor)))
     }
 
-    /// Like `poll_step_room`, for the messages of a relay, or one that has failed on a refusal. They
-    /// are handled under any run limits.
+    /// Like `poll_step_room`, for the messages of a relay, or one that has failed on a refusal.
     pub(super) fn poll_relay_room(self, actor: &ActorImage, runtime: &mut ActorRuntime) -> bool {
+        if !self.admission.run_limits.allows_messages(actor.id) {
+            return false;
+        }
         runtime.failures.iter_mut().for_each(|it| it.update_blockers(actor.id, self.admission));
         let recipients = iter_relay_pairs(actor, runtime);
         runtime.blockers.update_wait(TurnKind::Messages, actor.id, recipients, self.admission);
@@ -89,7 +91,7 @@ impl<'a> SendCredit<'a> {
         // It stays unset unless a paced timer is due.
         let has_paced_room = OnceCell::new();
         let timer = actor.timers.choose_timer(now, version, |pacing| {
-            self.allows_timer(pacing)
+            self.allows_timer(actor.id, pacing)
                 && match pacing {
                     Pacing::None => true,
                     Pacing::Recipient(recipient) => self.has_room_for(actor, [recipient]),
@@ -160,8 +162,8 @@ impl<'a> SendCredit<'a> {
     }
 
     /// Whether a timer with `pacing` may fire once it has room.
-    fn allows_timer(self, pacing: Pacing) -> bool {
-        self.admission.run_limits.allows_timer(pacing)
+    fn allows_timer(self, actor: ActorId, pacing: Pacing) -> bool {
+        self.admission.run_limits.allows_timer(actor, pacing)
             && !matches!(pacing, Pacing::Recipient(id) if self.admission.is_awaiting_graph(id.group))
     }
 

@@ -372,7 +372,9 @@ impl ShardHost {
         }
         runtime.schedule.has_blocked_messages = false;
         let retry = runtime.get_message_retry();
-        if message_count > 0 && retry.map_or(runtime.is_relay(), |retry| retry == Retry::AfterRoom)
+        if message_count > 0
+            && (retry.map_or(runtime.is_relay(), |retry| retry == Retry::AfterRoom)
+                || !credit.admission.run_limits.allows_messages(actor.id))
         {
             if !credit.poll_relay_room(actor, runtime) {
                 (runtime.schedule.has_blocked_messages, message_count) = (true, 0);

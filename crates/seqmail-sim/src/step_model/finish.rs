@@ -17,8 +17,7 @@ pub(super) fn check_step_limit(world: &mut World, rng: &mut Rng) -> Result<(), V
     world.set_run_limits(RunLimits::FROZEN)?;
     let limits = world.measure_backlog()?.get_highest_steps();
     // The limit alone must hold the steps.
-    world
-        .set_run_limits(RunLimits { step_limits: Some(limits.clone()), are_timers_held: false })?;
+    world.set_run_limits(RunLimits::from_step_limits(Some(limits.clone())))?;
     world.run_for(rng.draw_duration(millis(1), millis(2000)))?;
     world.inject(Fault::PowerLoss(rng.usize(..world.get_config().node_counts.len())))?;
     world.lift_all()?;
@@ -34,7 +33,8 @@ pub(super) fn check_step_limit(world: &mut World, rng: &mut Rng) -> Result<(), V
 /// that its ending implies.
 pub(super) fn check_final_votes(world: &mut World, model: &StepModel) -> Result<(), Violation> {
     let is_busy = |backlog: &Backlog| {
-        let steps = backlog.iter_actors_with_steps(&RunLimits::NONE);
+        let limits = RunLimits::NONE;
+        let steps = backlog.iter_actors_with_steps(&limits);
         backlog.iter_actors_with_messages().chain(steps).any(is_model_actor)
     };
     let (deadline, mut backlog) = (world.get_time() + WAIT_TIMEOUT, world.measure_backlog()?);

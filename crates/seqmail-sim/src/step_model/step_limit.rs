@@ -30,7 +30,7 @@ impl RisingLimit {
     }
 
     fn build_limits(&self) -> RunLimits {
-        RunLimits { step_limits: Some(self.build_counts()), are_timers_held: false }
+        RunLimits::from_step_limits(Some(self.build_counts()))
     }
 }
 

@@ -71,11 +71,7 @@ impl World {
     }
 
     fn build_limit_request(&self, owner: LimitOwner, limits: RunLimits) -> Administration {
-        Administration::SetRunLimits {
-            expected_version: self.get_table().limits.version,
-            owner,
-            limits,
-        }
+        Administration::SetRunLimits(self.get_table().limits.with_limits(owner, &limits))
     }
 
     /// Runs until the administrator has read a cut.

@@ -30,18 +30,19 @@ fn delayed_drain_request_does_not_undo_its_cancellation() {
 pub(super) fn expired_pause_keeps_the_step_limit() {
     assert_scenario(build_five_machines, |world| {
         world.create_cluster()?;
-        let limits = RunLimits { step_limits: Some([(1, 7)].into()), are_timers_held: true };
+        let limits = RunLimits { step_limits: Some([(1, 7)].into()), ..RunLimits::FROZEN };
         let owner = LimitOwner::Launch;
         let request =
-            Administration::SetRunLimits { expected_version: 0, owner, limits: limits.clone() };
+            Administration::SetRunLimits(world.get_table().limits.with_limits(owner, &limits));
         world.apply_administration(request)?;
         let (expected, phase) = (world.get_table().run, RunPhase::Paused { renewal_count: 0 });
         world.apply_administration(Administration::SetRunPhase { expected, phase })?;
         assert!(!world.get_table().run.is_running());
         world.run_until("the pause expires", |world| world.get_table().run.is_running())?;
         assert_eq!(world.get_table().limits.combine_limits(), limits);
-        let request =
-            Administration::SetRunLimits { expected_version: 1, owner, limits: RunLimits::NONE };
+        let request = Administration::SetRunLimits(
+            world.get_table().limits.with_limits(owner, &RunLimits::NONE),
+        );
         world.apply_administration(request)?;
         world.check_convergence()
     });

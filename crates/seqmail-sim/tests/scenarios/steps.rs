@@ -227,7 +227,7 @@ pub fn actors_stop_at_their_highest_step_through_failovers() {
         let (group, limits) = (get_vertex(world, 0).group, backlog.get_highest_steps());
         let limit = limits[&group];
         assert!(*frozen_steps[&group].start() < limit && limit < 12, "{frozen_steps:?}");
-        let limits = RunLimits { step_limits: Some(limits), are_timers_held: true };
+        let limits = RunLimits { step_limits: Some(limits), ..RunLimits::FROZEN };
         world.set_run_limits(limits.clone())?;
         for index in 0..4 {
             world.restart_machine(world.get_primary(get_vertex(world, index)))?;

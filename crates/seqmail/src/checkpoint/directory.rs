@@ -216,7 +216,13 @@ mod tests {
 
     fn build_manifest(checkpoint_id: u64) -> Manifest {
         let shard_map = ShardMap { shard_count: 16, graphs: Default::default() };
-        Manifest { checkpoint_id, created_at: 0, description: Default::default(), shard_map }
+        Manifest {
+            checkpoint_id,
+            created_at: 0,
+            description: Default::default(),
+            shard_map,
+            held_senders: None,
+        }
     }
 
     #[test]

@@ -90,6 +90,12 @@ impl Checkpoint {
         &self.manifest.description
     }
 
+    /// Returns the senders that waited for room, if the steps were paused.
+    #[doc(hidden)]
+    pub fn get_held_senders(&self) -> Option<std::sync::Arc<crate::HeldSenders>> {
+        self.manifest.held_senders.clone()
+    }
+
     /// Reads the whole file, and checks that `app` can resume it. Any version of `app` can,
     /// unless it changes a voter group whose messages are queued.
     pub fn validate(&self, app: &App) -> Result<(), CheckpointError> {

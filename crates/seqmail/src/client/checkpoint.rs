@@ -56,6 +56,7 @@ impl Client {
         &self,
         directory: impl AsRef<Path>,
     ) -> Result<Checkpoint, CheckpointError> {
+        self.confirm_session(self.shared.start_deadline("write_checkpoint"))?;
         self.write_snapshot(directory.as_ref(), SnapshotKind::Final).inspect_err(|_| {
             let run = self.shared.lock().core.get_table().map(|table| table.run);
             if let Some(expected) = run.filter(|run| matches!(run.phase, RunPhase::Paused { .. })) {
@@ -76,6 +77,7 @@ impl Client {
             if expected.is_restoring() {
                 return Err(CheckpointError::RestoreIncomplete);
             }
+            self.confirm_session(deadline)?;
             let phase = RunPhase::Running;
             self.administer(Administration::SetRunPhase { expected, phase }, deadline)?;
             expected = self.wait_for_table(deadline, 1)?.run;
@@ -98,7 +100,7 @@ impl Client {
             match reader.read_step()? {
                 SnapshotStep::Started { description, shard_map } => {
                     drop(value.take());
-                    value = Some(start(&build_manifest(description, shard_map)?)?);
+                    value = Some(start(&self.build_manifest(description, shard_map)?)?);
                 }
                 SnapshotStep::Records(records) => {
                     for record in decode_records(&records) {
@@ -201,6 +203,18 @@ impl Client {
         }
     }
 
+    /// Call after the cut, which brings the client's table up to that of every primary.
+    fn build_manifest(
+        &self,
+        description: RunDescription,
+        shard_map: ShardMap,
+    ) -> io::Result<Manifest> {
+        let (checkpoint_id, created_at) = (getrandom::u64()?, to_wall_time(SystemTime::now()));
+        let table = self.shared.lock().core.get_table().cloned();
+        let held_senders = table.and_then(|table| table.limits.combine_limits().held_senders);
+        Ok(Manifest { checkpoint_id, created_at, description, shard_map, held_senders })
+    }
+
     fn start_snapshot(
         &self,
         name: &'static str,
@@ -247,7 +261,7 @@ impl Client {
                         drop(pending.take());
                         pending = Some(PendingCheckpoint::create(directory)?);
                     }
-                    let manifest = build_manifest(description, shard_map)?;
+                    let manifest = self.build_manifest(description, shard_map)?;
                     let file = pending.as_mut().expect(STARTED_FIRST).start_cut(manifest)?;
                     reader.update_core(|core, id| core.share_snapshot_file(id, file));
                 }
@@ -341,9 +355,4 @@ impl SnapshotReader<'_> {
             }
         }
     }
-}
-
-fn build_manifest(description: RunDescription, shard_map: ShardMap) -> io::Result<Manifest> {
-    let (checkpoint_id, created_at) = (getrandom::u64()?, to_wall_time(SystemTime::now()));
-    Ok(Manifest { checkpoint_id, created_at, description, shard_map })
 }

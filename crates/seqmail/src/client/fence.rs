@@ -1,4 +1,4 @@
-//! Stops the clients of a process that another process has replaced.
+//! Stops a client that another has fenced, and the clients of a process that another has replaced.
 //!
 //! Taking a name and changing the run's phase are compare-and-swap operations. The check runs
 //! between the read and the swap, so a process that is paused after its check cannot undo what its
@@ -6,6 +6,9 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, PoisonError};
+
+use seqmail_core::client::Reply;
+use seqmail_core::format::client::ReadKind;
 
 use super::driver::Deadline;
 use super::{Client, ClientError};
@@ -34,7 +37,21 @@ impl Client {
     }
 
     pub(super) fn check_fence(&self) -> Result<(), ClientError> {
+        self.shared.lock().check_session()?;
         check_fence(self.shared.fence.as_ref(), None)
+    }
+
+    /// Like `check_fence`, also for a client that has not been told yet. It needs the name's shard.
+    pub(super) fn confirm_session(&self, deadline: Deadline) -> Result<(), ClientError> {
+        self.check_fence()?;
+        let Some(actor) = self.get_id() else { return Ok(()) };
+        let read = self.shared.start_operation(|core| core.read(vec![actor], ReadKind::State));
+        match read.wait(deadline)? {
+            Reply::Values(states) => {
+                Ok(self.shared.lock().core.check_name_owner(states[0].as_deref())?)
+            }
+            reply => unreachable!("a read completed with {reply:?}"),
+        }
     }
 
     pub(super) fn wait_for_session(&self, deadline: Deadline) -> Result<(), ClientError> {

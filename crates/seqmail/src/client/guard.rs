@@ -29,7 +29,7 @@ impl Client {
             name: self.name.clone(),
             disabled_send_reason: self.disabled_send_reason,
             guard: None,
-            last_pause: Default::default(),
+            step_history: Default::default(),
         }
     }
 }

@@ -44,7 +44,10 @@ pub use self::request::PendingRequest;
 pub use self::restore::RestoreOptions;
 pub use self::send::{PendingSend, SendMode};
 pub use self::status::{ClusterStatus, NodeReport};
-pub use self::steps::{BlockedWork, PauseWait, StepControl, StepError, StepLimit, WaitGoal};
+pub use self::steps::{
+    Advance, BlockedWork, BlockedWorkVersion4, PauseWait, StepControl, StepError, StepLimit,
+    WaitGoal,
+};
 use crate::state::load_state;
 use crate::{Actor, ActorId, Address, App, ClusterFile, CodecError, GroupInfo};
 
@@ -64,8 +67,7 @@ pub struct Client {
     /// See [`Client::disable_sends`].
     disabled_send_reason: Option<&'static str>,
     guard: Option<Arc<dyn CallGuard>>,
-    /// What waited for the steps when this client last paused them.
-    last_pause: Mutex<Option<BlockedWork>>,
+    step_history: Mutex<steps::StepHistory>,
 }
 
 impl Client {
@@ -235,7 +237,7 @@ impl Client {
             name: name.map(str::to_owned),
             disabled_send_reason: None,
             guard: None,
-            last_pause: Mutex::default(),
+            step_history: Mutex::default(),
         })
     }
 

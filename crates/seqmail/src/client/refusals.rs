@@ -68,6 +68,15 @@ impl UnseenRefusals {
         }
     }
 
+    /// Returns a refusal that no caller has seen, of a send with `min_index` or a higher one.
+    pub fn find_unreported(&self, min_index: u64) -> Option<(ActorId, SendError)> {
+        let is_match = |it: &UnseenRefusal| !it.is_reported && it.first_index >= min_index;
+        self.0
+            .iter()
+            .find(|(_, it)| is_match(it))
+            .map(|((_, recipient), it)| (*recipient, it.error))
+    }
+
     /// After a reported refusal, the accepted count tells this thread where its pipeline continues.
     pub fn acknowledge_accepted_count(&mut self, recipient: ActorId) {
         let key = (thread::current().id(), recipient);

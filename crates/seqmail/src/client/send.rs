@@ -1,5 +1,6 @@
 //! Sends.
 
+use std::cmp::Reverse;
 use std::fmt;
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, ThreadId};
@@ -89,6 +90,28 @@ impl Client {
     /// Fails after [`Client::disable_sends`].
     pub fn check_sends_enabled(&self) -> Result<(), ClientError> {
         self.disabled_send_reason.map_or(Ok(()), |reason| Err(ClientError::SendsDisabled(reason)))
+    }
+
+    /// Waits until each send so far is resolved. One before `first_required_index` may wait for room instead.
+    pub(super) fn wait_for_sends(&self, first_required_index: u64) -> Result<(), ClientError> {
+        let mut slots: Vec<_> = self.shared.lock().pending_sends.values().cloned().collect();
+        slots.sort_unstable_by_key(|slot| Reverse(slot.index));
+        let is_optional = |slot: &SendSlot| slot.index < first_required_index;
+        // The timeout restarts with each send.
+        while let Some(slot) = slots.pop() {
+            let deadline =
+                self.shared.start_deadline("the wait for earlier sends").allow_transfers();
+            let is_waiting =
+                self.shared.wait_on_session(deadline, |state| match slot.outcome.get() {
+                    Some(_) => Some(false),
+                    None => (is_optional(&slot) && state.core.is_waiting_for_room(slot.recipient))
+                        .then_some(true),
+                })?;
+            if is_waiting {
+                slots.retain(|other| other.recipient != slot.recipient || !is_optional(other));
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn queue_message<M: Payload + ?Sized>(

@@ -103,7 +103,7 @@ impl Finish<'_> {
     /// Lets every step run. Timers start once a vote that may not stay makes no progress without
     /// them, and are held again once there is no such vote.
     fn drain_steps(&mut self) -> Result<FinishResult> {
-        let mut limits = RunLimits { step_limits: None, are_timers_held: true };
+        let mut limits = RunLimits { are_timers_held: true, ..RunLimits::NONE };
         loop {
             let backlog = self.poller.measure_backlog(&limits)?;
             if backlog.is_drained() && limits.are_timers_held {
@@ -148,7 +148,7 @@ impl Finish<'_> {
 
     fn find_highest_steps(&mut self) -> Result<RunLimits> {
         let steps = self.poller.measure_backlog(&RunLimits::FROZEN)?.get_highest_steps();
-        Ok(RunLimits { step_limits: Some(steps), are_timers_held: true })
+        Ok(RunLimits { step_limits: Some(steps), ..RunLimits::FROZEN })
     }
 
     /// For a finish that needs further steps, which the input hook's last limit may forbid.

@@ -1,11 +1,12 @@
 //! Holds the steps of a continued run, so that the messages of `on_continue` precede them all.
 //!
-//! The table records the hold, so it outlasts the driver. A restore always starts with it, because a
-//! checkpoint does not record it, and the hook ends it at the same call as before.
+//! The table records the hold, so it outlasts the driver. A restore always starts with it, and the
+//! hook ends it at the same call as before.
 //!
 //! The files in `input-digests/holds/` have what a later driver cannot measure again. They follow
 //! from the origin's checkpoint, so they stay true after `--abandon` and in a run that continues this one.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
@@ -13,14 +14,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use seqmail::{
-    ActorId, Backlog, BlockedWork, Checkpoint, CheckpointError, Client, LimitOwner, RestoreOptions,
-    RunLimits,
+    ActorId, App, Backlog, BlockedWork, Checkpoint, HeldSenders, LimitOwner, PauseWait,
+    RestoreOptions, RunLimits, StepCounts, WaitGoal,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Driver;
-use super::backlog_poller::BacklogPoller;
+use super::backlog_poller::RunControl;
 use super::finishing::FinishError;
 use crate::Program;
 use crate::launch::origin::read_origin;
@@ -50,6 +51,7 @@ struct HeldCut {
     blocked_work: BlockedWork,
     /// Of the messages to `Run::INPUT_NAME`.
     output_count: u64,
+    step_counts: StepCounts,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -59,6 +61,8 @@ struct IncompleteInput {}
 struct HeldPart {
     /// From before the part's first message. `None` once the part has ended.
     earlier_work: Option<BlockedWork>,
+    /// The steps that precede its messages. `None` in format version 4.
+    step_counts: Option<StepCounts>,
 }
 
 impl Driver {
@@ -69,24 +73,57 @@ impl Driver {
                 .is_some_and(|origin| !origin.configs.is_empty()))
     }
 
-    pub(super) fn restore_cluster(
+    /// Returns the limits of a restore: no step, no timer and no sender that waited for room.
+    pub(super) fn build_restore_options(
         &self,
         checkpoint: &Checkpoint,
         needs_step_hold: bool,
-        timeout: Duration,
-    ) -> Result<(), CheckpointError> {
-        // A checkpoint does not record the input hook's limit either.
+    ) -> Result<RestoreOptions> {
+        let mut held_senders = checkpoint.get_held_senders();
+        // Outside a pause, only the start of a fork or a continuation is promised to be exact.
+        if held_senders.is_none() && read_origin(&self.launch.directory.run_directory)?.is_some() {
+            let backlog = checkpoint.measure_backlog(&self.app)?;
+            let retrying_actors = list_vote_sources(&backlog, &self.app);
+            held_senders =
+                Some(Arc::new(HeldSenders { retrying_actors, ..HeldSenders::default() }));
+        }
+        // A cut can race with a change of the hook's limit, so only the hook's replay knows that.
         let owners =
             [LimitOwner::Hook].into_iter().chain(needs_step_hold.then_some(LimitOwner::Launch));
-        let limits = owners.map(|owner| (owner, RunLimits::FROZEN)).collect();
-        let options = RestoreOptions { copy_count: self.launch.plan.copies, limits };
-        Client::restore_cluster_with_options(
-            &self.cluster,
-            &self.app,
-            checkpoint,
-            &options,
-            timeout,
-        )
+        let limits = RunLimits { held_senders, ..RunLimits::FROZEN };
+        let limits = owners.map(|owner| (owner, limits.clone())).collect();
+        Ok(RestoreOptions { copy_count: self.launch.plan.copies, limits })
+    }
+
+    /// Whether an `on_continue` has started while each type was at its step of `limits`.
+    pub(super) fn has_held_part_at(&self, limits: &StepCounts) -> Result<bool> {
+        let origin = read_origin(&self.launch.directory.run_directory)?;
+        for hook_index in 1..=origin.map_or(0, |origin| origin.configs.len()) {
+            let part = self.read_hook_record::<HeldPart>(HELD_PART_RECORD, hook_index)?;
+            if let Some(counts) = part.and_then(|part| part.step_counts)
+                && limits.iter().all(|(group, limit)| counts.get(group).unwrap_or(&0) == limit)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn read_hook_record<T: DeserializeOwned>(&self, name: &str, index: usize) -> Result<Option<T>> {
+        retry_storage_errors(|| read_record(&self.build_record_path(name, index)))
+    }
+
+    fn write_hook_record(&self, name: &str, index: usize, record: &impl Serialize) -> Result<()> {
+        let path = self.build_record_path(name, index);
+        retry_storage_errors(|| {
+            create_directory(path.parent().expect("it is in the run directory"))?;
+            self.launch.directory.writer.replace_record(&path, record)
+        })
+    }
+
+    fn build_record_path(&self, name: &str, hook_index: usize) -> PathBuf {
+        let directory = self.launch.directory.get_input_directory();
+        directory.join(format!("holds/{hook_index}-{name}.json"))
     }
 }
 
@@ -101,7 +138,7 @@ impl StepHold {
             last_cut: Mutex::default(),
         });
         // Whether a wait of an earlier hook needs steps must not depend on timing.
-        hold.wait_for_messages()?;
+        hold.wait_for_goal(WaitGoal::Hold)?;
         let weak_hold = Arc::downgrade(&hold);
         thread::Builder::new().name("seqmail-step-hold".to_owned()).spawn(move || {
             let mut has_warned = false;
@@ -118,7 +155,7 @@ impl StepHold {
 
     /// Fails the launch if a send of the hook waits for the held steps.
     fn watch_hook(&self, has_warned: &mut bool) -> Result<()> {
-        let mut poller = BacklogPoller::new(&*self.driver);
+        let mut wait = self.start_wait(WaitGoal::Messages);
         loop {
             let start_time = self.lock_start_time();
             let Some(time) = *start_time else { return Ok(()) };
@@ -127,13 +164,14 @@ impl StepHold {
                     "the steps are held until on_continue returns, waits or calls run.release_steps()"
                 );
             }
-            if !self.send_wait.has_lasted(WATCH_INTERVAL) {
+            if !self.send_wait.has_lasted(2 * WATCH_INTERVAL) {
                 return Ok(());
             }
-            let backlog = poller.measure_backlog(&RunLimits::FROZEN)?;
-            if poller.is_blocked(&backlog)?
-                && self.send_wait.has_lasted(poller.get_stall_time())
-                && let Some(recipient) = iter_input_recipients(&backlog).next()
+            self.driver.wait_until_running()?;
+            let is_input = |sender| sender == ActorId::for_client(Run::INPUT_NAME);
+            if let Some(work) = wait.poll_goal()?
+                && self.send_wait.has_lasted(wait.get_stall_time())
+                && let Some(recipient) = work.find_new_recipient(None, is_input)
             {
                 return self.fail_launch(self.describe_blocked_input(recipient));
             }
@@ -141,25 +179,33 @@ impl StepHold {
     }
 
     /// Waits until each message is handled or waits for the held steps, and updates `last_cut`.
-    fn wait_for_messages(&self) -> Result<()> {
-        let (start_time, mut poller) = (self.lock_start_time(), BacklogPoller::new(&*self.driver));
-        let timeout = self.driver.launch.config.get_launch_settings().finish_timeout.0;
+    fn wait_for_goal(&self, goal: WaitGoal) -> Result<()> {
+        let (start_time, mut wait) = (self.lock_start_time(), self.start_wait(goal));
+        let (timeout, mut elapsed) = (self.driver.get_finish_timeout(), Duration::ZERO);
         while start_time.is_some() {
-            let backlog = poller.measure_backlog(&RunLimits::FROZEN)?;
-            if backlog.is_idle(&RunLimits::FROZEN) || poller.is_blocked(&backlog)? {
-                *self.lock_last_cut() = HeldCut::from(backlog);
+            self.driver.wait_until_running()?;
+            let poll_time = Instant::now();
+            if let (Some(blocked_work), Some(backlog)) = (wait.poll_goal()?, wait.get_backlog()) {
+                let output_count = backlog.output_counts.get(&ActorId::for_client(Run::INPUT_NAME));
+                let (output_count, step_counts) =
+                    (output_count.copied().unwrap_or(0), backlog.step_counts.clone());
+                *self.lock_last_cut() = HeldCut { blocked_work, output_count, step_counts };
                 return Ok(());
-            } else if poller.elapsed >= timeout {
-                let actor = backlog.iter_actors_with_messages().next().expect("it is not idle");
+            } else if elapsed >= timeout {
                 return self.fail_launch(format!(
-                    "a continued run holds its steps until its messages are handled, and actor {} \
-                     still has some after launch.finish_timeout ({timeout:?}). Raise that, or \
-                     continue an endless chain of messages from a paced timer",
-                    self.driver.app.format_address(actor)
+                    "a continued run holds its steps until its messages are handled, and {} after \
+                     launch.finish_timeout ({timeout:?}). Raise that, or continue an endless chain \
+                     of messages from a paced timer",
+                    wait.describe_obstacle()
                 ));
             }
+            elapsed += poll_time.elapsed();
         }
         Ok(())
+    }
+
+    fn start_wait(&self, goal: WaitGoal) -> PauseWait<'_> {
+        self.driver.control_steps(LimitOwner::Launch).start_wait(goal)
     }
 
     fn describe_blocked_input(&self, recipient: ActorId) -> String {
@@ -190,23 +236,6 @@ impl StepHold {
         Ok(())
     }
 
-    fn read_hook_record<T: DeserializeOwned>(&self, name: &str, index: usize) -> Result<Option<T>> {
-        retry_storage_errors(|| read_record(&self.build_record_path(name, index)))
-    }
-
-    fn write_hook_record(&self, name: &str, index: usize, record: &impl Serialize) -> Result<()> {
-        let path = self.build_record_path(name, index);
-        retry_storage_errors(|| {
-            create_directory(path.parent().expect("it is in the run directory"))?;
-            self.driver.launch.directory.writer.replace_record(&path, record)
-        })
-    }
-
-    fn build_record_path(&self, name: &str, hook_index: usize) -> PathBuf {
-        let directory = self.driver.launch.directory.get_input_directory();
-        directory.join(format!("holds/{hook_index}-{name}.json"))
-    }
-
     /// Lets the steps of the earlier input end, and holds the later ones.
     fn finish_earlier_steps(&self) -> Result<()> {
         tracing::info!("the checkpoint lacked some earlier input, whose steps precede on_continue");
@@ -218,7 +247,7 @@ impl StepHold {
                 self.fail_launch(format!("on_continue follows the earlier input, but {text}"))?;
             }
         }
-        self.wait_for_messages()
+        self.wait_for_goal(WaitGoal::Hold)
     }
 
     fn is_held(&self) -> bool {
@@ -238,39 +267,49 @@ impl StepGate for StepHold {
     fn start_held_part(&self, hook_index: usize, is_repeated: bool) -> Result<()> {
         if !is_repeated
             && self
+                .driver
                 .read_hook_record::<IncompleteInput>(INCOMPLETE_RECORD, hook_index - 1)?
                 .is_some()
         {
             self.finish_earlier_steps()?;
         }
         // An earlier release has written no record.
-        let record = self.read_hook_record::<HeldPart>(HELD_PART_RECORD, hook_index)?;
+        let record = self.driver.read_hook_record::<HeldPart>(HELD_PART_RECORD, hook_index)?;
         if self.is_held() && (!is_repeated || record.is_none()) {
-            let earlier_work = Some(self.lock_last_cut().blocked_work.clone());
-            self.write_hook_record(HELD_PART_RECORD, hook_index, &HeldPart { earlier_work })?;
+            // A snapshot or a stop at this step precedes the messages of the part.
+            if !is_repeated {
+                self.driver.complete_step_schedule()?;
+            }
+            let cut = self.lock_last_cut();
+            let step_counts = Some(cut.step_counts.clone()).filter(|_| !is_repeated);
+            let part = HeldPart { earlier_work: Some(cut.blocked_work.clone()), step_counts };
+            self.driver.write_hook_record(HELD_PART_RECORD, hook_index, &part)?;
         }
         Ok(())
     }
 
     fn end_held_part(&self, hook_index: usize) -> Result<()> {
         self.wait_for_messages()?;
-        let record = self.read_hook_record::<HeldPart>(HELD_PART_RECORD, hook_index)?;
-        let Some(earlier_work) = record.and_then(|part| part.earlier_work) else { return Ok(()) };
+        let record = self.driver.read_hook_record::<HeldPart>(HELD_PART_RECORD, hook_index)?;
+        let Some(HeldPart { earlier_work: Some(earlier_work), step_counts }) = record else {
+            return Ok(());
+        };
         let recipient =
             self.lock_last_cut().blocked_work.find_new_recipient(Some(&earlier_work), |_| true);
+        let part = HeldPart { earlier_work: None, step_counts };
         match recipient {
             Some(recipient) => self.fail_launch(self.describe_blocked_input(recipient)),
-            None => self.write_hook_record(
-                HELD_PART_RECORD,
-                hook_index,
-                &HeldPart { earlier_work: None },
-            ),
+            None => self.driver.write_hook_record(HELD_PART_RECORD, hook_index, &part),
         }
+    }
+
+    fn wait_for_messages(&self) -> Result<()> {
+        self.wait_for_goal(WaitGoal::Messages)
     }
 
     fn release_until_next_hook(&self, hook_index: usize) -> Result<()> {
         if self.is_held() {
-            self.write_hook_record(INCOMPLETE_RECORD, hook_index, &IncompleteInput {})?;
+            self.driver.write_hook_record(INCOMPLETE_RECORD, hook_index, &IncompleteInput {})?;
         }
         self.set_held(false)
     }
@@ -284,18 +323,28 @@ impl StepGate for StepHold {
     }
 }
 
-impl From<Backlog> for HeldCut {
-    fn from(backlog: Backlog) -> Self {
-        let output_count = backlog.output_counts.get(&ActorId::for_client(Run::INPUT_NAME));
-        Self {
-            blocked_work: BlockedWork::from(&backlog),
-            output_count: output_count.copied().unwrap_or(0),
+/// Returns the retrying actors that wait to send a vote, or a message that relays turn into votes.
+/// Only steps may make room for those. Any other retry completes the handling of a message.
+fn list_vote_sources(backlog: &Backlog, app: &App) -> BTreeSet<ActorId> {
+    let get_voter_groups =
+        |id: ActorId| app.get_group(id.group).map_or(&[][..], |it| &it.voter_groups);
+    let is_voter = |id: &ActorId| app.get_groups().any(|it| it.voter_groups.contains(&id.group));
+    let recipients: BTreeSet<_> = backlog.messages.iter().map(|queue| queue.recipient).collect();
+    let mut relays: BTreeSet<_> = recipients
+        .iter()
+        .copied()
+        .filter(|id| is_voter(id) && get_voter_groups(*id).is_empty())
+        .collect();
+    let mut relay_count = 0;
+    while std::mem::replace(&mut relay_count, relays.len()) != relays.len() {
+        for queue in &backlog.messages {
+            if relays.contains(&queue.recipient) && recipients.contains(&queue.sender) {
+                relays.insert(queue.sender);
+            }
         }
     }
-}
-
-/// Iterates over the actors that have unhandled input.
-fn iter_input_recipients(backlog: &Backlog) -> impl Iterator<Item = ActorId> {
-    let sender = ActorId::for_client(Run::INPUT_NAME);
-    backlog.messages.iter().filter(move |queue| queue.sender == sender).map(|queue| queue.recipient)
+    let retries = backlog.retries.iter().filter(|(actor, recipient)| {
+        relays.contains(recipient) || get_voter_groups(*recipient).contains(&actor.group)
+    });
+    retries.map(|(actor, _)| *actor).collect()
 }

@@ -14,12 +14,15 @@ use crate::launch::monitor::{replace_checkpoint, spawn_final_task};
 use crate::launch::origin::read_origin;
 use crate::launch::outage::retry_storage_errors;
 use crate::launch::parameters::find_input_config;
-use crate::launch::records::{Status, StopRequest, StopStep};
+use crate::launch::records::{Record, Status, StopRequest, StopStep};
 use crate::launch::snapshots::{add_snapshot, get_snapshot_path, list_snapshots, remove_snapshot};
 
 impl Driver {
     /// Call while the steps are frozen after a restore. Returns a request if the launch must fail.
     pub(super) fn set_scheduled_limits(&self) -> Result<Option<StopRequest>> {
+        // An earlier driver may have died before its request to stop.
+        let directory = &self.launch.directory;
+        directory.writer.remove_entry(&directory.get_path().join(StopStep::FILE_NAME))?;
         let stop_limits = self.steps.parse_stop_step(&self.app)?;
         let control = self.control_steps(LimitOwner::Stop);
         match stop_limits.as_ref().map_or(Ok(()), |limits| control.check_limits(limits)) {
@@ -33,8 +36,8 @@ impl Driver {
         let Some(interval) = self.steps.parse_snapshot_interval(&self.app)? else {
             return Ok(control.apply_limits(None).map(|()| None)?);
         };
-        let counts = control.get_step_limits()?;
-        let counts = counts.map_or_else(|| control.freeze_at_highest_steps(true), Ok)?;
+        // An earlier driver's limit may be that of another interval.
+        let counts = control.freeze_at_highest_steps(true)?;
         // A fork's first step has its snapshot in the origin, without the messages of `on_fork`.
         let origin = read_origin(&self.launch.directory.run_directory)?;
         let first_step = origin.and_then(|origin| origin.fork_step).unwrap_or(0);
@@ -54,6 +57,7 @@ impl Driver {
         if let Some(limits) = self.steps.parse_stop_step(&self.app)? {
             // Otherwise it would race with the hook's first messages.
             if get_highest_step(&limits) == 0 {
+                self.repeated_pause.get_or_init(|| has_earlier_input.then(|| limits.clone()));
                 return self.stop_at_step(&limits, None);
             }
             spawn_final_task("seqmail-stop", self.clone(), move |driver| {
@@ -83,6 +87,7 @@ impl Driver {
             {
                 match owner {
                     LimitOwner::Stop => self.stop_at_step(&limits, None)?,
+                    _ if self.skip_snapshot(&limits)? => {}
                     _ => self.write_snapshot(get_highest_step(&limits))?,
                 }
             }
@@ -100,6 +105,7 @@ impl Driver {
                 &limits,
                 &[LimitOwner::Hook, LimitOwner::Stop, LimitOwner::Client],
             )? {
+                None if self.skip_snapshot(&limits)? => {}
                 None => self.write_snapshot(step)?,
                 Some(obstacle) => {
                     tracing::warn!("no snapshot of step {step} is written: {obstacle}")
@@ -124,12 +130,28 @@ impl Driver {
         })
     }
 
+    /// Returns whether the run, which is at `limits`, has accepted messages that must follow their snapshot.
+    fn skip_snapshot(&self, limits: &StepCounts) -> Result<bool> {
+        let has_input =
+            self.repeated_pause.wait().as_ref() == Some(limits) || self.has_held_part_at(limits)?;
+        let step = get_highest_step(limits);
+        if has_input
+            && !get_snapshot_path(&self.launch.directory.run_directory, step).try_exists()?
+        {
+            tracing::warn!(
+                "no snapshot of step {step} is written: the run has resumed after a hook's messages at that step"
+            );
+        }
+        Ok(has_input)
+    }
+
     /// Another thread then writes a checkpoint and ends the process.
     fn stop_at_step(&self, limits: &StepCounts, obstacle: Option<String>) -> Result<()> {
         let (directory, steps) = (&self.launch.directory, self.app.display_steps(limits));
         let request = match obstacle {
             None => {
-                directory.publish(&StopStep { step: get_highest_step(limits) })?;
+                let has_hook_input = self.skip_snapshot(limits)?;
+                directory.publish(&StopStep { step: get_highest_step(limits), has_hook_input })?;
                 StopRequest { status: Status::Paused, reason: format!("the run is at {steps}.") }
             }
             Some(obstacle) => {
@@ -181,7 +203,7 @@ impl Driver {
         Ok(false)
     }
 
-    fn control_steps(&self, owner: LimitOwner) -> StepControl<'_> {
+    pub(super) fn control_steps(&self, owner: LimitOwner) -> StepControl<'_> {
         self.client.control_steps(&self.app).with_owner(owner)
     }
 }

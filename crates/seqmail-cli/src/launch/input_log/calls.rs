@@ -124,6 +124,12 @@ impl RecordedCalls {
         key.map_or(CallId::Position(self.position, self.call_count), |key| CallId::Key(key.into()))
     }
 
+    /// Returns that of the next call without a key, if it has an entry.
+    pub fn peek_signature(&self) -> Option<CallSignature> {
+        let entry = self.by_position.get(&(self.position.message_count, self.call_count));
+        entry.map(|(_, call)| call.signature)
+    }
+
     pub fn take_call(&mut self, id: &CallId) -> Result<Option<RecordedCall>, OrderMismatch> {
         match id {
             CallId::Key(key) => {

@@ -233,6 +233,17 @@ impl InputLog {
         Ok(result.ok_or(call))
     }
 
+    /// Whether `start_call` without a key would find an entry with these arguments.
+    pub fn has_stored_call(&self, kind: CallKind, arguments: &[u8]) -> bool {
+        let signature = CallSignature { kind, argument_digest: compute_digest(arguments) };
+        self.calls.peek_signature() == Some(signature)
+    }
+
+    /// Fails every later call, because the stored result of the last one shows a `difference`.
+    pub fn reject_call(&mut self, difference: &str) -> Result<()> {
+        self.keep_error(|_| bail!("{difference}. {CALL_ADVICE}"))
+    }
+
     /// The result is written with the next message, so a hook that sends no more stores nothing.
     pub fn record_result(&mut self, call: LiveCall, result: Result<&[u8], &[u8]>) {
         let LiveCall { mut id, signature } = call;

@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 
 use super::failure::{decode_failure, encode_failure};
 use super::recorder::run_skippable;
-use super::{ReplayStall, Run, poll_with_client};
+use super::{HeldWait, ReplayStall, Run, poll_with_client};
 use crate::launch::input_log::CallKind;
 
 /// One read, record or wait of the input hook. See [`Run::with_key`].
@@ -240,6 +240,7 @@ impl Run {
         self.wait_for_replay(name, true)?;
         self.lock_input().flush_sends()?;
         let (mut stall, mut result) = (ReplayStall::default(), Ok(false));
+        let mut held_wait = HeldWait::default();
         poll_with_client(self.get_live_client(), || {
             // After another thread's error, the input that the condition needs will never be sent.
             recorder.update_log(|log| log.check_error()).transpose()?;
@@ -247,6 +248,7 @@ impl Run {
             let is_open = matches!(result, Ok(false));
             if is_open {
                 self.lock_input().release_for_earlier_hook()?;
+                self.check_held_wait(name, &mut held_wait)?;
             }
             if is_open && recorder.update_log(|log| log.has_unrecorded_waits()) == Some(true) {
                 self.check_stall(name, &mut stall)?;

@@ -1,7 +1,7 @@
 //! Decides at which calls of the hooks the held steps of a continued run are released.
 //!
-//! Each `on_continue` of the chain has a *held part*, up to its first wait, request, `release_steps`
-//! or return. After it, the run's own hook releases the steps. An earlier run's hook does so only if
+//! Each `on_continue` of the chain has a *held part*, up to the first wait, request, `release_steps`
+//! or return of its own thread. After it, the run's own hook releases the steps. An earlier run's hook does so only if
 //! it needs them: for a new message, or for a wait that the checkpoint does not satisfy.
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 
-use super::Run;
+use super::{ReplayStall, Run};
 
 /// The driver's side of the hold. `hook_index` is 0 for `on_start`, and counts the continuations.
 /// Each method may be called when the steps are not held.
@@ -19,6 +19,9 @@ pub trait StepGate: Send + Sync {
 
     /// Waits until the messages of that part, and all that they cause, are handled.
     fn end_held_part(&self, hook_index: usize) -> Result<()>;
+
+    /// Waits until each message is handled or waits for the held steps.
+    fn wait_for_messages(&self) -> Result<()>;
 
     /// Releases the steps, which must then end before the next hook starts.
     fn release_until_next_hook(&self, hook_index: usize) -> Result<()>;
@@ -33,6 +36,14 @@ pub(super) struct HeldSteps {
     gate: Arc<dyn StepGate>,
     /// The hook that is in its held part, and whether it is the run's own.
     held_hook: Option<(usize, bool)>,
+}
+
+/// A wait of another thread than the hook's, within a held part.
+#[derive(Default)]
+pub(super) struct HeldWait {
+    stall: ReplayStall,
+    /// Whether the messages have been handled since its start.
+    is_drained: bool,
 }
 
 /// Measures for how long the hook has been waiting for one of its messages to be accepted.
@@ -59,9 +70,10 @@ impl SendWait {
 }
 
 impl Run {
-    /// Ends the held part. Call before each wait, also one that is skipped.
+    /// Ends the held part, on the hook's thread. Call before each wait, also one that is skipped.
     pub(in crate::launch) fn end_held_part(&self) -> Result<()> {
-        if let Some(HeldSteps { gate, held_hook }) = &mut *self.lock_held_steps()
+        if self.shared.recorder.is_hook_thread()
+            && let Some(HeldSteps { gate, held_hook }) = &mut *self.lock_held_steps()
             && let Some((hook_index, is_own_hook)) = *held_hook
         {
             // Other threads' messages follow the held part.
@@ -79,6 +91,30 @@ impl Run {
             *held_hook = None;
         }
         Ok(())
+    }
+
+    /// Call while the call `name` waits. Fails the launch if that seems to need the held steps, because
+    /// the hook's thread may wait for this one.
+    pub(super) fn check_held_wait(&self, name: &str, wait: &mut HeldWait) -> Result<()> {
+        let Some(gate) = self.find_held_gate() else { return Ok(()) };
+        let timeout = self.config.get_launch_settings().client_timeout.0;
+        if wait.stall.measure_idle_time(Some(wait.is_drained.into())) < timeout / 2 {
+            return Ok(());
+        } else if !std::mem::replace(&mut wait.is_drained, true) {
+            return gate.wait_for_messages();
+        }
+        Err(self.shared.fail_launch(format!(
+            "another thread of on_continue has been in {name} for launch.client_timeout \
+             ({timeout:?}), while the steps are held until the hook's own thread returns, waits or \
+             calls run.release_steps(). Call that after the messages that must precede every step, \
+             and start the thread then"
+        )))
+    }
+
+    /// Returns the gate within a held part, unless another thread is using it.
+    pub(super) fn find_held_gate(&self) -> Option<Arc<dyn StepGate>> {
+        let held_steps = self.shared.held_steps.try_lock().ok()?;
+        held_steps.as_ref().filter(|it| it.held_hook.is_some()).map(|it| it.gate.clone())
     }
 
     pub(in crate::launch) fn get_send_wait(&self) -> Arc<SendWait> {

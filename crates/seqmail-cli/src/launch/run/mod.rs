@@ -9,6 +9,7 @@ mod inbox;
 mod input;
 mod recorder;
 mod step_limits;
+mod step_waits;
 
 use std::borrow::Borrow;
 use std::path::{Path, PathBuf};
@@ -25,12 +26,14 @@ use serde::de::DeserializeOwned;
 pub use self::calls::{RecordFunction, RecordedCall};
 use self::failure::decode_failure;
 use self::fork_points::ForkPoint;
-use self::held_steps::HeldSteps;
+use self::held_steps::{HeldSteps, HeldWait};
 pub(super) use self::held_steps::{SendWait, StepGate};
 use self::inbox::Inbox;
 use self::input::Input;
 use self::recorder::{Recorder, check_not_skippable};
 use self::step_limits::HookLimit;
+pub(super) use self::step_limits::RepeatedPause;
+use self::step_waits::WATCH_INTERVAL;
 use super::input_log::{CallKind, InputLog, MessageContent, RunHistory, compute_digest};
 use super::outage::retry_storage_errors;
 use super::output_log::OutputStore;
@@ -422,7 +425,8 @@ impl Run {
         mut take: impl FnMut(&mut Inbox) -> Option<Received>,
     ) -> Result<Received> {
         self.end_held_part()?;
-        let mut stall = ReplayStall::default();
+        let (mut stall, mut held_wait) = (ReplayStall::default(), HeldWait::default());
+        let (start_time, mut pause_wait) = (Instant::now(), None);
         loop {
             // The message may depend on input that is held, or that has been refused.
             self.lock_input().poll_sends()?;
@@ -434,6 +438,10 @@ impl Run {
                 drop(inbox);
                 self.release_for_output(received_count)?;
                 self.check_stall(name, &mut stall)?;
+                self.check_held_wait(name, &mut held_wait)?;
+                if start_time.elapsed() >= WATCH_INTERVAL {
+                    self.check_held_recipients(&mut pause_wait)?;
+                }
             }
         }
     }

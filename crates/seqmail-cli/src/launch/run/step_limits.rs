@@ -3,44 +3,58 @@
 //! Each change is an input message, the *marker*, between two recorded calls. So the calls before it
 //! count, each checkpoint says which changes it follows, and a new driver applies only the last one.
 //! The first call does what must precede the change. The second has the limit, and the wait for it.
+//!
+//! A restore freezes the hook's limit. The last change replaces that freeze in one request, so a
+//! pause that the checkpoint was in continues without a gap.
 
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
-use std::thread;
-use std::time::Duration;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use anyhow::{Result, anyhow, ensure};
 use seqmail::{
-    ActorId, BlockedWork, Client, LimitOwner, StepControl, StepCounts, StepError, StepLimit,
-    WaitGoal,
+    ActorId, Advance, BlockedWork, BlockedWorkVersion4, Client, HeldSenders, LimitOwner,
+    StepControl, StepCounts, StepLimit, WaitGoal,
 };
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use super::failure::{decode_failure, encode_failure};
 use super::recorder::check_not_skippable;
-use super::{INPUT_TIMEOUT, Run, Shared, poll_with_client};
+use super::{INPUT_TIMEOUT, Run, Shared};
 use crate::launch::input_log::{CallKind, CallResult, LiveCall};
 use crate::launch::records::{Status, StopRequest};
 
-/// A send that has waited for this long is checked for a deadlock.
-const WATCH_INTERVAL: Duration = Duration::from_secs(1);
+/// The limits of the last pause that accepted input follows. It is set once the hook has repeated
+/// the accepted changes.
+pub(in crate::launch) type RepeatedPause = Arc<OnceLock<Option<StepCounts>>>;
 
 #[derive(Default)]
 pub(super) struct HookLimit {
     state: Mutex<LimitState>,
     /// It acknowledges the markers.
     marker_client: OnceLock<Client>,
+    repeated_pause: OnceLock<RepeatedPause>,
 }
 
 #[derive(Clone, Default)]
-struct LimitState {
-    limits: Option<StepCounts>,
+pub(super) struct LimitState {
+    pub limits: Option<StepCounts>,
     /// What waited for the steps at the start of the pause, if the hook has waited for one.
-    pause: Option<BlockedWork>,
+    pub pause: Option<BlockedWork>,
     /// Also true while the hook repeats an earlier pause.
     is_paused: bool,
     marker_count: u64,
+    /// The limits of the last pause with a stored result.
+    repeated_pause: Option<StepCounts>,
+    failed_advance: Option<Advance>,
+}
+
+/// The result of a change's second call. The limits are no argument, because only those of the types
+/// that both drivers have are compared.
+#[derive(Serialize, Deserialize)]
+struct ChangeResult {
+    limits: Option<StepCounts>,
+    pause: Option<BlockedWork>,
 }
 
 enum Change {
@@ -75,11 +89,14 @@ impl Run {
         self.change_limit(Change::Pause { is_by_type: true })
     }
 
-    /// Runs to the limit plus `count`, and returns the highest step.
+    /// Runs to the limit plus `count`, and returns the highest step. If it fails, an equal call
+    /// continues to the same step.
     pub fn advance_steps(&self, count: impl Into<StepLimit>) -> Result<u64> {
-        let limits = self.shared.lock_limit().limits.clone();
-        let limits = self.shared.control_steps().add_steps(limits.as_ref(), &count.into())?;
-        self.change_limit(Change::RunTo(limits))
+        let LimitState { limits, failed_advance, .. } = self.shared.lock_limit().clone();
+        let advance =
+            self.shared.control_steps().plan_advance(limits, count.into(), failed_advance)?;
+        self.change_limit(Change::RunTo(advance.target.clone()))
+            .inspect_err(|_| self.shared.lock_limit().failed_advance = Some(advance))
     }
 
     /// Removes the hook's step limit, and ends the hold of `on_continue`. In a pause or a hold, it
@@ -89,6 +106,10 @@ impl Run {
         if self.shared.lock_limit().limits.is_some() {
             self.change_limit(Change::Limit(None))?;
         }
+        ensure!(
+            self.shared.recorder.is_hook_thread() || self.find_held_gate().is_none(),
+            HOOK_THREAD_ERROR
+        );
         self.end_held_part()
     }
 
@@ -99,10 +120,15 @@ impl Run {
     }
 
     /// Call before the hooks. A restore freezes the steps, since they may have had a limit.
-    pub(in crate::launch) fn end_initial_freeze(&self) -> Result<()> {
+    pub(in crate::launch) fn end_initial_freeze(
+        &self,
+        repeated_pause: RepeatedPause,
+    ) -> Result<()> {
         if self.count_skipped_markers() == 0 {
             self.shared.control_steps().apply_limits(None)?;
+            repeated_pause.get_or_init(|| None);
         }
+        self.shared.limit.repeated_pause.get_or_init(|| repeated_pause);
         Ok(())
     }
 
@@ -110,12 +136,18 @@ impl Run {
     pub(in crate::launch) fn supply_fork_input(&self, hook: impl Fn() -> Result<()>) -> Result<()> {
         // The marker is the last message.
         if self.count_skipped_markers() == 0 {
-            let call = self.start_limit_call(&"start of a fork")?;
-            let work = self.end_limit_call(call, || self.wait_for_goal(WaitGoal::Messages))?;
+            let work = match self.take_version_4_result(&"start of a fork")? {
+                Some(result) => decode_result::<BlockedWorkVersion4>(result)?.into(),
+                None => {
+                    let call = self.start_limit_call(&"hold of a fork")?;
+                    self.end_limit_call(call, || self.wait_for_goal(WaitGoal::Hold))?
+                }
+            };
             // Any number serves the search for a deadlock.
-            let limits = StepLimit::from(0).resolve(&self.shared.app).ok();
+            let (limits, pause) =
+                (StepLimit::from(0).resolve(&self.shared.app).ok(), Some(work.clone()));
             *self.shared.lock_limit() =
-                LimitState { limits, is_paused: true, ..LimitState::default() };
+                LimitState { limits, pause, is_paused: true, ..LimitState::default() };
             self.start_send_watch()?;
             hook()?;
             self.lock_input().check_input_repeated()?;
@@ -130,48 +162,83 @@ impl Run {
     fn change_limit(&self, change: Change) -> Result<u64> {
         check_not_skippable()?;
         let is_input_hook = self.shared.recorder.is_hook_thread();
-        ensure!(
-            is_input_hook && self.shared.input_name == Self::INPUT_NAME,
-            "only on_start and on_continue can change the step limit, on the hook's own thread"
-        );
-        let (control, state) = (self.shared.control_steps(), self.shared.lock_limit().clone());
+        ensure!(is_input_hook && self.shared.input_name == Self::INPUT_NAME, HOOK_THREAD_ERROR);
+        let state = self.shared.lock_limit().clone();
         let call = self.start_limit_call(&"before the marker")?;
         let is_checked = call.is_err();
         let pause_limits = self.end_limit_call(call, || self.prepare_change(&change, &state))?;
         let (limits, should_wait) = match change {
             Change::Limit(limits) => (limits, false),
             Change::RunTo(limits) => (Some(limits), true),
-            Change::Pause { .. } => (pause_limits, true),
+            Change::Pause { is_by_type } => {
+                (pause_limits.map(|it| self.complete_limits(&it, is_by_type)).transpose()?, true)
+            }
         };
         let (is_last, marker_count) = (self.count_skipped_markers() <= 1, state.marker_count + 1);
         self.send_marker()?;
-        // It fails if accepted input has followed another limit.
-        let call = self.start_limit_call(&(&limits, should_wait))?;
+        let (call, stored_pause) = self.start_change_call(&limits, should_wait)?;
+        let repeated_pause = stored_pause.as_ref().map_or(state.repeated_pause, |_| limits.clone());
         *self.shared.lock_limit() = LimitState {
             limits: limits.clone(),
-            pause: None,
             is_paused: should_wait,
             marker_count,
+            repeated_pause: repeated_pause.clone(),
+            ..LimitState::default()
         };
         if marker_count == 1 {
             self.start_send_watch()?;
         }
+        let mut is_held = false;
         if is_last {
+            self.shared.limit.repeated_pause.get().map(|it| it.get_or_init(|| repeated_pause));
             if let Some(limits) = limits.as_ref().filter(|_| !is_checked) {
-                control.check_limits(limits)?;
+                self.shared.control_steps().check_limits(limits)?;
             }
-            // An earlier driver's pause also holds the timers.
-            if limits.is_none() || is_checked || control.get_step_limits()? != limits {
-                control.apply_limits(limits.as_ref())?;
-            }
+            is_held = self.apply_change(limits.as_ref(), should_wait, stored_pause.as_ref())?;
             self.acknowledge_markers(marker_count)?;
         }
         self.end_held_part()?;
         let goal = limits.as_ref().filter(|_| should_wait && is_last);
-        let pause =
-            self.end_limit_call(call, || goal.map(|it| self.wait_for_pause(it)).transpose())?;
-        self.shared.lock_limit().pause = pause;
+        let result: ChangeResult = self.end_limit_call(call, || {
+            let pause = goal.map(|limits| self.wait_for_pause(limits, is_held)).transpose()?;
+            Ok(ChangeResult { limits: limits.clone(), pause })
+        })?;
+        self.shared.lock_limit().pause = result.pause;
         Ok(limits.iter().flat_map(StepCounts::values).copied().max().unwrap_or(0))
+    }
+
+    /// Sets the hook's limits in one request. Returns whether they hold the timers.
+    fn apply_change(
+        &self,
+        limits: Option<&StepCounts>,
+        should_wait: bool,
+        stored_pause: Option<&BlockedWork>,
+    ) -> Result<bool> {
+        let (client, mut next) =
+            (self.get_live_client(), self.shared.control_steps().build_limits(limits));
+        if let Some(work) = stored_pause {
+            (next.are_timers_held, next.held_senders) = (true, Some(work.build_held_senders()));
+        } else if should_wait {
+            // The run may be at `limits` already, so a hold stays until a cut shows that it is not.
+            for held in client.list_run_limits([LimitOwner::Hook, LimitOwner::Launch])? {
+                if held.is_frozen() || held.are_timers_held && held.step_limits == next.step_limits
+                {
+                    let senders = next.held_senders.take().into_iter().chain(held.held_senders);
+                    (next.are_timers_held, next.held_senders) =
+                        (true, senders.reduce(HeldSenders::merge));
+                }
+            }
+        }
+        client.set_run_limits(LimitOwner::Hook, &next)?;
+        Ok(next.are_timers_held)
+    }
+
+    /// Adapts the stored limits of a pause to the current types.
+    fn complete_limits(&self, stored: &StepCounts, is_by_type: bool) -> Result<StepCounts> {
+        let highest = stored.values().copied().max().filter(|_| !is_by_type).unwrap_or(0);
+        let mut limits = StepLimit::from(highest).resolve(&self.shared.app)?;
+        limits.iter_mut().for_each(|(group, it)| *it = *stored.get(group).unwrap_or(it));
+        Ok(limits)
     }
 
     /// Leaves the steps within the new limits, and returns those of a pause.
@@ -203,47 +270,46 @@ impl Run {
         Ok(None)
     }
 
-    fn wait_for_pause(&self, limits: &StepCounts) -> Result<BlockedWork> {
-        self.lock_input().release_for_earlier_hook()?;
-        let work = self.wait_for_goal(WaitGoal::Pause(limits.clone()))?;
-        // A snapshot or a stop at this step precedes the messages of the pause.
-        for owner in [LimitOwner::Snapshot, LimitOwner::Stop] {
-            poll_with_client(self.get_live_client(), || {
-                let others = self.shared.control_steps().with_owner(owner).get_step_limits()?;
-                Ok(others.is_none_or(|it| it.iter().any(|(group, limit)| *limit > limits[group])))
-            })?;
-        }
-        Ok(work)
-    }
-
-    fn wait_for_messages(&self, earlier_work: &BlockedWork) -> Result<()> {
-        self.lock_input().flush_sends()?;
-        let own_id = ActorId::for_client(&self.shared.input_name);
-        let work = self.wait_for_goal(WaitGoal::Messages)?;
-        work.find_new_recipient(Some(earlier_work), |sender| sender == own_id).map_or(
-            Ok(()),
-            |id| {
-                let actor = self.shared.app.format_address(id);
-                Err(self.shared.fail_launch(StepError::BlockedMessage(actor).to_string()))
-            },
-        )
-    }
-
-    fn wait_for_goal(&self, goal: WaitGoal) -> Result<BlockedWork> {
-        let timeout = self.config.get_launch_settings().client_timeout.0;
-        let mut wait = self.shared.control_steps().start_wait(goal);
-        loop {
-            if let Some(work) = wait.poll_goal()? {
-                return Ok(work);
-            } else if wait.has_overdue_work(timeout)
-                || (!wait.has_timers() && wait.has_lacked_input(timeout)?)
-            {
-                return Err(self.shared.fail_launch(format!(
-                    "the hook has waited for its step limit for launch.client_timeout \
-                     ({timeout:?}), and {}. All input of those steps must precede the wait",
-                    wait.describe_obstacle()
-                )));
+    /// Starts the second call of a change, and returns its stored pause. It fails if accepted input has
+    /// followed another limit.
+    fn start_change_call(
+        &self,
+        limits: &Option<StepCounts>,
+        should_wait: bool,
+    ) -> Result<(StartedCall, Option<BlockedWork>)> {
+        let call = match self.take_version_4_result(&(limits, should_wait))? {
+            Some(Ok(bytes)) => {
+                let pause =
+                    postcard::from_bytes::<Option<BlockedWorkVersion4>>(&bytes)?.map(Into::into);
+                Ok(Ok(postcard::to_stdvec(&ChangeResult { limits: limits.clone(), pause })?))
             }
+            Some(failure) => Ok(failure),
+            None => self.start_limit_call(&("after the marker", limits.is_some(), should_wait))?,
+        };
+        let Ok(Ok(bytes)) = &call else { return Ok((call, None)) };
+        let stored: ChangeResult = postcard::from_bytes(bytes)?;
+        if let (Some(old), Some(new)) = (&stored.limits, limits)
+            && old.iter().any(|(group, old)| new.get(group).is_some_and(|new| new != old))
+        {
+            let [old, new] = [old, new].map(|it| self.shared.app.display_steps(it));
+            let difference = format!(
+                "a change of the step limit to {new} differs from an earlier driver's call, which was to {old}"
+            );
+            self.shared.recorder.update_log(|log| log.reject_call(&difference)).transpose()?;
+        }
+        Ok((call, stored.pause))
+    }
+
+    /// Returns the result of the next call, if format version 4 has stored it with `arguments`.
+    fn take_version_4_result(&self, arguments: &impl Serialize) -> Result<Option<CallResult>> {
+        let bytes = postcard::to_stdvec(arguments)?;
+        match self
+            .shared
+            .recorder
+            .update_log(|log| log.has_stored_call(CallKind::StepLimit, &bytes))
+        {
+            Some(true) => Ok(self.start_limit_call(arguments)?.ok()),
+            _ => Ok(None),
         }
     }
 
@@ -265,8 +331,8 @@ impl Run {
         call: StartedCall,
         compute: impl FnOnce() -> Result<T>,
     ) -> Result<T> {
-        let bytes = match call {
-            Ok(result) => result.map_err(|bytes| decode_failure(&bytes))?,
+        decode_result(match call {
+            Ok(result) => result,
             Err(call) => {
                 self.wait_for_replay(CallKind::StepLimit.get_name(), true)?;
                 self.lock_input().flush_sends()?;
@@ -275,10 +341,9 @@ impl Run {
                     let encode = |error: &anyhow::Error| Some(encode_failure(error));
                     self.shared.recorder.end_call(call, result.as_deref(), encode);
                 }
-                result?
+                Ok(result?)
             }
-        };
-        Ok(postcard::from_bytes(&bytes)?)
+        })
     }
 
     /// Returns once the marker is accepted.
@@ -293,21 +358,9 @@ impl Run {
     }
 
     /// Returns how many accepted markers the hook has not repeated yet.
-    fn count_skipped_markers(&self) -> u64 {
+    pub(super) fn count_skipped_markers(&self) -> u64 {
         let recipient = ActorId::for_client(&self.shared.get_marker_name());
         self.lock_input().skip_counts.get(&recipient).copied().unwrap_or(0)
-    }
-
-    fn start_send_watch(&self) -> Result<()> {
-        // There is no launch to fail, and in a simulation the thread's calls would run handlers.
-        if self.shared.launch.get().is_none() {
-            return Ok(());
-        }
-        let shared = Arc::downgrade(&self.shared);
-        let timeout = self.config.get_launch_settings().client_timeout.0;
-        let builder = thread::Builder::new().name("step-limit".to_owned());
-        builder.spawn(move || watch_sends(&shared, timeout))?;
-        Ok(())
     }
 
     fn acknowledge_markers(&self, marker_count: u64) -> Result<()> {
@@ -330,7 +383,7 @@ impl Run {
 }
 
 impl Shared {
-    fn control_steps(&self) -> StepControl<'_> {
+    pub(super) fn control_steps(&self) -> StepControl<'_> {
         self.live_client.control_steps(&self.app).with_owner(LimitOwner::Hook)
     }
 
@@ -345,45 +398,14 @@ impl Shared {
         result.and_then(Result::err).unwrap_or_else(|| anyhow!(request.reason))
     }
 
-    /// Fails the launch if a send waits for room, and the steps that would make it are at the limit.
-    fn check_send_wait(&self, timeout: Duration) -> Result<()> {
-        let limits = self.lock_limit().limits.clone();
-        let Some(limits) = limits else { return Ok(()) };
-        let mut wait = self.control_steps().start_wait(WaitGoal::Steps(limits));
-        while self.send_wait.has_lasted(WATCH_INTERVAL.max(wait.get_stall_time())) {
-            let own_id = ActorId::for_client(&self.input_name);
-            if let Some(work) = wait.poll_goal()?
-                && let Some(recipient) = work.find_new_recipient(None, |sender| sender == own_id)
-                && wait.is_blocked()?
-                && self.send_wait.has_lasted(wait.get_stall_time())
-            {
-                return Err(self.fail_launch(format!(
-                    "the hook's input for actor {} waits for room, which the steps cannot make \
-                     because the hook holds them. Raise the limit before you send the input of \
-                     later steps, and send none from on_fork",
-                    self.app.format_address(recipient)
-                )));
-            } else if wait.has_overdue_work(timeout) && self.send_wait.has_lasted(timeout) {
-                return Err(self.fail_launch(format!(
-                    "the hook's input has waited for room under its step limit for \
-                     launch.client_timeout ({timeout:?}), and {}",
-                    wait.describe_obstacle()
-                )));
-            }
-        }
-        Ok(())
-    }
-
-    fn lock_limit(&self) -> MutexGuard<'_, LimitState> {
+    pub(super) fn lock_limit(&self) -> MutexGuard<'_, LimitState> {
         self.limit.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
-fn watch_sends(shared: &Weak<Shared>, timeout: Duration) {
-    while let Some(result) = shared.upgrade().map(|shared| shared.check_send_wait(timeout)) {
-        if let Err(error) = result {
-            tracing::warn!("{error:#}");
-        }
-        thread::sleep(WATCH_INTERVAL);
-    }
+fn decode_result<T: DeserializeOwned>(result: CallResult) -> Result<T> {
+    Ok(postcard::from_bytes(&result.map_err(|bytes| decode_failure(&bytes))?)?)
 }
+
+const HOOK_THREAD_ERROR: &str =
+    "only on_start and on_continue can change the step limit, on the hook's own thread";

@@ -1,10 +1,22 @@
-//! The checkpoint manifest of versions 1 to 3, which has no voter groups.
+//! The checkpoint manifests of versions 1 to 3, which has no voter groups, and of version 4.
 
 use serde::Deserialize;
 
 use crate::checkpoint::{Manifest, RunDescription};
 use crate::placement::ShardMap;
 use crate::time::WallTime;
+use crate::types::VoterGroups;
+
+#[derive(Deserialize)]
+pub(crate) struct ManifestVersion4 {
+    checkpoint_id: u64,
+    created_at: WallTime,
+    application_name: String,
+    application_version: String,
+    configuration: String,
+    voter_groups: VoterGroups,
+    shard_map: ShardMap,
+}
 
 #[derive(Deserialize)]
 pub(crate) struct ManifestVersion3 {
@@ -16,8 +28,8 @@ pub(crate) struct ManifestVersion3 {
     shard_map: ShardMap,
 }
 
-impl From<ManifestVersion3> for Manifest {
-    fn from(manifest: ManifestVersion3) -> Self {
+impl From<ManifestVersion4> for Manifest {
+    fn from(manifest: ManifestVersion4) -> Self {
         Self {
             checkpoint_id: manifest.checkpoint_id,
             created_at: manifest.created_at,
@@ -25,9 +37,24 @@ impl From<ManifestVersion3> for Manifest {
                 application_name: manifest.application_name,
                 application_version: manifest.application_version,
                 configuration: manifest.configuration,
-                voter_groups: Default::default(),
+                voter_groups: manifest.voter_groups,
             },
             shard_map: manifest.shard_map,
+            held_senders: None,
         }
+    }
+}
+
+impl From<ManifestVersion3> for Manifest {
+    fn from(manifest: ManifestVersion3) -> Self {
+        Self::from(ManifestVersion4 {
+            checkpoint_id: manifest.checkpoint_id,
+            created_at: manifest.created_at,
+            application_name: manifest.application_name,
+            application_version: manifest.application_version,
+            configuration: manifest.configuration,
+            voter_groups: VoterGroups::default(),
+            shard_map: manifest.shard_map,
+        })
     }
 }

@@ -88,6 +88,6 @@ impl From<DeltaVersion4> for TableDelta {
 
 impl From<RunLimitsVersion4> for VersionedRunLimits {
     fn from(RunLimitsVersion4 { version, step_limits, timer_holders }: RunLimitsVersion4) -> Self {
-        Self { version, step_limits, timer_holders }
+        Self { version, step_limits, timer_holders, ..Self::default() }
     }
 }

@@ -1,12 +1,13 @@
 //! Tells the messages that wait for held steps from those that are only unhandled so far.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use seqmail_core::id::CLIENT_GROUP;
 use serde::{Deserialize, Serialize};
 
-use crate::{Activity, ActorId, Backlog, Client, ClientError, RunLimits};
+use crate::{Activity, ActorId, Backlog, Client, ClientError, HeldSenders, Queue, RunLimits};
 
 /// A handled message looks queued until its receipt is recorded, and room takes time to reach a sender.
 const MIN_BLOCKED_TIME: Duration = Duration::from_secs(1);
@@ -18,7 +19,15 @@ pub struct BlockedWork {
     /// The sender, the recipient and the number of the last message.
     queues: BTreeSet<(ActorId, ActorId, u64)>,
     retrying_actors: BTreeSet<ActorId>,
+    /// See [`Backlog::retries`]. Empty in format version 4.
+    #[serde(default)]
+    retries: BTreeSet<(ActorId, ActorId)>,
 }
+
+/// The layout of [`BlockedWork`] in the input logs of format version 4.
+#[doc(hidden)]
+#[derive(Deserialize)]
+pub struct BlockedWorkVersion4(BTreeSet<(ActorId, ActorId, u64)>, BTreeSet<ActorId>);
 
 impl BlockedWork {
     /// Returns an actor that has received a message or set a timer since `earlier`. Of the clients'
@@ -28,27 +37,51 @@ impl BlockedWork {
         earlier: Option<&Self>,
         is_own: impl Fn(ActorId) -> bool,
     ) -> Option<ActorId> {
+        // They handle nothing of the pause, and run only after the restore of an older checkpoint.
+        let earlier_relays = earlier.map(Self::list_relays).unwrap_or_default();
         let queues = self.queues.iter().filter(|queue @ (sender, ..)| match earlier {
             _ if sender.group == CLIENT_GROUP && !is_own(*sender) => false,
-            Some(earlier) => !earlier.queues.contains(queue),
+            Some(earlier) => !earlier.queues.contains(queue) && !earlier_relays.contains(sender),
             None => sender.group == CLIENT_GROUP,
         });
-        let timers = earlier.map(|it| self.retrying_actors.difference(&it.retrying_actors));
-        queues
-            .map(|(_, recipient, _)| recipient)
-            .chain(timers.into_iter().flatten())
-            .next()
-            .copied()
+        let retries = self.retries.iter().filter(|retry @ (actor, _)| match earlier {
+            Some(earlier) if earlier.retries.is_empty() => !earlier.retrying_actors.contains(actor),
+            Some(earlier) => !earlier.retries.contains(retry),
+            None => false,
+        });
+        queues.map(|queue| queue.1).chain(retries.map(|retry| retry.0)).next()
+    }
+
+    /// Returns what a pause with this work holds.
+    pub fn build_held_senders(&self) -> Arc<HeldSenders> {
+        Arc::new(HeldSenders {
+            retrying_actors: self.retrying_actors.clone(),
+            relays: self.list_relays(),
+        })
+    }
+
+    fn list_relays(&self) -> BTreeSet<ActorId> {
+        self.queues.iter().map(|(_, recipient, _)| *recipient).collect()
     }
 }
 
 impl From<&Backlog> for BlockedWork {
     fn from(backlog: &Backlog) -> Self {
-        let queues = backlog.last_sequences.iter();
+        let build_queue = |queue: &Queue| {
+            let sequence = backlog.last_sequences.get(&(queue.sender, queue.recipient))?;
+            Some((queue.sender, queue.recipient, *sequence))
+        };
         Self {
-            queues: queues.map(|(&(sender, recipient), &last)| (sender, recipient, last)).collect(),
+            queues: backlog.messages.iter().filter_map(build_queue).collect(),
             retrying_actors: backlog.retrying_actors.iter().copied().collect(),
+            retries: backlog.retries.iter().copied().collect(),
         }
+    }
+}
+
+impl From<BlockedWorkVersion4> for BlockedWork {
+    fn from(BlockedWorkVersion4(queues, retrying_actors): BlockedWorkVersion4) -> Self {
+        Self { queues, retrying_actors, retries: BTreeSet::new() }
     }
 }
 
@@ -62,14 +95,15 @@ impl Client {
         limits: &RunLimits,
         stall_time: Duration,
     ) -> Result<bool, ClientError> {
-        if stall_time < MIN_BLOCKED_TIME {
-            return Ok(false);
-        }
-        let actors =
-            backlog.iter_actors_with_messages().chain(backlog.iter_actors_with_steps(limits));
+        let retries =
+            backlog.retrying_actors.iter().copied().filter(|id| limits.allows_retries(*id));
+        let actors = retries.chain(backlog.iter_actors_with_steps(limits));
         let mut senders: BTreeMap<_, _> = actors.map(|actor| (actor, Vec::new())).collect();
-        for queue in &backlog.messages {
+        for queue in backlog.messages.iter().filter(|it| limits.allows_messages(it.recipient)) {
             senders.entry(queue.recipient).or_default().push(queue.sender);
+        }
+        if senders.is_empty() || stall_time < MIN_BLOCKED_TIME {
+            return Ok(senders.is_empty());
         }
         for (actor, senders) in senders {
             if !self.is_waiting_for_room(actor, &senders)? {
@@ -77,6 +111,26 @@ impl Client {
             }
         }
         Ok(true)
+    }
+
+    /// Returns a client without room, to which an actor of `backlog` sends that `limits` does not hold.
+    pub(super) fn find_full_client(
+        &self,
+        backlog: &Backlog,
+        limits: &RunLimits,
+    ) -> Result<Option<ActorId>, ClientError> {
+        let is_held =
+            |actor: &ActorId| !limits.allows_messages(*actor) || !limits.allows_retries(*actor);
+        let actors: BTreeSet<_> =
+            backlog.iter_actors_with_messages().filter(|it| !is_held(it)).collect();
+        for &client in backlog.output_counts.keys().filter(|_| !actors.is_empty()) {
+            if let Some(inspection) = self.inspect(client)?.filter(|it| it.is_full_client)
+                && inspection.senders.iter().any(|pair| actors.contains(&pair.sender))
+            {
+                return Ok(Some(client));
+            }
+        }
+        Ok(None)
     }
 
     /// A held step or timer also counts as waiting. So if `senders` have messages for the actor,

@@ -5,7 +5,7 @@ use std::fmt::{self, Display, Formatter};
 use seqmail_core::id::GroupId;
 use seqmail_core::placement::StepCounts;
 
-use crate::{AddressError, App, CheckpointError, ClientError, StepActor};
+use crate::{AddressError, App, CheckpointError, ClientError, SendError, StepActor};
 
 /// A number of steps. At a limit of `n`, steps 0 to `n - 1` run.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -51,6 +51,16 @@ pub enum StepError {
          the limit"
     )]
     BlockedMessage(String),
+    #[error(
+        "a message of the pause to actor {actor} was refused: {error}. Send it again, or repeat \
+         this call to continue without it"
+    )]
+    RefusedMessage { actor: String, error: SendError },
+    #[error(
+        "the messages of the pause have not ended within the client's timeout: {0}. Repeat this \
+         call to continue without waiting for them"
+    )]
+    EndlessMessages(String),
 }
 
 impl StepLimit {

@@ -1,6 +1,7 @@
 //! Waits until a run has reached its step limit. Only a cut can show that, and a cut is costly, so
 //! the nodes' counters decide when to take one.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use seqmail_core::checkpoint::{LagCause, LaggingActor};
@@ -10,7 +11,7 @@ use seqmail_core::placement::StepCounts;
 use super::{BlockedWork, StepControl, StepError};
 use crate::client::driver::Deadline;
 use crate::clock::{get_instant, measure_elapsed};
-use crate::{ActorFault, Backlog, ClusterStatus, RunLimits, summarize_error};
+use crate::{ActorFault, ActorId, Backlog, ClusterStatus, HeldSenders, RunLimits, summarize_error};
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -18,6 +19,8 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const POLL_INTERVAL_DIVISOR: u32 = 20;
 /// Below the limit, a cut follows this long a stall, and then one twice as long each time.
 const MIN_STALL_TIME: Duration = Duration::from_secs(1);
+/// One long turn or outage counts as this much of a chain of messages.
+const MAX_CHAIN_INTERVAL: Duration = Duration::from_secs(5);
 
 #[doc(hidden)]
 #[derive(Clone)]
@@ -26,7 +29,9 @@ pub enum WaitGoal {
     Steps(StepCounts),
     /// Every message is handled or waits for the steps. It holds the timers.
     Messages,
-    /// Both, in one cut.
+    /// Like `Messages`, at the start of a pause. It also holds the senders that wait for room.
+    Hold,
+    /// `Steps` and `Hold`, in one cut.
     Pause(StepCounts),
     /// Like `Pause`, except for streamed input: the messages of clients to actors without steps.
     Snapshot(StepCounts),
@@ -45,10 +50,35 @@ pub struct PauseWait<'a> {
     message_stall_time: Duration,
     min_stall_time: Duration,
     cut_duration: Duration,
-    are_timers_held: bool,
     /// The last cut, unless steps have run since.
     backlog: Option<Backlog>,
+    /// No step, and the senders that any owner held before that cut.
+    cut_limits: RunLimits,
+    chain: MessageChain,
     suspension: Option<StepError>,
+}
+
+/// Tells messages that cause further ones from a long queue that drains.
+#[derive(Default)]
+struct MessageChain {
+    max_queued_count: u64,
+    /// Since the cut with `max_queued_count`.
+    min_queued_count: u64,
+    /// For how long messages have been handled without a new minimum.
+    duration: Duration,
+}
+
+impl MessageChain {
+    /// For a cut with newly handled messages, `interval` after the last such cut.
+    fn add_cut(&mut self, backlog: &Backlog, interval: Duration) {
+        let count = backlog.messages.iter().map(|queue| queue.count).sum();
+        self.duration += interval.min(MAX_CHAIN_INTERVAL);
+        if count > self.max_queued_count {
+            (self.max_queued_count, self.min_queued_count) = (count, count);
+        } else if count < self.min_queued_count {
+            (self.min_queued_count, self.duration) = (count, Duration::ZERO);
+        }
+    }
 }
 
 impl<'a> PauseWait<'a> {
@@ -62,8 +92,9 @@ impl<'a> PauseWait<'a> {
             message_stall_time: Duration::ZERO,
             min_stall_time: MIN_STALL_TIME,
             cut_duration: Duration::ZERO,
-            are_timers_held: false,
             backlog: None,
+            cut_limits: RunLimits::FROZEN,
+            chain: MessageChain::default(),
             suspension: None,
         }
     }
@@ -81,44 +112,54 @@ impl<'a> PauseWait<'a> {
 
     /// Like `poll_goal`, with a cut in any case.
     pub fn check_goal(&mut self) -> Result<Option<BlockedWork>, StepError> {
-        let StepControl { client, app, .. } = self.control;
-        let limits = self.get_limits().map(|limits| self.control.add_reductions(limits));
         loop {
-            let start_time = get_instant();
-            let mut backlog = client.measure_lag(app, limits.as_ref())?;
-            if matches!(self.goal, WaitGoal::Snapshot(_)) {
-                let has_steps = |group| app.iter_step_types().any(|it| it == group);
-                (backlog.messages)
-                    .retain(|it| it.sender.group != CLIENT_GROUP || has_steps(it.recipient.group));
-            }
-            self.cut_duration = measure_elapsed(start_time);
-            self.message_progress.take_if(|(count, _)| *count != backlog.handled_count);
-            let (_, time) =
-                *self.message_progress.get_or_insert((backlog.handled_count, start_time));
-            self.message_stall_time = start_time - time;
-            let (has_timers, work) = (backlog.has_timers, BlockedWork::from(&backlog));
-            let is_lagging = backlog.lagging_actor.is_some();
-            self.backlog = Some(backlog);
-            if is_lagging || !self.is_limit_reached() {
+            let own_limits = self.take_cut()?;
+            let backlog = self.backlog.as_ref().expect("the cut is stored");
+            let (has_timers, work) = (backlog.has_timers, BlockedWork::from(backlog));
+            let is_lagging = self.is_lagging();
+            if matches!(self.goal, WaitGoal::Steps(_)) {
+                return Ok((!is_lagging).then_some(work));
+            } else if is_lagging {
                 // A message of the pause may have started an actor.
-                return self.hold_timers(false).map(|()| None);
-            } else if matches!(self.goal, WaitGoal::Steps(_)) {
-                return Ok(Some(work));
-            } else if has_timers && !self.are_timers_held {
-                self.hold_timers(true)?;
+                if own_limits.are_timers_held {
+                    self.set_hold(false, None)?;
+                }
+                return Ok(None);
+            } else if has_timers && !own_limits.are_timers_held {
+                self.set_hold(true, None)?;
                 continue;
+            } else if !self.is_blocked()? {
+                return Ok(None);
+            } else if matches!(self.goal, WaitGoal::Messages) {
+                return Ok(Some(work));
             }
-            if self.is_blocked()? {
-                return self.hold_timers(true).map(|()| Some(work));
+            let senders = work.build_held_senders();
+            let held = self.cut_limits.held_senders.clone().unwrap_or_default();
+            // Otherwise one of them may have continued since the cut.
+            let is_exact = senders.relays.is_subset(&held.relays)
+                && senders.retrying_actors.is_subset(&held.retrying_actors);
+            self.set_hold(true, Some(senders))?;
+            if is_exact {
+                return Ok(Some(work));
             }
-            return Ok(None);
         }
+    }
+
+    /// Returns the last cut, unless steps have run since.
+    pub fn get_backlog(&self) -> Option<&Backlog> {
+        self.backlog.as_ref()
     }
 
     /// Returns for how long no step has run and no cut has shown a newly handled message.
     pub fn get_stall_time(&self) -> Duration {
         let times = [self.step_progress, self.message_progress].into_iter().flatten();
         measure_elapsed(times.map(|(_, time)| time).max().unwrap_or(self.start_time))
+    }
+
+    /// Whether the goal needs further steps, unless the last cut shows otherwise.
+    pub fn is_lagging(&self) -> bool {
+        self.backlog.as_ref().is_none_or(|it| it.lagging_actor.is_some())
+            || !self.is_limit_reached()
     }
 
     /// Whether the last cut has an actor at its limit.
@@ -143,22 +184,35 @@ impl<'a> PauseWait<'a> {
         Ok(lacks_input && self.get_stall_time() >= timeout && self.is_blocked()?)
     }
 
-    /// Whether no step has run for `timeout`, and the goal waits for what may never end: a message
-    /// or a timer that replaces a held step or, for a snapshot, a chain of messages.
+    /// Whether, for `timeout`, the goal has waited for what may never end: a message or a timer that
+    /// replaces a held step, a chain of messages or, for a snapshot, any message.
     pub fn has_overdue_work(&self, timeout: Duration) -> bool {
         let has_work = |backlog: &Backlog| match backlog.lagging_actor {
             Some(actor) => matches!(actor.cause, LagCause::Limit(_) | LagCause::NoVoters(_)),
             None => matches!(self.goal, WaitGoal::Snapshot(_)) && self.is_limit_reached(),
         };
-        self.backlog.as_ref().is_some_and(has_work)
-            && self.step_progress.is_some_and(|(_, time)| measure_elapsed(time) >= timeout)
+        self.has_endless_messages(timeout)
+            || self.backlog.as_ref().is_some_and(has_work)
+                && self.step_progress.is_some_and(|(_, time)| measure_elapsed(time) >= timeout)
     }
 
-    /// Whether each message of the last cut waits for room.
+    /// Whether the steps are at their limit, and the messages have not become fewer for `timeout`.
+    pub fn has_endless_messages(&self, timeout: Duration) -> bool {
+        self.chain.duration >= timeout
+    }
+
+    /// Whether each message of the last cut waits for room that only steps can make.
     pub fn is_blocked(&self) -> Result<bool, StepError> {
-        let (Some(backlog), frozen) = (&self.backlog, &RunLimits::FROZEN) else { return Ok(false) };
-        Ok(backlog.is_idle(frozen)
-            || self.control.client.is_backlog_blocked(backlog, frozen, self.message_stall_time)?)
+        let Some(backlog) = &self.backlog else { return Ok(false) };
+        let client = self.control.client;
+        Ok(client.is_backlog_blocked(backlog, &self.cut_limits, self.message_stall_time)?
+            && self.find_full_client()?.is_none())
+    }
+
+    /// Returns a client for whose acknowledgements a message of the last cut may wait.
+    pub fn find_full_client(&self) -> Result<Option<ActorId>, StepError> {
+        let Some(backlog) = &self.backlog else { return Ok(None) };
+        Ok(self.control.client.find_full_client(backlog, &self.cut_limits)?)
     }
 
     pub fn has_timers(&self) -> bool {
@@ -189,7 +243,10 @@ impl<'a> PauseWait<'a> {
             };
             return format!("actor {} has not run step {step}: {cause}", format_address(actor));
         }
-        match backlog.iter_actors_with_messages().next() {
+        let is_held = |actor| {
+            !self.cut_limits.allows_messages(actor) || !self.cut_limits.allows_retries(actor)
+        };
+        match backlog.iter_actors_with_messages().min_by_key(|actor| is_held(*actor)) {
             Some(actor) => format!("actor {} has unhandled messages", format_address(actor)),
             None => {
                 let counts = self.control.select_step_types(&backlog.step_counts);
@@ -199,7 +256,7 @@ impl<'a> PauseWait<'a> {
     }
 
     /// Fails after the client's timeout without progress, and as soon as an actor is suspended.
-    pub(super) fn wait_with_timeout(mut self) -> Result<BlockedWork, StepError> {
+    pub(super) fn wait_with_timeout(&mut self) -> Result<BlockedWork, StepError> {
         let timeout = self.control.client.shared.lock().timeout;
         loop {
             if let Some(work) = self.poll_goal()? {
@@ -234,6 +291,7 @@ impl<'a> PauseWait<'a> {
         if has_changed {
             (self.backlog, self.min_stall_time) = (None, MIN_STALL_TIME);
             (self.cut_duration, self.message_progress) = (Duration::ZERO, None);
+            self.chain = MessageChain::default();
             false
         } else if limits.iter().any(is_reached) {
             true
@@ -244,22 +302,50 @@ impl<'a> PauseWait<'a> {
         }
     }
 
-    /// Fails if the limits are no longer those of the goal.
-    fn hold_timers(&mut self, are_timers_held: bool) -> Result<(), StepError> {
-        if self.are_timers_held == are_timers_held {
-            return Ok(());
+    /// Returns the owner's limits as of the start of the cut.
+    fn take_cut(&mut self) -> Result<RunLimits, StepError> {
+        let StepControl { client, app, owner } = self.control;
+        let limits = self.get_limits().map(|limits| self.control.add_reductions(limits));
+        // A cut waits until each primary has the client's table.
+        let table = client.wait_for_table(client.shared.start_deadline("measure_backlog"), 1)?;
+        let start_time = get_instant();
+        let mut backlog = client.measure_lag(app, limits.as_ref())?;
+        if matches!(self.goal, WaitGoal::Snapshot(_)) {
+            let has_steps = |group| app.iter_step_types().any(|it| it == group);
+            (backlog.messages)
+                .retain(|it| it.sender.group != CLIENT_GROUP || has_steps(it.recipient.group));
         }
+        self.cut_duration = measure_elapsed(start_time);
+        self.cut_limits.held_senders = table.limits.combine_limits().held_senders;
+        let earlier = self.message_progress.take_if(|(count, _)| *count != backlog.handled_count);
+        let (_, time) = *self.message_progress.get_or_insert((backlog.handled_count, start_time));
+        self.message_stall_time = start_time - time;
+        if let Some((_, earlier_time)) = earlier {
+            self.chain.add_cut(&backlog, start_time - earlier_time);
+        }
+        self.backlog = Some(backlog);
+        if self.is_lagging() || matches!(self.goal, WaitGoal::Steps(_)) {
+            self.chain = MessageChain::default();
+        }
+        Ok(table.limits.get_limits(owner))
+    }
+
+    /// Fails if the limits are no longer those of the goal.
+    fn set_hold(
+        &self,
+        are_timers_held: bool,
+        held_senders: Option<Arc<HeldSenders>>,
+    ) -> Result<(), StepError> {
         let expected = self.get_limits().map(|limits| self.control.add_reductions(limits));
         let is_current = |limits: &RunLimits| match &expected {
             Some(_) => limits.step_limits == expected,
             None => limits.step_limits.is_some(),
         };
         let update = |limits| match is_current(&limits) {
-            true => RunLimits { are_timers_held, ..limits },
+            true => RunLimits { are_timers_held, held_senders: held_senders.clone(), ..limits },
             false => limits,
         };
         let limits = self.control.client.update_run_limits(self.control.owner, update)?;
-        self.are_timers_held = are_timers_held;
         if is_current(&limits) { Ok(()) } else { Err(StepError::Replaced) }
     }
 
@@ -268,7 +354,7 @@ impl<'a> PauseWait<'a> {
             WaitGoal::Steps(limits) | WaitGoal::Pause(limits) | WaitGoal::Snapshot(limits) => {
                 Some(limits)
             }
-            WaitGoal::Messages => None,
+            WaitGoal::Messages | WaitGoal::Hold => None,
         }
     }
 }
