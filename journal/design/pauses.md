@@ -33,6 +33,8 @@ A round of tests by models found 15 bugs around pauses, after three earlier roun
 | What a restore holds | Every message, until the hook's replay knows the pause | A progress request through `live_client` would hang in the replay |
 | | The hook's limit from the manifest | A live cut races with a change, and a limit that is too high cannot be undone |
 | | **The senders from the manifest, and the limit from the replay** | Chosen. A stale set only delays an actor until the replay replaces it. |
+| What a continuation holds, from a checkpoint outside a pause | Every retrying actor | The first version. A dispatcher that was forwarding a parameter would have finished after the next step. |
+| | **Those that wait to send votes, directly or through relays** | Chosen. Holding a vote changes no step's input. |
 | The freeze of the hook and of snapshots | A lease, as for clients | The freeze must outlast a driver that dies between its check and its marker. Those owners have one writer, so they keep the freeze in their own limit. |
 | A lease that a long cut outlasts | A renewing thread | Not built. The lease starts at 10 s, and doubles with each attempt that outlasts it. |
 | A repeated `advance_steps` | A flag in the table | It cannot cover an error after the pause is stored, and merges the calls of two clients |

@@ -12,6 +12,7 @@ import random
 import signal
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -170,7 +171,8 @@ class Operator:
         with seqmail.Client(
             Path("run-name").read_text() + "/cluster.toml", app, timeout=3
         ) as client:
-            calls = [client.pause_steps, client.advance_steps, lambda: client.set_step_limit(1)]
+            calls: list[Callable[[], object]] = [client.pause_steps, client.advance_steps]
+            calls.append(lambda: client.set_step_limit(1))
             while not self.is_stopped.wait(0.2):
                 for call in random.choices(calls, k=2):
                     with contextlib.suppress(seqmail.SeqmailError):

@@ -29,7 +29,7 @@ def build_upgrade_flag(run_directory: Path) -> str:
 
 
 def test_fork_reaches_a_retrying_sensor_at_its_frame_of_the_snapshot(tmp_path: Path) -> None:
-    fork = [["gain", 0, "dispatcher"], ["mark", 20]]
+    fork: list[Call] = [["gain", 0, "dispatcher"], ["mark", 20]]
     workspace = PauseWorkspace(tmp_path, start=[["run_to_step", 30]], fork=fork)
     workspace.launch_run("base", 0, "--set=sensor=retrying", "--stop-at-step=20")
     workspace.complete_run("fork", "--from=base", "--from-step=20", "--set=gain=5")
@@ -43,7 +43,7 @@ def test_fork_reaches_a_retrying_sensor_at_its_frame_of_the_snapshot(tmp_path: P
 def test_no_timer_fires_before_the_messages_of_on_continue(
     tmp_path: Path, first_calls: list[Call]
 ) -> None:
-    later = [*first_calls, GAIN, ["mark", 20], ["run_to_step", 30]]
+    later: list[Call] = [*first_calls, GAIN, ["mark", 20], ["run_to_step", 30]]
     workspace = PauseWorkspace(tmp_path, start=[["run_to_step", 20]], **{"continue": later})
     workspace.launch_run("base", 0, "--set=sensor=paced", "--set=gain=5")
     # It has neither --set nor --config, and so the origin's parameters.
@@ -53,8 +53,13 @@ def test_no_timer_fires_before_the_messages_of_on_continue(
 
 
 def test_continuation_outside_a_pause_holds_only_the_retries_of_votes(tmp_path: Path) -> None:
-    start = [["set_step_limit", 20], ["start_waiter", 20], ["join"], ["gain", 5, "dispatcher"]]
-    later = [["mark", 20], ["run_to_step", 30]]
+    start: list[Call] = [
+        ["set_step_limit", 20],
+        ["start_waiter", 20],
+        ["join"],
+        ["gain", 5, "dispatcher"],
+    ]
+    later: list[Call] = [["mark", 20], ["run_to_step", 30]]
     workspace = PauseWorkspace(tmp_path, start=[*start, ["sleep", 0.5]], **{"continue": later})
     (tmp_path / "stall-dispatcher").touch()
     workspace.complete_run("base", "--set=sensor=retrying")
@@ -65,8 +70,8 @@ def test_continuation_outside_a_pause_holds_only_the_retries_of_votes(tmp_path: 
 
 
 def test_only_the_thread_of_on_continue_ends_its_hold(tmp_path: Path) -> None:
-    start = [["run_to_step", 20], ["release_steps"]]
-    later = [["start_waiter", 1], ["sleep", 0.5], GAIN, ["mark", 0], ["join"]]
+    start: list[Call] = [["run_to_step", 20], ["release_steps"]]
+    later: list[Call] = [["start_waiter", 1], ["sleep", 0.5], GAIN, ["mark", 0], ["join"]]
     workspace = PauseWorkspace(tmp_path, start=start, **{"continue": later})
     workspace.launch_run("base", 0)
     workspace.launch_run("later", 0, "--from=base")
@@ -76,7 +81,7 @@ def test_only_the_thread_of_on_continue_ends_its_hold(tmp_path: Path) -> None:
 
 
 def test_joined_thread_that_needs_the_held_steps_fails_with_the_remedy(tmp_path: Path) -> None:
-    later = [["start_waiter", 21], ["join"]]
+    later: list[Call] = [["start_waiter", 21], ["join"]]
     workspace = PauseWorkspace(tmp_path, start=[["run_to_step", 20]], **{"continue": later})
     workspace.launch_run("base", 0)
     output = workspace.launch_run("later", 1, "--from=base", "--set=launch.client_timeout=8s")
@@ -90,7 +95,13 @@ def test_joined_thread_that_needs_the_held_steps_fails_with_the_remedy(tmp_path:
 def test_nothing_runs_within_a_pause_after_a_fault(
     tmp_path: Path, sensor: str, action: str
 ) -> None:
-    start = [["run_to_step", 20], ["read"], ["gain", 5, "direct"], ["flush"], ["sleep", 0.5]]
+    start: list[Call] = [
+        ["run_to_step", 20],
+        ["read"],
+        ["gain", 5, "direct"],
+        ["flush"],
+        ["sleep", 0.5],
+    ]
     workspace = PauseWorkspace(tmp_path, start=[*start, ["compare"], ["run_to_step", 30]])
     workspace.add_fault("start-4", action)
     workspace.complete_run("run", f"--set=sensor={sensor}")
@@ -152,7 +163,12 @@ def test_killed_launch_refuses_other_parameters(tmp_path: Path) -> None:
 
 
 def test_hook_repeats_its_limits_with_another_step_type(tmp_path: Path) -> None:
-    start = [["run_to_step", 10], ["gain", 5, "direct"], ["advance_steps", 10], ["run_to_step", 30]]
+    start: list[Call] = [
+        ["run_to_step", 10],
+        ["gain", 5, "direct"],
+        ["advance_steps", 10],
+        ["run_to_step", 30],
+    ]
     workspace, path = PauseWorkspace(tmp_path, start=start), tmp_path / "model.py"
     workspace.launch_run("run", 0, "--stop-at-step=25")
     text, flag = path.read_text(), build_upgrade_flag(tmp_path / "run")

@@ -8,13 +8,19 @@ import sys
 import tempfile
 from pathlib import Path
 
+from pause_application import Call
 from pause_support import PauseWorkspace
 
 
 def write_archive(version: int) -> None:
-    start = [["run_to_step", 10], ["gain", 2, "direct"], ["run_to_step", 30], ["gain", 3, "direct"]]
+    start: list[Call] = [
+        ["run_to_step", 10],
+        ["gain", 2, "direct"],
+        ["run_to_step", 30],
+        ["gain", 3, "direct"],
+    ]
     start += [["flush"], ["run_to_step", 40]]
-    fork = [["gain", 0, "direct"], ["flush"]]
+    fork: list[Call] = [["gain", 0, "direct"], ["flush"]]
     with tempfile.TemporaryDirectory(dir="/tmp") as name:
         workspace = PauseWorkspace(Path(name), start=start, fork=fork)
         workspace.add_fault("start-5", "terminate")

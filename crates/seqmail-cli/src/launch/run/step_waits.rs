@@ -1,6 +1,5 @@
 //! The input hook's waits under its step limit. One that cannot end fails the launch with its cause.
 
-use std::path::Path;
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
@@ -9,7 +8,7 @@ use anyhow::Result;
 use seqmail::{ActorId, BlockedWork, LimitOwner, PauseWait, StepCounts, StepError, WaitGoal};
 
 use super::{Run, Shared, poll_with_client};
-use crate::launch::output_log::list_streams;
+use crate::launch::output_log::list_stream_names;
 
 /// A send or a request that has waited for this long is checked for a deadlock.
 pub(super) const WATCH_INTERVAL: Duration = Duration::from_secs(1);
@@ -118,8 +117,7 @@ impl Run {
 
     /// Whether the driver stores the outputs to `client`, which wait during an outage of its files.
     fn is_stored_client(&self, client: ActorId) -> bool {
-        let mut streams = list_streams(&self.shared.app, Path::new("")).into_iter();
-        streams.any(|stream| ActorId::for_client(&stream.client_name) == client)
+        list_stream_names(&self.shared.app).iter().any(|name| ActorId::for_client(name) == client)
     }
 }
 
