@@ -1,6 +1,8 @@
 """Checks the arguments of `EventSourced`, and names its function in a saved state."""
 
 import contextlib
+import io
+import pickle
 import pkgutil
 import sys
 from collections.abc import Callable
@@ -69,6 +71,21 @@ def assign_argument(
         if other_index != index and type(other) is np.ndarray and np.shares_memory(array, other):
             raise ValueError(f"{subject}, which overlaps argument {other_index}. Pass a copy")
     array[... if row_index is None or not array.ndim else slice(row_index, row_index + 1)] = changed
+
+
+def has_equal_content(left: object, right: object) -> bool:
+    outputs = io.BytesIO(), io.BytesIO()
+    for value, output in zip((left, right), outputs, strict=True):
+        _ContentPickler(output, 5).dump(value)
+    return outputs[0].getbuffer() == outputs[1].getbuffer()
+
+
+class _ContentPickler(pickle.Pickler):
+    def reducer_override(self, value: Any) -> Any:
+        """The pickle of a PyTorch tensor has an address, so that of a copy would always differ."""
+        if isinstance(value, np.ndarray) or not hasattr(type(value), "__dlpack__"):
+            return NotImplemented
+        return tuple, ([np.from_dlpack(value), getattr(value, "__dict__", None)],)
 
 
 def list_library_versions() -> dict[str, str]:

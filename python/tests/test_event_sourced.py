@@ -83,6 +83,30 @@ def add_nested_trace(value: NDArray[Any], state: dict[str, Any]) -> None:
     value += state["traces"][0][0] * state["count"].value
 
 
+class Tensor:
+    """Like that of PyTorch, its pickle differs for each copy."""
+
+    __slots__ = ["array"]
+
+    def __init__(self, array: NDArray[Any], _: int = 0) -> None:
+        self.array = array
+
+    def __dlpack__(self, **options: Any) -> Any:
+        return self.array.__dlpack__(**options)
+
+    def __dlpack_device__(self) -> Any:
+        return self.array.__dlpack_device__()
+
+    def __reduce__(self) -> Any:
+        return Tensor, (self.array, id(self))
+
+
+def add_tensor(value: NDArray[Any], tensor: Tensor, increment: float) -> None:
+    next(CALL_COUNTER)
+    tensor.array += increment
+    value += tensor.array
+
+
 class CompiledFunction:
     """Like a function of Numba, it has a name and is pickled by value."""
 
@@ -378,6 +402,15 @@ def test_objects_inside_an_argument_change_as_in_a_plain_call() -> None:
     for _ in range(3):
         weights.apply({"traces": [trace], "count": count})
     assert (trace[0], count.value.item(), weights.value[0]) == (3, 3, 1 + 4 + 9)
+
+
+@pytest.mark.parametrize(("increment", "call_count"), [(0, 1), (1, 2)])
+def test_only_a_changed_tensor_repeats_the_call(increment: int, call_count: int) -> None:
+    tensor, weights = Tensor(np.ones(1)), EventSourced([0.0], add_tensor)
+    first_count = next(CALL_COUNTER)
+    weights.apply(tensor, increment)
+    assert next(CALL_COUNTER) - first_count - 1 == call_count
+    assert tensor.array[0] == weights.value[0] == 1 + increment
 
 
 def test_a_change_that_an_argument_cannot_take_is_an_error() -> None:

@@ -8,5 +8,7 @@
   is read-only or overlaps another argument is an error.
 - **Not chosen.** Read-only copies would refuse momentum, which follows the manual, and break Numba signatures. Copying the state of known
   generators back would miss tensors and nested objects. Running on the originals first would give the replay other alignments and set orders.
+- **Wrong guess.** Equal objects were taken to have equal pickles. A tensor's has an address, so tensors are compared through DLPack. That was tested
+  with a stand-in for PyTorch.
 - **Cost.** One comparison for each array argument. A mutable object costs a copy of the value and another pickle, and a changed one a second call.
-- **Tests.** The five tests from `test_a_changed_array_argument_has_the_result_of_a_plain_call` in `test_event_sourced.py`.
+- **Tests.** The six tests from `test_a_changed_array_argument_has_the_result_of_a_plain_call` in `test_event_sourced.py`.

@@ -13,6 +13,7 @@ use super::memory::{ArrayType, Memory};
 use crate::array::{cast_plain_array, encode_scalar, read_contiguous};
 use crate::errors::StateError;
 use crate::format::Format;
+use crate::interpreter::import_cached;
 use crate::settings::run_with_default_float_mode;
 
 /// Its `postcard` encoding is part of the saved state.
@@ -157,12 +158,11 @@ fn is_immutable(object: &Bound<'_, PyAny>) -> bool {
 
 /// `object` was loaded from `pickle`. A load alone can change its pickle, as by a set's order.
 fn is_unchanged(object: &Bound<'_, PyAny>, pickle: &[u8]) -> PyResult<bool> {
-    let current = Format::Pickle.encode(object)?.read(<[u8]>::to_vec);
-    if current == pickle {
+    if Format::Pickle.encode(object)?.read(|bytes| bytes == pickle) {
         return Ok(true);
     }
-    let loaded = Format::Pickle.decode(object.py(), pickle)?;
-    Ok(Format::Pickle.encode(&loaded)?.read(|bytes| bytes == current))
+    let compare = import_cached!(object.py(), "seqmail._event_functions", "has_equal_content")?;
+    compare.call1((object, Format::Pickle.decode(object.py(), pickle)?))?.extract()
 }
 
 impl Argument<Vec<u8>> {
