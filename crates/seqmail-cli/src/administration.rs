@@ -96,7 +96,7 @@ impl DeclareLostArguments {
             let address = add_default_port(name);
             let is_named = |other: &&String| other.eq_ignore_ascii_case(&address);
             match awaited_addresses.iter().find(is_named) {
-                Some(address) if members.values().all(|member| member.address != *address) => {
+                Some(address) if !status.is_member_address(address) => {
                     addresses.push(address.clone());
                     subjects.insert(format!("Address {address}"));
                 }

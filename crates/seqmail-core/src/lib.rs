@@ -55,7 +55,7 @@ mod types;
 pub mod rules {
     pub use crate::controller::dry_run::{compute_next_move, compute_next_table};
     pub use crate::controller::generation::start_generation;
-    pub use crate::controller::version_survey::list_surveyed_addresses;
+    pub use crate::controller::version_survey::{compute_survey_coverage, list_surveyed_addresses};
     pub use crate::node::divergence::find_lost_records;
     pub use crate::replication::list_takeover_peers;
 }

@@ -44,6 +44,8 @@ pub struct NodeStatus {
     pub has_lost_commit: bool,
     /// 0 while the node has no table.
     pub table_version: u64,
+    /// Whether the node would have that table after a power loss too.
+    pub is_table_durable: bool,
     /// Journal bytes that recovery would read.
     pub journal_bytes: u64,
     /// Deliveries that this node has put on a lane a second time.

@@ -6,3 +6,4 @@ pub mod election;
 pub mod generations;
 pub mod handover;
 pub mod recovery;
+pub mod surveys;

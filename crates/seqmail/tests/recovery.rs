@@ -346,12 +346,6 @@ fn machine_that_was_wrongly_declared_lost_keeps_its_commits_and_fails_the_audit(
 
     client.discard_generation(0, &[]).unwrap();
     // At its next start the node sets its journal aside, and rejoins with an empty one.
-    wait_until("the node has stored the report", || {
-        let status = client.get_status().unwrap();
-        let version = status.table.filter(|table| table.is_excluded(peer_id))?.version;
-        let mut statuses = status.nodes.iter().flat_map(|node| &node.status);
-        statuses.any(|node| node.node_id == peer_id && node.table_version == version).then_some(())
-    });
     cluster.stop_node(peer);
     let journal_path = cluster.get_data_directory(peer).join(format!("journal-{peer_id}"));
     let journal = read_files(&journal_path);

@@ -239,7 +239,7 @@ fn check_awaited_nodes(report: &Report, cluster: &ClusterStatus) -> Vec<Finding>
         })
     };
     let mut names = cluster.list_awaited_addresses();
-    names.retain(|address| members().all(|(_, member)| member.address != *address));
+    names.retain(|address| !cluster.is_member_address(address));
     let mut machines = names.clone();
     for node_id in cluster.list_awaited_nodes() {
         names.extend(get_name(node_id));

@@ -114,6 +114,7 @@ fn build_status(table: &Table, node_id: NodeId) -> NodeStatus {
         declared_addresses: Vec::new(),
         conflicting_generations: Default::default(),
         has_durable_conflict: false,
+        is_table_durable: true,
         conflict_members: Default::default(),
         complete_shards: Vec::new(),
         has_lost_writes: false,

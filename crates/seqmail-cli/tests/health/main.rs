@@ -32,6 +32,7 @@ fn main() -> ExitCode {
         recovery::returned_machine_with_lost_commits_fails_the_cluster,
         recovery::launch_declares_an_unlisted_host_lost_and_fails_if_it_had_commits,
         recovery::declaration_needs_every_silent_address_of_the_cluster_file,
+        recovery::previous_address_of_a_running_node_can_be_declared_lost,
         recovery::one_node_of_a_running_machine_can_be_declared_lost,
         recovery::copy_of_a_data_directory_joins_only_after_its_original_stops,
         recovery::three_copies_survive_two_lost_disks_and_status_counts_them,

@@ -106,6 +106,32 @@ pub fn declaration_needs_every_silent_address_of_the_cluster_file() {
     });
 }
 
+/// The cluster file has gained the new address of host1, and still has its previous one.
+pub fn previous_address_of_a_running_node_can_be_declared_lost() {
+    let mut workspace = Workspace::new(3);
+    drop(workspace.create_cluster());
+    workspace.nodes.iter_mut().flatten().for_each(|node| node.set_paused(true).unwrap());
+    workspace.nodes.fill_with(|| None);
+    let (path, new_address) = (workspace.get_path(workspace.cluster_path), allocate_address());
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(path, text.replace("addresses = [", &format!("addresses = [{new_address:?}, ")))
+        .unwrap();
+    workspace.listen_addresses[1].clone_from(&new_address);
+    let previous_address = std::mem::replace(&mut workspace.addresses[1], new_address);
+    (0..2).for_each(|index| workspace.start_node(index));
+    let command = format!("declare-lost {previous_address} host2");
+    wait_until("status names the address and the machine", || {
+        let output = workspace.run_command("status --json");
+        String::from_utf8_lossy(&output.stdout).contains(&command).then_some(())
+    });
+    wait_until("both are declared", || {
+        workspace.run_command(&command).status.success().then_some(())
+    });
+    let file = ClusterFile::load(&workspace.get_path(workspace.cluster_path)).unwrap();
+    let client = Client::connect_with_timeout(&file, &build_app(), "test", TIMEOUT).unwrap();
+    assert!(client.audit().unwrap().is_balanced());
+}
+
 pub fn one_node_of_a_running_machine_can_be_declared_lost() {
     let mut workspace = Workspace::new(3);
     let (client, address) = (workspace.create_cluster(), allocate_address());

@@ -1,6 +1,6 @@
 //! Operations that wait on the table: requests to the controller, and plain watches.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::links::Links;
@@ -9,6 +9,7 @@ use super::{Event, OperationId, Reply};
 use crate::format::client::{Administration, NodeClock, Request};
 use crate::id::ConnectionId;
 use crate::placement::Table;
+use crate::status::NodeStatus;
 use crate::time::Instant;
 
 /// The delay before a repeat doubles, because a graph's map can be megabytes.
@@ -21,6 +22,9 @@ pub(super) struct Administrations {
     operations: BTreeMap<OperationId, Option<Change>>,
     /// Each node's last answer to a request to discard a generation.
     clocks: BTreeMap<ConnectionId, NodeClock>,
+    /// The nodes that have reported a wait since the last declaration was sent. The table may no
+    /// longer list such a voter, and then no other node forwards a request to it.
+    waiting_voters: BTreeSet<ConnectionId>,
 }
 
 pub(super) struct Change {
@@ -45,12 +49,20 @@ impl Administrations {
         self.clocks.insert(connection, clock);
     }
 
+    pub fn record_status(&mut self, connection: ConnectionId, status: &NodeStatus) {
+        let is_waiting = !status.awaited_voters.is_empty() || !status.awaited_addresses.is_empty();
+        if is_waiting && !self.is_empty() {
+            self.waiting_voters.insert(connection);
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.operations.is_empty()
     }
 
     pub fn flush(&mut self, links: &mut Links, routing: &Routing, events: &mut VecDeque<Event>) {
         let Some(table) = routing.get_table() else { return };
+        let waiting_voters = std::mem::take(&mut self.waiting_voters);
         self.operations.retain(|&operation_id, change| {
             let Some(change) = change else { return true };
             if !change.is_endless && is_applied(&change.administration, table) {
@@ -60,6 +72,13 @@ impl Administrations {
             match change.administration {
                 Administration::DiscardGeneration { generation, .. } => {
                     change.broadcast_discard_if_due(generation, &mut self.clocks, links);
+                }
+                Administration::DeclareLost { .. }
+                | Administration::DeclareAddressesLost { .. } => {
+                    for &connection in &waiting_voters {
+                        links.send(connection, &Request::Administer(change.administration.clone()));
+                    }
+                    change.send_if_due(links);
                 }
                 _ => change.send_if_due(links),
             }

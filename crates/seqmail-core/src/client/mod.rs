@@ -445,6 +445,7 @@ impl ClientCore {
                 if let Some(creation) = &mut self.creation {
                     creation.handle_status(&status);
                 }
+                self.administrations.record_status(connection, &status);
                 self.node_calls.handle_reply(request_id, Reply::Status(status), events);
             }
             Response::Query { request_id, body } => {

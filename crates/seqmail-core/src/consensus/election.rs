@@ -376,7 +376,7 @@ impl<S: StateMachine> Consensus<S> {
     }
 
     /// Returns whether a campaign has started.
-    fn campaign_if_supported(&mut self) -> bool {
+    pub(super) fn campaign_if_supported(&mut self) -> bool {
         let own_report = self.build_report();
         // `raft` requires a durable log, and the membership must be the committed one.
         if !self.can_poll()

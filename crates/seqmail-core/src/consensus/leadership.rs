@@ -14,7 +14,7 @@ use raft::{INVALID_ID, Progress, RawNode, SnapshotStatus, StateRole};
 
 use super::format::{Body, Payload};
 use super::log::Log;
-use super::quorum::{Quorum, Support};
+use super::quorum::{Quorum, Support, SurveyCoverage};
 use super::{Consensus, MAX_INFLIGHT_APPENDS, Sender, StateMachine};
 use crate::id::{Incarnation, NodeId};
 use crate::time::Instant;
@@ -165,9 +165,12 @@ impl<S: StateMachine> Consensus<S> {
         }
         self.is_recovering &= !self.holds_committed_entry(self.node_id, barrier_index);
         self.confirm_recoveries(None);
-        if self.has_rack_survey {
-            let quorum = self.build_quorum().with_rack_survey(false);
-            self.has_rack_survey = !self.has_active_quorum(&quorum, 0);
+        if self.survey_coverage != SurveyCoverage::None {
+            // The removal of a lost voter may precede the confirmation of the others.
+            let quorum = self.build_quorum_without_losses().with_survey(SurveyCoverage::None);
+            if self.has_active_quorum(&quorum, 0) {
+                self.survey_coverage = SurveyCoverage::None;
+            }
         }
     }
 

@@ -1,5 +1,7 @@
 //! The in-memory log and applied state, which are the `raft` crate's storage.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use raft::eraftpb::{self, Entry, HardState};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
@@ -31,6 +33,8 @@ pub struct Log<S> {
     pub hard_state: HardState,
     /// The state in the snapshot that is being handled, decoded before `raft` accepts it.
     pub received_state: Option<S>,
+    /// The label with which each member's process was started, which `state` may predate. Not stored.
+    pub process_racks: BTreeMap<NodeId, String>,
     /// The position before the first of `entries`.
     base: LogPosition,
     entries: Vec<Entry>,
@@ -138,8 +142,17 @@ impl<S: StateMachine> Log<S> {
         lost_members: impl IntoIterator<Item = NodeId>,
     ) -> Quorum {
         Quorum::new(&self.membership, change, lost_members)
-            .with_racks(|voter| self.state.as_ref()?.get_rack(voter))
+            .with_racks(|voter| self.get_stored_rack(voter))
+            .with_racks(|voter| self.get_current_rack(voter))
             .with_two_disk_faults(self.state.as_ref().is_some_and(S::tolerates_two_disk_faults))
+    }
+
+    pub fn get_stored_rack(&self, member: NodeId) -> Option<&str> {
+        self.state.as_ref()?.get_rack(member)
+    }
+
+    pub fn get_current_rack(&self, member: NodeId) -> Option<&str> {
+        self.process_racks.get(&member).map(String::as_str).or_else(|| self.get_stored_rack(member))
     }
 
     /// A leader proposes a change only after applying its log, so at most one is uncommitted.
@@ -158,6 +171,7 @@ impl<S: StateMachine> Log<S> {
             applied_index: 0,
             hard_state: HardState::default(),
             received_state: None,
+            process_racks: BTreeMap::new(),
             base: LogPosition::default(),
             entries: Vec::new(),
         }

@@ -1,8 +1,10 @@
 //! Members whose disks are known to be gone, and the members that an election waits for.
 
-use super::quorum::{Quorum, Support};
-use super::{Consensus, StateMachine};
-use crate::id::NodeId;
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::quorum::{Quorum, Support, SurveyCoverage};
+use super::{Consensus, Sender, StateMachine};
+use crate::id::{Incarnation, NodeId};
 
 impl<S: StateMachine> Consensus<S> {
     /// Sets the nodes whose disks are gone for good. A voter among them is the one disk fault, so
@@ -43,17 +45,46 @@ impl<S: StateMachine> Consensus<S> {
         std::mem::take(&mut self.overruled_voters)
     }
 
-    /// Whether an election lacks only the survey that the restarted members of a majority rack need.
-    pub fn needs_rack_survey(&self) -> bool {
+    /// Whether an election lacks only the survey that its restarted members need.
+    pub fn needs_survey(&self) -> bool {
         let is_reached = |quorum: Quorum| quorum.is_reached(|id| self.get_potential_support(id));
         self.get_leader().is_none()
             && !is_reached(self.build_quorum())
-            && is_reached(self.build_quorum().with_rack_survey(true))
+            && is_reached(self.build_quorum().with_survey(SurveyCoverage::Complete))
     }
 
-    /// The caller has observed the version of every machine outside the majority rack.
-    pub fn set_rack_survey(&mut self, has_rack_survey: bool) {
-        self.has_rack_survey = has_rack_survey;
+    /// The caller has observed those machines' versions since the last change of
+    /// [`Self::list_restarted_voters`].
+    pub fn set_survey_coverage(&mut self, coverage: SurveyCoverage) {
+        let was_waiting = self.needs_survey();
+        self.survey_coverage = coverage;
+        self.unsurveyed_members.clear();
+        if was_waiting && self.campaign_if_supported() {
+            self.advance();
+        }
+    }
+
+    /// Returns the process of each other voter that may have started on an old disk. The cluster may
+    /// have continued until that start, so no earlier answer to a survey counts.
+    pub fn list_restarted_voters(&self) -> BTreeMap<NodeId, Incarnation> {
+        let voters = self.build_quorum_without_losses().list_voters().into_iter();
+        voters.filter_map(|voter| Some((voter, *self.restarted_processes.get(&voter)?))).collect()
+    }
+
+    /// Sets the label with which the process of `member` was started. Call it before its messages.
+    pub fn set_process_rack(&mut self, member: NodeId, rack: Option<&str>) {
+        let racks = &mut self.node.mut_store().process_racks;
+        match rack {
+            Some(rack) => rack.clone_into(racks.entry(member).or_default()),
+            None => drop(racks.remove(&member)),
+        }
+    }
+
+    /// Returns every label, stored or current, of the voters that share a rack with a majority.
+    pub fn list_majority_rack_labels(&self) -> BTreeSet<Option<&str>> {
+        let (log, quorum) = (self.get_log(), self.build_quorum_without_losses());
+        let voters = quorum.iter_majority_racks().flatten();
+        voters.flat_map(|&id| [log.get_stored_rack(id), log.get_current_rack(id)]).collect()
     }
 
     pub fn build_quorum_without_losses(&self) -> Quorum {
@@ -67,7 +98,19 @@ impl<S: StateMachine> Consensus<S> {
 
     pub(super) fn build_quorum(&self) -> Quorum {
         let quorum = self.get_log().build_quorum(self.iter_silent_lost_members());
-        quorum.with_rack_survey(self.has_rack_survey)
+        let unsurveyed_members = self.unsurveyed_members.iter().copied().collect();
+        quorum.with_survey(self.survey_coverage).with_unsurveyed_voters(unsurveyed_members)
+    }
+
+    pub(super) fn record_process(
+        &mut self,
+        Sender { node_id, incarnation, is_recovering, .. }: Sender,
+    ) {
+        if is_recovering
+            && self.restarted_processes.insert(node_id, incarnation) != Some(incarnation)
+        {
+            self.unsurveyed_members.insert(node_id);
+        }
     }
 
     pub(super) fn iter_silent_lost_members(&self) -> impl Iterator<Item = NodeId> {

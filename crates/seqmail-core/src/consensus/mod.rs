@@ -33,7 +33,7 @@ use self::format::{Body, Envelope, Fence, LogPosition, Payload, RaftMessage};
 use self::leadership::Leadership;
 use self::log::Log;
 use self::persistence::PendingWrite;
-use self::quorum::Support;
+use self::quorum::{Support, SurveyCoverage};
 pub use crate::config::ControllerTimeouts as Timeouts;
 use crate::format::{DecodeError, decode_value, encode_value};
 use crate::id::{Incarnation, NodeId};
@@ -95,8 +95,12 @@ pub struct Consensus<S: StateMachine> {
     lost_members: BTreeMap<NodeId, Instant>,
     /// The lost voters without whose loss this leader could not have committed.
     overruled_voters: Vec<NodeId>,
-    /// No other rack has a newer table than a majority rack. It ends with the recovery that needed it.
-    has_rack_survey: bool,
+    /// It ends with the recovery that needed it.
+    survey_coverage: SurveyCoverage,
+    /// The latest process of each other member that was heard from during its recovery.
+    restarted_processes: BTreeMap<NodeId, Incarnation>,
+    /// The members whose entry in `restarted_processes` is newer than the last survey.
+    unsurveyed_members: BTreeSet<NodeId>,
     observed_version: u64,
     /// Like `observed_version`, but it can fall, and so is not passed on to other members.
     required_version: u64,
@@ -189,6 +193,7 @@ impl<S: StateMachine> Consensus<S> {
             return Ok(());
         }
         self.lost_members.entry(sender.node_id).and_modify(|silent_since| *silent_since = now);
+        self.record_process(sender);
         match body {
             Body::Raft { term, message } => self.handle_raft_message(sender, term, message)?,
             Body::Poll { sent_at, report } => self.handle_poll(sender, sent_at, report),
@@ -374,7 +379,9 @@ impl<S: StateMachine> Consensus<S> {
             required_position: LogPosition::default(),
             lost_members: BTreeMap::new(),
             overruled_voters: Vec::new(),
-            has_rack_survey: false,
+            survey_coverage: SurveyCoverage::None,
+            restarted_processes: BTreeMap::new(),
+            unsurveyed_members: BTreeSet::new(),
             observed_version: 0,
             required_version: 0,
             desired_voters: Vec::new(),

@@ -12,7 +12,12 @@
 //! All disks of one rack may be faulty together. Without a lost voter, the supporters must therefore
 //! overlap every majority even without the restarted ones of any one rack. A rack that holds a
 //! majority can have committed alone, and the cluster may have left it since. Its restarted members
-//! suffice only after a survey of the other racks' machines has found no newer table.
+//! suffice only after a survey of the other machines has found no newer table. An old table has old
+//! labels, so those of the running processes count too.
+//!
+//! Two disks may also be faulty together if their machines are adjacent by name, or if one was away
+//! while the cluster repaired itself. A quorum that does not tolerate that needs a survey too, which
+//! may omit one failure domain. A survey covers only the processes that were running when it began.
 //!
 //! Where two disks may be faulty, a majority of five has only one member that is sure to remember.
 //! Unless the majority is confirmed, it must then include every voter that is not lost.
@@ -37,6 +42,15 @@ pub enum Support {
     Confirmed,
 }
 
+/// Which machines have answered a survey without a newer table, or were declared lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum SurveyCoverage {
+    None,
+    AllButOneDomain,
+    /// All, apart from at most one machine of a majority rack.
+    Complete,
+}
+
 pub struct Quorum {
     /// Each set must satisfy the rule.
     voter_sets: Vec<Vec<NodeId>>,
@@ -44,7 +58,9 @@ pub struct Quorum {
     /// The voters of each rack that has several.
     racks: Vec<Vec<NodeId>>,
     tolerates_two_disk_faults: bool,
-    has_rack_survey: bool,
+    survey_coverage: SurveyCoverage,
+    /// The voters that have restarted since that survey began.
+    unsurveyed_voters: Vec<NodeId>,
 }
 
 impl Quorum {
@@ -64,7 +80,8 @@ impl Quorum {
             lost_voters,
             racks: Vec::new(),
             tolerates_two_disk_faults: false,
-            has_rack_survey: true,
+            survey_coverage: SurveyCoverage::Complete,
+            unsurveyed_voters: Vec::new(),
         }
     }
 
@@ -72,8 +89,12 @@ impl Quorum {
         Self { tolerates_two_disk_faults, ..self }
     }
 
-    pub fn with_rack_survey(self, has_rack_survey: bool) -> Self {
-        Self { has_rack_survey, ..self }
+    pub fn with_survey(self, survey_coverage: SurveyCoverage) -> Self {
+        Self { survey_coverage, unsurveyed_voters: Vec::new(), ..self }
+    }
+
+    pub fn with_unsurveyed_voters(self, unsurveyed_voters: Vec<NodeId>) -> Self {
+        Self { unsurveyed_voters, ..self }
     }
 
     /// Iterates over the voters of each rack that holds a majority of a voter set.
@@ -85,6 +106,7 @@ impl Quorum {
         })
     }
 
+    /// Adds to the racks of earlier calls.
     pub fn with_racks<Rack: Ord>(mut self, get_rack: impl Fn(NodeId) -> Option<Rack>) -> Self {
         let mut racks = BTreeMap::<_, Vec<_>>::new();
         for (rack, voter) in
@@ -92,7 +114,7 @@ impl Quorum {
         {
             racks.entry(rack).or_default().push(voter);
         }
-        self.racks = racks.into_values().filter(|voters| voters.len() > 1).collect();
+        self.racks.extend(racks.into_values().filter(|voters| voters.len() > 1));
         self
     }
 
@@ -101,6 +123,19 @@ impl Quorum {
     }
 
     pub fn is_reached(&self, get_support: impl Fn(NodeId) -> Support) -> bool {
+        let get_surveyed_support = |voter| match get_support(voter) {
+            Support::Recovering if self.unsurveyed_voters.contains(&voter) => Support::Absent,
+            support => support,
+        };
+        self.evaluate_rule(&get_support, SurveyCoverage::None)
+            || self.evaluate_rule(get_surveyed_support, self.survey_coverage)
+    }
+
+    fn evaluate_rule(
+        &self,
+        get_support: impl Fn(NodeId) -> Support,
+        coverage: SurveyCoverage,
+    ) -> bool {
         self.voter_sets.iter().all(|voters| {
             let count_voters =
                 |support| voters.iter().filter(|&&voter| get_support(voter) == support).count();
@@ -116,12 +151,16 @@ impl Quorum {
                     let members = rack.iter().filter(|voter| voters.contains(voter));
                     let restarted =
                         members.clone().filter(|id| get_support(**id) == Support::Recovering);
-                    (members.count() < majority || !self.has_rack_survey)
+                    (members.count() < majority || coverage < SurveyCoverage::Complete)
                         && supporter_count - restarted.count() <= voters.len() - majority
                 };
+                let may_pair_forget_commit = coverage == SurveyCoverage::None
+                    && count_voters(Support::Recovering) >= 2
+                    && supporter_count - 2 <= voters.len() - majority;
                 count_voters(Support::Confirmed) >= majority
                     || voters.is_empty()
                     || (supporter_count >= voters.len().min(voters.len() - majority + 2)
+                        && !may_pair_forget_commit
                         && !self.racks.iter().any(may_forget_commit))
             } else {
                 // A response that the lost voter sent earlier does not stand in for the survivor's.
@@ -197,13 +236,37 @@ mod tests {
         let is_reached = |racks: [u8; 3], supports: [Support; 3]| {
             (Quorum::new(&Membership::new((0..3).map(NodeId), []), None, []))
                 .with_racks(|voter| Some(racks[voter.0 as usize]))
-                .with_rack_survey(false)
+                .with_survey(SurveyCoverage::AllButOneDomain)
                 .is_reached(|voter| supports[voter.0 as usize])
         };
         assert!(!is_reached([0, 0, 1], [R, R, C]));
         assert!(!is_reached([0, 0, 0], [R, R, R]));
         assert!(is_reached([0, 0, 1], [R, C, R]));
         assert!(is_reached([0, 1, 2], [R, R, R]));
+    }
+
+    #[test]
+    fn quorum_that_two_old_disks_could_mislead_needs_a_survey() {
+        use Support::{Absent as A, Confirmed as C, Recovering as R};
+        let is_reached = |supports: &[Support]| {
+            Quorum::new(&Membership::new((0..supports.len() as u64).map(NodeId), []), None, [])
+                .with_survey(SurveyCoverage::None)
+                .is_reached(|voter| supports[voter.0 as usize])
+        };
+        assert!(is_reached(&[R; 5]) && is_reached(&[R; 4]) && is_reached(&[C, R]));
+        assert!(!is_reached(&[C, C, R, R, A]) && !is_reached(&[C, R, R]) && !is_reached(&[R; 2]));
+    }
+
+    #[test]
+    fn survey_does_not_cover_a_later_restart() {
+        let is_reached = |unsurveyed_ids: &[u64]| {
+            (Quorum::new(&Membership::new((0..5).map(NodeId), []), None, []))
+                .with_racks(|_| Some(0))
+                .with_unsurveyed_voters(unsurveyed_ids.iter().copied().map(NodeId).collect())
+                .is_reached(|_| Support::Recovering)
+        };
+        assert!(is_reached(&[4]));
+        assert!(!is_reached(&[3, 4]));
     }
 
     #[test]

@@ -37,7 +37,7 @@ impl<S: StateMachine> Consensus<S> {
         }) else {
             return;
         };
-        if self.needs_rack_survey() || !self.acquire_fence(&reports) {
+        if self.needs_survey() || !self.acquire_fence(&reports) {
             return;
         }
         for report in reports {

@@ -10,16 +10,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::version_survey::{VersionSurvey, list_surveyed_addresses};
+use super::version_survey::{VersionSurvey, compute_survey_coverage, list_surveyed_addresses};
 use crate::config::NodeConfig;
 use crate::consensus::Consensus;
-use crate::consensus::quorum::{Quorum, Support};
+use crate::consensus::quorum::{Quorum, Support, SurveyCoverage};
 use crate::format::client::Administration;
 use crate::format::handshake::NodeHello;
 use crate::gossip::TableCopy;
 use crate::id::{Incarnation, NodeId};
 use crate::link::Links;
-use crate::placement::{FailureDomains, Member, Table, get_generation};
+use crate::placement::{Member, Table, get_generation};
 use crate::time::Instant;
 
 #[derive(Default)]
@@ -36,6 +36,8 @@ pub(super) struct LostNodes {
     operator_addresses: BTreeMap<NodeId, Vec<String>>,
     /// The lost voters for whose addresses the survey does not wait.
     settled_voters: Vec<NodeId>,
+    /// The processes that were running when the survey began.
+    restarted_voters: BTreeMap<NodeId, Incarnation>,
     pub survey: VersionSurvey,
 }
 
@@ -150,32 +152,45 @@ impl LostNodes {
         let announced = self.seed_addresses.iter().chain(&self.operator_addresses);
         let announced = announced.filter(|(node_id, _)| lost_voters.contains(node_id));
         let announced_addresses = announced.flat_map(|(_, addresses)| addresses);
-        let needs_rack_survey = consensus.needs_rack_survey();
-        if !is_follower && ((may_be_outdated && is_awaiting_voters) || !lost_voters.is_empty()) {
+        let restarted_voters = consensus.list_restarted_voters();
+        if self.restarted_voters != restarted_voters {
+            self.restarted_voters = restarted_voters;
+            self.survey.discard_answers();
+        }
+        let needs_survey = consensus.needs_survey();
+        let is_surveying = needs_survey
+            || (!is_follower
+                && ((may_be_outdated && is_awaiting_voters) || !lost_voters.is_empty()));
+        if is_surveying {
             // The file of a member that has kept running may list machines that were retired since.
-            let own_addresses = if may_be_outdated { &config.seed_addresses[..] } else { &[] };
-            let mut addresses = list_surveyed_addresses(table, &voters, own_addresses);
-            addresses.extend(announced_addresses);
-            self.survey.advance(now, addresses, config, links);
-        } else if needs_rack_survey {
-            let mut addresses = list_surveyed_addresses(table, &voters, &config.seed_addresses);
-            let domains = FailureDomains::new(table);
-            for voter in quorum.iter_majority_racks().flatten() {
-                for (node_id, member) in &table.members {
-                    if domains.is_same_rack(*voter, *node_id) {
-                        addresses.remove(&member.address);
-                    }
-                }
-            }
-            self.survey.advance(now, addresses, config, links);
-        } else if consensus.get_leader().is_some() {
+            let has_own_addresses = may_be_outdated || needs_survey;
+            let own_addresses = if has_own_addresses { &config.seed_addresses[..] } else { &[] };
+            let list_addresses = |answered_nodes: &_| {
+                let mut addresses =
+                    list_surveyed_addresses(table, &voters, answered_nodes, own_addresses);
+                addresses.extend(announced_addresses);
+                addresses
+            };
+            self.survey.advance(now, list_addresses, config, links);
+        } else if consensus.get_leader().is_some() && !consensus.is_recovering() {
             self.survey = VersionSurvey::default();
         } else {
+            // Until this member is confirmed, a further election may need the declarations.
             self.survey.pause();
         }
         let silent_addresses = self.survey.get_silent_addresses();
-        if is_follower || needs_rack_survey {
-            consensus.set_rack_survey(!is_follower && silent_addresses.is_empty());
+        if is_follower {
+            consensus.set_survey_coverage(SurveyCoverage::None);
+        } else if needs_survey {
+            let labels = consensus.list_majority_rack_labels();
+            consensus.set_survey_coverage(compute_survey_coverage(
+                table,
+                &labels,
+                silent_addresses,
+            ));
+        } else if !lost_voters.is_empty() && silent_addresses.is_empty() {
+            // The rules for restarted members apply again as soon as a leader has removed the lost voters.
+            consensus.set_survey_coverage(SurveyCoverage::Complete);
         }
         let is_silent = |voter: &NodeId| {
             table

@@ -198,6 +198,7 @@ impl Controller {
         &mut self,
         now: Instant,
         peer: NodeId,
+        peer_rack: Option<&str>,
         message: &[u8],
         config: &NodeConfig,
     ) -> Result<(), DecodeError> {
@@ -205,6 +206,8 @@ impl Controller {
             Some(consensus) => consensus,
             None => self.consensus.insert(recover_consensus(now, &[], 0, config)?),
         };
+        consensus.set_process_rack(config.node_id, config.rack.as_deref());
+        consensus.set_process_rack(peer, peer_rack);
         consensus.handle_message(now, peer, message)
     }
 

@@ -1,19 +1,21 @@
-//! Asks every known address for its table version, before a quorum relies on a lost voter.
+//! Asks every known node for its table version, before a quorum relies on a lost voter or on restarted ones.
 //!
-//! Each address must answer this run of the member, or be declared lost to it. What the member's own
+//! Each must answer this run of the member, or be declared lost to it. A node of the table may answer
+//! from any address, and an address of a cluster file through any node. What the member's own
 //! disk says about an address never counts. An answer with a newer version stops the member's
 //! campaigns, like any version that it observes.
 //!
 //! An answer or a declaration settles one wait. The member may be cut off while a new disk at that
 //! address joins another history, so each further loss starts the survey again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::config::NodeConfig;
+use crate::consensus::quorum::SurveyCoverage;
 use crate::id::NodeId;
 use crate::link::Links;
-use crate::placement::Table;
+use crate::placement::{FailureDomains, Separation, Table};
 use crate::time::Instant;
 
 /// The interval between two contacts of one silent address, unless there are too many.
@@ -25,6 +27,7 @@ pub(super) struct VersionSurvey {
     /// An earlier sign of life on a link is no answer.
     started_at: Option<Instant>,
     answered_addresses: BTreeSet<String>,
+    answered_nodes: BTreeSet<NodeId>,
     declared_addresses: BTreeSet<String>,
     silent_addresses: Vec<String>,
     contact_count: usize,
@@ -32,10 +35,11 @@ pub(super) struct VersionSurvey {
 }
 
 /// Returns the addresses of the cluster file, of `voters`, and of all members that are neither lost
-/// nor retired.
+/// nor retired. The table's address of one of `answered_nodes` is omitted, because it may have changed.
 pub fn list_surveyed_addresses<'a>(
     table: &'a Table,
     voters: &BTreeSet<NodeId>,
+    answered_nodes: &BTreeSet<NodeId>,
     seed_addresses: &'a [String],
 ) -> BTreeSet<&'a String> {
     // A drained member stays up in the table if it stops together with the controller.
@@ -48,7 +52,42 @@ pub fn list_surveyed_addresses<'a>(
             || (member.is_up && (!member.is_draining || has_role(node_id)))
             || !(member.is_lost || member.is_draining)
     });
+    let members = members.filter(|(node_id, _)| !answered_nodes.contains(node_id));
     members.map(|(_, member)| &member.address).chain(seed_addresses).collect()
+}
+
+/// `majority_labels` are those of the voters that share a rack with a majority. One machine of that rack
+/// may stay silent. Two may have changed their labels since `table`, and be the controller's new majority.
+pub fn compute_survey_coverage(
+    table: &Table,
+    majority_labels: &BTreeSet<Option<&str>>,
+    silent_addresses: &[String],
+) -> SurveyCoverage {
+    let mut members = Vec::from_iter(&table.members);
+    members.sort_by_key(|(_, member)| !member.is_lost);
+    let node_ids: BTreeMap<_, _> = members.into_iter().map(|(id, it)| (&it.address, *id)).collect();
+    // An address without a member is a machine of its own, in an unknown domain.
+    let mut silent_ids =
+        Vec::from_iter(silent_addresses.iter().map(|it| node_ids.get(it).copied()));
+    let domains = FailureDomains::new(table);
+    let are_within = |node_ids: &[Option<NodeId>], separation| {
+        let is_within = |(left, right)| domains.get_separation(left, [right]) <= separation;
+        node_ids.iter().enumerate().all(|(index, left)| {
+            node_ids[..index].iter().all(|right| left.zip(*right).is_some_and(is_within))
+        })
+    };
+    let is_in_majority_rack = |node_id| majority_labels.iter().eq([&table.get_rack(node_id)]);
+    if are_within(&silent_ids, Separation::SameMachine)
+        && silent_ids.iter().all(|node_id| node_id.is_some_and(is_in_majority_rack))
+    {
+        return SurveyCoverage::Complete;
+    }
+    // Otherwise each restart of a small cluster would need the earlier declarations again.
+    silent_ids.retain(|node_id| node_id.is_none_or(|node_id| !table.is_lost(node_id)));
+    match are_within(&silent_ids, Separation::SameDomain) {
+        true => SurveyCoverage::AllButOneDomain,
+        false => SurveyCoverage::None,
+    }
 }
 
 impl VersionSurvey {
@@ -61,9 +100,10 @@ impl VersionSurvey {
     }
 
     /// The caller has observed the version of the node that has answered a dial of `address`.
-    pub fn record_answer(&mut self, address: String) {
+    pub fn record_answer(&mut self, address: String, node_id: NodeId) {
         if self.silent_addresses.contains(&address) {
             self.answered_addresses.insert(address);
+            self.answered_nodes.insert(node_id);
         }
     }
 
@@ -78,24 +118,28 @@ impl VersionSurvey {
 
     /// Forgets all answers and declarations. A command that still runs repeats its own.
     pub fn restart(&mut self) {
+        self.discard_answers();
+        self.declared_addresses.clear();
+    }
+
+    pub fn discard_answers(&mut self) {
         self.started_at = None;
         self.answered_addresses.clear();
-        self.declared_addresses.clear();
+        self.answered_nodes.clear();
     }
 
     /// Keeps the declarations, which can arrive ahead of the loss that starts the survey.
     pub fn pause(&mut self) {
-        self.started_at = None;
-        self.answered_addresses.clear();
+        self.discard_answers();
         self.silent_addresses.clear();
     }
 
-    /// Finds the silent ones of `addresses`, and contacts them. The caller has observed the version
-    /// of every link.
-    pub fn advance(
+    /// Finds the silent addresses among those that `list_addresses` returns for the nodes that have
+    /// answered, and contacts them. The caller has observed the version of every link.
+    pub fn advance<'a>(
         &mut self,
         now: Instant,
-        mut addresses: BTreeSet<&String>,
+        list_addresses: impl FnOnce(&BTreeSet<NodeId>) -> BTreeSet<&'a String>,
         config: &NodeConfig,
         links: &mut Links,
     ) {
@@ -104,8 +148,12 @@ impl VersionSurvey {
         }
         let alive = links.iter_links().filter(|(_, link)| link.last_alive_at >= self.started_at);
         let hellos = alive.filter_map(|(_, link)| link.get_hello());
-        let linked = hellos.map(|hello| &hello.address).chain([&config.address]);
-        self.answered_addresses.extend(linked.cloned());
+        let answers = hellos.map(|hello| (hello.node_id, &hello.address));
+        for (node_id, address) in answers.chain([(config.node_id, &config.address)]) {
+            self.answered_nodes.insert(node_id);
+            self.answered_addresses.insert(address.clone());
+        }
+        let mut addresses = list_addresses(&self.answered_nodes);
         addresses.retain(|address| {
             !self.answered_addresses.contains(*address)
                 && !self.declared_addresses.contains(*address)

@@ -30,7 +30,7 @@ impl Controller {
         let addresses = self.lost_nodes.survey.get_silent_addresses();
         let is_waiting = !self.list_missing_voters().is_empty()
             || (self.is_current_member()
-                && self.consensus.as_ref().is_some_and(Consensus::needs_rack_survey));
+                && self.consensus.as_ref().is_some_and(Consensus::needs_survey));
         if is_waiting { addresses.to_vec() } else { Vec::new() }
     }
 
@@ -44,7 +44,7 @@ impl Controller {
         if let Some(table) = tables.table.as_ref().filter(|_| self.consensus.is_some()) {
             self.observe_version(hello.table_version, tables);
             self.lost_nodes.declare_replaced(table, hello);
-            self.lost_nodes.survey.record_answer(address);
+            self.lost_nodes.survey.record_answer(address, hello.node_id);
         }
     }
 

@@ -462,6 +462,7 @@ impl Node {
             is_controller_leader: self.controller.is_leader(),
             controller_voters: self.controller.get_durable_voters(),
             awaited_voters: self.controller.list_awaited_voters(&self.tables),
+            is_table_durable: self.storage.is_table_durable(),
             has_durable_conflict: self.tables.has_conflict() && self.storage.is_table_durable(),
             conflict_members: self.list_conflict_members(),
             awaited_addresses: self.controller.list_awaited_addresses(),

@@ -157,7 +157,15 @@ impl Node {
             PeerMessage::Consensus { generation } if generation != self.tables.get_generation() => {
             }
             PeerMessage::Consensus { .. } => {
-                self.controller.handle_consensus_message(self.now, peer, &body, &self.config)?
+                let link = self.links.get_link(peer);
+                let rack = link.and_then(|link| link.get_hello()?.rack.as_deref());
+                self.controller.handle_consensus_message(
+                    self.now,
+                    peer,
+                    rack,
+                    &body,
+                    &self.config,
+                )?
             }
             PeerMessage::Report { report, recipients } => self.controller.handle_report(
                 self.now,

@@ -4,7 +4,7 @@
 //! that answer it, which leaves room for a history of repaired faults. The quorum, the survey's
 //! addresses, a generation's first table and the choice between two tables are the production ones.
 
-mod state;
+pub(crate) mod state;
 #[cfg(test)]
 mod tests;
 
@@ -299,7 +299,8 @@ impl GenerationModel {
         };
         let lost_voters: Vec<_> = table.controllers.iter().copied().filter(is_lost).collect();
         let addresses: Vec<_> = (0..self.machine_count).map(|index| index.to_string()).collect();
-        let surveyed = list_surveyed_addresses(table, &quorum.list_voters(), &addresses);
+        let surveyed =
+            list_surveyed_addresses(table, &quorum.list_voters(), &[].into(), &addresses);
         let is_survey_complete = (0..self.machine_count).all(|index| {
             !surveyed.contains(&addresses[index])
                 || find_answer(index).is_some()

@@ -134,6 +134,17 @@ impl World {
         self.environment.network.route_address(&node.address, node.host);
     }
 
+    /// Gives the stopped node a new address, also in the cluster file. Nothing listens at the old one.
+    pub fn change_address(&mut self, node_index: usize) {
+        self.record_fault(format_args!("new address of node {node_index}"));
+        self.unlist_node(node_index);
+        let node = &mut self.nodes[node_index];
+        self.environment.network.add_host(Some(&node.address));
+        node.address.insert_str(0, "moved-");
+        self.environment.network.route_address(&node.address, node.host);
+        self.list_node(node_index);
+    }
+
     /// Like `restore_disk`, for a disk that has lost no write, and so must not be reported as old.
     pub(crate) fn mount_disk(&mut self, node_index: usize, image: DiskImage) {
         self.record_fault(format_args!("intact disk {} in node {node_index}", image.node_id));

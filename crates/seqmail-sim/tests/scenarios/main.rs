@@ -35,6 +35,7 @@ mod stale_disks;
 mod standbys;
 mod steps;
 mod support;
+mod surveys;
 mod three_copies;
 mod timer_throttle;
 mod witnesses;

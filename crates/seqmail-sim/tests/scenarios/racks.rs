@@ -286,9 +286,8 @@ fn majority_rack_restarts_without_its_own_absent_machine_or_a_declared_one() {
     }
 }
 
-/// An expected failure: the old table has nodes 0 to 2 in three racks.
+/// The old table has nodes 0 to 2 in three racks.
 #[test]
-#[should_panic(expected = "old disks have elected a leader")]
 fn old_disks_from_before_a_change_of_labels_elect_no_leader() {
     run_script(WorldConfig { racks: (0..7).collect(), ..WorldConfig::new(0, 5) }, |world| {
         world.create_cluster()?;
@@ -301,6 +300,27 @@ fn old_disks_from_before_a_change_of_labels_elect_no_leader() {
             world.restart_with_timeouts(node, None)?;
         }
         world.run_load(Duration::from_secs(10))?;
-        assert_no_election_on_old_disks(world, copies, 4)
+        assert_no_election_on_old_disks(world, copies, 4)?;
+        world.check_convergence()
+    });
+}
+
+/// The old table has all nodes in rack 0, and the newer one is only on machines that have left it.
+#[test]
+fn old_disks_from_before_a_rack_was_split_elect_no_leader() {
+    run_script(WorldConfig { racks: vec![0; 9], ..WorldConfig::new(0, 5) }, |world| {
+        world.create_cluster()?;
+        (5..9).try_for_each(|machine| world.add_node(machine).map(drop))?;
+        world.run_for(Duration::from_secs(5))?;
+        let copies = Vec::from_iter((0..5).map(|node| world.copy_disk(node)));
+        world.set_racks(vec![0, 0, 0, 0, 0, 1, 2, 3, 4]);
+        for node in 5..9 {
+            world.restart_with_timeouts(node, None)?;
+            world.run_for(Duration::from_secs(3))?;
+        }
+        world.run_load(Duration::from_secs(10))?;
+        assert_no_election_on_old_disks(world, copies, 5)?;
+        assert_eq!(world.list_awaited_addresses(), (5..9).collect());
+        world.check_convergence()
     });
 }

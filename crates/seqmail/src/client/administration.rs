@@ -43,6 +43,17 @@ impl ClusterStatus {
         self.nodes.iter().flat_map(|node| &node.status).any(|status| status.node_id == node_id)
     }
 
+    /// Whether `address` stands for a member, which it does not if that one has restarted elsewhere.
+    pub fn is_member_address(&self, address: &str) -> bool {
+        let has_moved = |node_id, member: &Member| {
+            let nodes = self.nodes.iter().filter(|node| node.address != address);
+            (nodes.flat_map(|node| &node.status))
+                .any(|status| status.node_id == node_id && status.incarnation != member.incarnation)
+        };
+        (self.list_members().into_iter())
+            .any(|(node_id, member)| member.address == address && !has_moved(node_id, member))
+    }
+
     /// Returns the silent addresses that may have a newer table, while the controller waits for a
     /// voter. Each must answer or be declared lost before it continues without that voter. One that
     /// belongs to no member is passed to [`Client::declare_addresses_lost`].
@@ -262,7 +273,7 @@ impl Client {
         let deadline = self.shared.start_deadline("discard_generation");
         let table = self.fetch_newest_table(deadline)?;
         if table.recovery.discarded_generations.contains(&generation) {
-            return Ok(());
+            return self.wait_until_excluded(generation, deadline);
         }
         let status = self.get_status()?;
         let pairs = status.list_conflicts().into_iter().filter(|pair| pair.contains(&generation));
@@ -293,6 +304,20 @@ impl Client {
             drop(operation);
             let expiry = Deadline::new("discard_generation", 2 * DISCARD_REQUEST_LIFETIME);
             wait_for_discard(expiry).map_err(|_| error)
+        })?;
+        self.wait_until_excluded(generation, self.shared.start_deadline("discard_generation"))
+    }
+
+    /// A node sets its journal aside only if it starts with a table that excludes it.
+    fn wait_until_excluded(&self, generation: u64, deadline: Deadline) -> Result<(), ClientError> {
+        self.poll_nodes(deadline, |table, answers| {
+            let lacks_table = |status: &NodeStatus| {
+                table.is_some_and(|table| table.is_excluded(status.node_id))
+                    && (status.get_generation() == generation || !status.is_table_durable)
+            };
+            let answer = answers.iter().find(|it| it.status.as_ref().is_ok_and(lacks_table))?;
+            let address = &answer.address;
+            Some(format!("the generation is discarded, but node {address} has not stored that"))
         })
     }
 

@@ -38,6 +38,33 @@ impl Script {
         requests.map(answer).collect()
     }
 
+    fn build_status(&self, index: usize) -> NodeStatus {
+        NodeStatus {
+            awaited_voters: Vec::new(),
+            awaited_addresses: Vec::new(),
+            has_lost_writes: false,
+            has_lost_commit: false,
+            declared_addresses: Vec::new(),
+            conflicting_generations: Default::default(),
+            has_durable_conflict: false,
+            is_table_durable: true,
+            conflict_members: Default::default(),
+            complete_shards: Vec::new(),
+            node_id: self.nodes[index].hello.node_id,
+            incarnation: self.nodes[index].hello.incarnation,
+            application: String::new(),
+            metrics: Default::default(),
+            is_joined: true,
+            is_controller_leader: false,
+            controller_voters: Vec::new(),
+            table_version: 1,
+            journal_bytes: 0,
+            link_traffic: Default::default(),
+            retransmitted_count: 0,
+            shards: Vec::new(),
+        }
+    }
+
     /// Answers status requests as if the first `durable_count` nodes had the Raft group on disk.
     fn answer_statuses(&mut self, durable_count: usize) {
         self.advance(20);
@@ -48,27 +75,8 @@ impl Script {
             let index = self.connections[&connection];
             let voters = (index < durable_count).then(|| self.get_table().controllers.clone());
             let status = NodeStatus {
-                awaited_voters: Vec::new(),
-                awaited_addresses: Vec::new(),
-                has_lost_writes: false,
-                has_lost_commit: false,
-                declared_addresses: Vec::new(),
-                conflicting_generations: Default::default(),
-                has_durable_conflict: false,
-                conflict_members: Default::default(),
-                complete_shards: Vec::new(),
-                node_id: self.nodes[index].hello.node_id,
-                incarnation: self.nodes[index].hello.incarnation,
-                application: String::new(),
-                metrics: Default::default(),
-                is_joined: true,
-                is_controller_leader: false,
                 controller_voters: voters.unwrap_or_default(),
-                table_version: 1,
-                journal_bytes: 0,
-                link_traffic: Default::default(),
-                retransmitted_count: 0,
-                shards: Vec::new(),
+                ..self.build_status(index)
             };
             self.respond(connection, Response::Status { request_id, status: Box::new(status) });
         }
@@ -206,6 +214,20 @@ fn administration_is_repeated_until_the_table_shows_it() {
     });
     script.advance(30);
     assert!(matches!(script.take_result(operation_id), Some(Ok(Reply::Done))));
+}
+
+#[test]
+fn declaration_goes_to_each_node_that_reports_a_wait() {
+    let mut script = Script::with_cluster(None);
+    let node_id = NodeId(2);
+    script.client.administer(Administration::DeclareLost { node_id, seed_addresses: Vec::new() });
+    let (connection, _) = script.take_request();
+    for awaited_voters in [vec![], vec![node_id]] {
+        let expected = Vec::from_iter(awaited_voters.iter().map(|_| connection));
+        let status = Box::new(NodeStatus { awaited_voters, ..script.build_status(0) });
+        script.respond(connection, Response::Status { request_id: u64::MAX, status });
+        assert_eq!(Vec::from_iter(script.take_requests().into_iter().map(|it| it.0)), expected);
+    }
 }
 
 #[test]

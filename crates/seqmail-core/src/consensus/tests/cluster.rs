@@ -312,6 +312,8 @@ impl Cluster {
             process.set_disk_progress_time(self.now);
         }
         action(process, self.now);
+        // These members are the whole cluster, so a survey has nobody else to ask.
+        process.set_survey_coverage(crate::consensus::quorum::SurveyCoverage::Complete);
         let state = process.get_state().copied();
         if process.is_leader() {
             let leader = *self.leaders_by_term.entry(process.node.raft.term).or_insert(node);
