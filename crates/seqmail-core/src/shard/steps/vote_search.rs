@@ -2,7 +2,8 @@
 //!
 //! The votes of a voter that runs ahead are at the front, and those of one that keeps pace are at
 //! the back, so the search widens from both ends. Votes that it finds only in the middle are brought
-//! to the front by sorting the mailbox, once the searches have cost as much.
+//! to the front by sorting the mailbox, once the searches have cost as much. An unparked vote gets no
+//! further than behind the parked ones, until it is parked too.
 
 use rustc_hash::FxHashMap;
 
@@ -39,7 +40,8 @@ impl VoteSearch {
         }
         first_indexes.clear();
         first_indexes.resize(actor.inbound.get_length(), NOT_FOUND);
-        let mut window_length = MIN_WINDOW_LENGTH + WINDOW_STEP_COUNT * voters.len();
+        let first_window_length = MIN_WINDOW_LENGTH + WINDOW_STEP_COUNT * voters.len();
+        let mut window_length = first_window_length;
         loop {
             let front = mailbox.iter_envelopes(..window_length.min(length));
             for (index, envelope) in front.enumerate().rev() {
@@ -48,10 +50,17 @@ impl VoteSearch {
             if window_length >= length
                 || search_back(window_length, mailbox, (actor, voters), first_indexes)
             {
-                return;
+                break;
             }
             window_length *= 2;
-            self.read_count += 2 * window_length;
+        }
+        let could_sort_help = |pair_index: &u32| {
+            let index = first_indexes[*pair_index as usize] as usize;
+            let depth = index.checked_sub(mailbox.get_parked_count()).unwrap_or(index);
+            depth.min(length - index) > first_window_length
+        };
+        if window_length > first_window_length && voters.iter().any(could_sort_help) {
+            self.read_count += 4 * (window_length - first_window_length);
         }
     }
 }
@@ -97,8 +106,22 @@ fn sort_by_rank(envelopes: &mut [Envelope]) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::id::{ActorId, SequenceNumber};
+    use crate::id::{ActorId, SequenceNumber, Slot};
     use crate::image::{Arrival, ShardLog};
+
+    fn receive_vote(
+        log: &mut ShardLog,
+        slot: Slot,
+        mailbox: &mut Mailbox,
+        pair_index: u32,
+        step: u32,
+    ) {
+        let (mut actor, sequence) =
+            (log.image.get_actor_mut(slot), SequenceNumber::FIRST.add_count(step));
+        let arrival = actor.get_inbound_mut().classify_arrival(pair_index as usize, sequence);
+        assert_eq!(arrival, Arrival::Next);
+        mailbox.push_envelope(Envelope { section: 0, offset: step, pair_index });
+    }
 
     /// Voters 0 and 1 have sent all their votes, one after the other, and voter 2 keeps pace.
     #[test]
@@ -107,23 +130,14 @@ mod tests {
         let (mut log, mut mailbox) = (ShardLog::default(), Mailbox::default());
         let slot = log.create_actor(ActorId::default());
         log.record_voters(slot, &[0, 1, 2].map(|key| ActorId { group: 1, key }));
-        let receive_vote =
-            |log: &mut ShardLog, mailbox: &mut Mailbox, pair_index: u32, step: u32| {
-                let (mut actor, sequence) =
-                    (log.image.get_actor_mut(slot), SequenceNumber::FIRST.add_count(step));
-                let arrival =
-                    actor.get_inbound_mut().classify_arrival(pair_index as usize, sequence);
-                assert_eq!(arrival, Arrival::Next);
-                mailbox.push_envelope(Envelope { section: 0, offset: step, pair_index });
-            };
-
         for pair_index in 0..2 {
-            (0..STEP_COUNT).for_each(|step| receive_vote(&mut log, &mut mailbox, pair_index, step));
+            (0..STEP_COUNT)
+                .for_each(|step| receive_vote(&mut log, slot, &mut mailbox, pair_index, step));
         }
         (0..2 * STEP_COUNT).for_each(|index| _ = mailbox.park_next(0, index % STEP_COUNT, 0));
         let (mut search, mut indexes, mut total_depth) = (VoteSearch::default(), Vec::new(), 0);
         for step in 0..STEP_COUNT {
-            receive_vote(&mut log, &mut mailbox, 2, step);
+            receive_vote(&mut log, slot, &mut mailbox, 2, step);
             search.find_oldest_votes(
                 &mut mailbox,
                 (log.image.get_actor(slot), &[0, 1, 2]),
@@ -142,5 +156,32 @@ mod tests {
             assert_eq!(mailbox.get_parked_count() as u32, 2 * (STEP_COUNT - step - 1));
         }
         assert!(total_depth < 30 * STEP_COUNT, "the votes were {total_depth} envelopes deep");
+    }
+
+    /// All votes of voter 0 are parked, and none of voter 1. A sort would move the vote of pair 2.
+    #[test]
+    fn votes_right_behind_the_parked_ones_cause_no_sort() {
+        const STEP_COUNT: u32 = 2000;
+        let (mut log, mut mailbox) = (ShardLog::default(), Mailbox::default());
+        let slot = log.create_actor(ActorId::default());
+        log.record_voters(slot, &[0, 1, 2].map(|key| ActorId { group: 1, key }));
+        for (pair_index, count) in [(0, STEP_COUNT), (1, STEP_COUNT), (2, 1)] {
+            (0..count)
+                .for_each(|step| receive_vote(&mut log, slot, &mut mailbox, pair_index, step));
+        }
+        (0..STEP_COUNT).for_each(|step| _ = mailbox.park_next(0, step, 0));
+        let (mut search, mut indexes) = (VoteSearch::default(), Vec::new());
+        for step in 0..STEP_COUNT / 2 {
+            search.find_oldest_votes(
+                &mut mailbox,
+                (log.image.get_actor(slot), &[0, 1]),
+                &mut indexes,
+            );
+            assert_eq!(indexes[..2], [0, STEP_COUNT - step]);
+            assert_eq!(mailbox[mailbox.get_length() - 1].pair_index, 2);
+            mailbox.mark_handled(&indexes[..2]);
+            log.record_receipts(slot, 0..2, []);
+            mailbox.remove_handled();
+        }
     }
 }
