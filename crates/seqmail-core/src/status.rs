@@ -1,10 +1,13 @@
 //! What a node reports about itself.
 
+mod redundancy;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::redundancy::{MissingRedundancy, find_missing_redundancy, is_controller_settled};
 use crate::id::{ActorId, GroupId, Incarnation, NodeId, ShardId};
 use crate::metrics::NodeMetrics;
 use crate::placement::Member;

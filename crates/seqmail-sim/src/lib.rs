@@ -41,7 +41,7 @@ pub use history_schedule::run_history_seed;
 pub use long_form_schedule::run_long_form_seed;
 pub use network::{HostId, Traffic};
 pub use payload::MessageId;
-pub use rack_schedule::{RackFault, run_rack_seed};
+pub use rack_schedule::{RackFault, run_rack_seed, wait_until_reported_redundant};
 pub use runner::{SeedReport, assert_scenario, run_scenario, run_seed};
 pub use scale::{Phase, PhaseCost, ScaleConfig, run_scale_scenario};
 pub use step_model::{StepModel, run_step_model_seed};

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use crate::checker::Violation;
+use seqmail_core::status::find_missing_redundancy;
+
+use crate::checker::{Violation, violation};
 use crate::config::WorldConfig;
 use crate::fault_schedule::run_random_faults;
 use crate::random::{Draw, Rng, millis};
 use crate::runner::{SeedReport, run_scenario};
-use crate::world::{Fault, World};
+use crate::world::{Fault, Slowdown, World};
 
 /// How the machines of one failure domain fail.
 #[derive(Clone, Copy, Debug)]
@@ -50,7 +52,8 @@ impl RackFault {
 }
 
 /// Runs the faults of an ordinary seed on 6 to 22 machines, and then fails one domain under load.
-/// In some seeds the labels change in between, in a rolling restart.
+/// In some seeds the labels change in between, in a rolling restart. In half of them, the domain fails
+/// as soon as `wait_until_redundant` would return after a further disturbance, or in the moves after that.
 pub fn run_rack_seed(seed: u64) -> SeedReport {
     let mut rng = Rng::with_seed(seed.rotate_left(16));
     let mut config = WorldConfig::draw(seed);
@@ -66,7 +69,16 @@ pub fn run_rack_seed(seed: u64) -> SeedReport {
         }
         world.set_load(true);
         world.run_for(rng.draw_duration(millis(100), millis(2000)))?;
+        let mut repair_rng = Rng::with_seed(seed.rotate_left(32));
+        let is_disturbed = repair_rng.bool();
+        if is_disturbed {
+            disturb_placement(world, &mut repair_rng)?;
+            wait_until_reported_redundant(world)?;
+        }
         let machines = draw_domain(world, &mut rng);
+        if is_disturbed && repair_rng.bool() {
+            world.run_for(repair_rng.draw_duration(millis(1), millis(3000)))?;
+        }
         RackFault::ALL[rng.usize(..RackFault::ALL.len())].inject(world, &machines)?;
         world.run_for(rng.draw_duration(millis(100), millis(3000)))?;
         world.wait_until_delivered()?;
@@ -76,14 +88,69 @@ pub fn run_rack_seed(seed: u64) -> SeedReport {
     SeedReport { seed, ..run_scenario(config, script) }
 }
 
+/// Runs until every node listens, and a client's `wait_until_redundant` would return.
+pub fn wait_until_reported_redundant(world: &mut World) -> Result<(), Violation> {
+    let mut cause = None;
+    for _ in 0..30_000 {
+        let statuses: Option<Vec<_>> =
+            world.iter_surviving_nodes().map(|node| world.get_status(node)).collect();
+        if let Some(statuses) = statuses {
+            cause = find_missing_redundancy(world.get_table(), statuses.iter());
+            if cause.is_none() {
+                return Ok(());
+            }
+        }
+        world.run_for(millis(3))?;
+    }
+    Err(violation!(Liveness, "wait_until_redundant does not return: {cause:?}"))
+}
+
+/// Causes a repair, and returns before it has ended.
+fn disturb_placement(world: &mut World, rng: &mut Rng) -> Result<(), Violation> {
+    let nodes = Vec::from_iter(world.iter_surviving_nodes());
+    let node = nodes[rng.usize(..nodes.len())];
+    let kind = rng.u8(..6);
+    if kind == 0 || rng.bool() {
+        // With two or three racks, a standby or a further controller member shares one.
+        let machines = BTreeSet::from_iter(nodes.iter().map(|node| world.get_machine(*node)));
+        let mut racks = vec![0; machines.last().map_or(0, |machine| machine + 1)];
+        let (rack_count, mut machines) = (rng.usize(2..=3), Vec::from_iter(machines));
+        rng.shuffle(&mut machines);
+        (0..).zip(machines).for_each(|(index, machine)| racks[machine] = index % rack_count);
+        restart_with_labels(world, racks, rng)?;
+        if kind == 0 {
+            return Ok(());
+        }
+        wait_until_reported_redundant(world)?;
+    }
+    let faults = match kind {
+        1 => vec![Fault::Kill(node)],
+        2 => vec![Fault::Drain(node)],
+        3 => vec![Fault::SlowMachine(world.get_machine(node), Slowdown::Disk(millis(50)))],
+        _ => draw_domain(world, rng).into_iter().map(Fault::PowerLoss).collect(),
+    };
+    world.inject_all(faults.iter().cloned())?;
+    world.run_for(rng.draw_duration(millis(10), millis(6000)))?;
+    faults.iter().try_for_each(|fault| world.lift(fault))
+}
+
 fn change_labels(world: &mut World, racks: Vec<usize>, rng: &mut Rng) -> Result<(), Violation> {
+    restart_with_labels(world, racks, rng)?;
+    world.check_convergence()
+}
+
+fn restart_with_labels(
+    world: &mut World,
+    racks: Vec<usize>,
+    rng: &mut Rng,
+) -> Result<(), Violation> {
     world.set_load(true);
     world.set_racks(racks);
     for node in Vec::from_iter(world.iter_surviving_nodes()) {
         world.restart_with_timeouts(node, None)?;
         world.run_for(rng.draw_duration(millis(10), millis(500)))?;
     }
-    world.check_convergence()
+    Ok(())
 }
 
 /// Brings a rack that the table lists as survived back on old disks, after a total power loss. One

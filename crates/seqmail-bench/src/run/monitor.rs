@@ -187,7 +187,7 @@ fn summarize_status(status: &ClusterStatus) -> ClusterSummary {
         table.assignments.iter().all(|assignment| {
             table.get_shard_health(assignment) == ShardHealth::Redundant
                 && assignment.iter_replicas().all(|node_id| joined.contains(&node_id))
-        })
+        }) && table.compute_failure_tolerance().describe_missing_separation().is_none()
     });
     let shard_count = status.table.as_ref().map(|table| table.assignments.len());
     ClusterSummary {

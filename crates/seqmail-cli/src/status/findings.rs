@@ -19,7 +19,7 @@ use crate::launch::LaunchState;
 const MIN_SLOW_SECONDS: f64 = 2.0;
 
 /// A cause precedes its effects.
-const CHECKS: [fn(&Report, &ClusterStatus) -> Vec<Finding>; 18] = [
+const CHECKS: [fn(&Report, &ClusterStatus) -> Vec<Finding>; 19] = [
     check_run_phase,
     check_step_limits,
     check_conflicts,
@@ -36,6 +36,7 @@ const CHECKS: [fn(&Report, &ClusterStatus) -> Vec<Finding>; 18] = [
     check_blocked_files,
     check_controller,
     check_redundancy,
+    check_separation,
     check_three_copies,
     check_old_disks,
 ];
@@ -417,6 +418,11 @@ fn check_redundancy(report: &Report, _: &ClusterStatus) -> Vec<Finding> {
         Some(Finding::new(Health::Degraded, text))
     });
     findings.collect()
+}
+
+fn check_separation(report: &Report, _: &ClusterStatus) -> Vec<Finding> {
+    let text = report.survives.as_ref().and_then(FailureTolerance::describe_missing_separation);
+    Vec::from_iter(text.map(|text| Finding::new(Health::Degraded, text)))
 }
 
 /// Such a cluster was created to survive two losses, so it is degraded while it would not.

@@ -42,14 +42,14 @@ mod tests {
                     rack_count,
                     critical_racks: racks.iter().map(|rack| rack.to_string()).collect(),
                     unlabeled_machine_count: unlabeled_count,
+                    ..Default::default()
                 })
             };
         let mut tolerance = FailureTolerance {
             machine_count: 2,
             adjacent_machine_count: 2,
-            rack_count: 0,
-            critical_racks: Vec::new(),
             unlabeled_machine_count: 5,
+            ..Default::default()
         };
         assert_eq!(describe_tolerance(&tolerance), "any 2 machines");
         tolerance.adjacent_machine_count = 8;

@@ -114,7 +114,7 @@ mod tests {
     use crate::format::peer::FloorReport;
     use crate::id::{Incarnation, ShardId};
     use crate::placement::ring::Ring;
-    use crate::placement::{Witnesses, build_genesis_table};
+    use crate::placement::{Member, Witnesses, build_genesis_table};
 
     /// Five machines. The one shard's primary has restarted, and its other replica is down.
     fn build_table() -> Table {
@@ -200,6 +200,20 @@ mod tests {
             assert_eq!(plan_assignment(&table, 5).forks.len(), fork_count);
             // Neither new labels nor a rack that has become too small to count make it evidence.
             table.members.values_mut().for_each(|member| member.rack = None);
+            record_witnesses(&mut table);
+            assert_eq!(plan_assignment(&table, 5).forks.len(), fork_count);
+        }
+    }
+
+    #[test]
+    fn witness_that_is_adjacent_to_the_replica_by_name_is_no_evidence() {
+        for (witness_machine, fork_count) in [("machine1a", 0), ("machine4a", 1)] {
+            let mut table = build_table();
+            assert_eq!(table.assignments[0].primary, Some(NodeId(1)));
+            let member =
+                Member { machine: witness_machine.into(), ..table.members[&NodeId(1)].clone() };
+            table.members.insert(NodeId(6), Member { address: "host6:1".into(), ..member });
+            table.assignments[0].witnesses = Witnesses::new([Some(NodeId(6)), None]);
             record_witnesses(&mut table);
             assert_eq!(plan_assignment(&table, 5).forks.len(), fork_count);
         }

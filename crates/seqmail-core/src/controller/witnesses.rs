@@ -34,10 +34,10 @@ pub(super) fn update_witnesses(
     record_unconfirmable_replicas(previous, assignment, ring.get_domains());
 }
 
-/// Where labels are ignored, as with one rack, no replica is added: every power loss with a lost
+/// Where labels are ignored, as with one rack, only names count: every power loss with a lost
 /// machine would need an operator. `compute_failure_tolerance` then lists the rack as critical.
 ///
-/// A replica stays until the shard has a new floor and no witness in its rack, or a new pair.
+/// A replica stays until the shard has a new floor and no witness in its domain, or a new pair.
 fn record_unconfirmable_replicas(
     previous: &Assignment,
     assignment: &mut Assignment,
@@ -48,9 +48,12 @@ fn record_unconfirmable_replicas(
     for replica in assignment.complete {
         let was_recorded =
             has_same_pair && previous.witnesses.unconfirmable_replicas.contains(&replica);
-        if (domains.has_separate_racks() || was_recorded)
-            && !witnesses.unconfirmable_replicas.contains(&replica)
-            && witnesses.iter_all().any(|witness| domains.is_same_rack(witness, replica))
+        let shares_domain = |witness| {
+            domains.may_fail_together(witness, replica)
+                || (was_recorded && domains.may_have_failed_together(witness, replica))
+        };
+        if !witnesses.unconfirmable_replicas.contains(&replica)
+            && witnesses.iter_all().any(shares_domain)
         {
             witnesses.unconfirmable_replicas.push(replica);
         }
@@ -60,7 +63,8 @@ fn record_unconfirmable_replicas(
 /// A confirmation needs both witnesses, so the second is as well separated from `replicas` as the
 /// first. The two may share a rack, whose loss leaves both replicas.
 ///
-/// Old disks on a replica and a witness lose a commit, so their distance ranks above speed.
+/// A witness cannot confirm a replica that may fail with it. Such a one is chosen only if every
+/// other is missing, or is slow and only apart by name.
 fn choose_witnesses(replicas: ReplicaSet, ring: &Ring) -> [Option<NodeId>; 2] {
     let choose = |is_suitable: &dyn Fn(&NodeId) -> bool| {
         let mut successors = ring.iter_successors(replicas[0]);
@@ -69,7 +73,9 @@ fn choose_witnesses(replicas: ReplicaSet, ring: &Ring) -> [Option<NodeId>; 2] {
         Some([Some(first), others.find(|node_id| !ring.is_same_machine(*node_id, first))])
     };
     let is_distant = |node_id: &NodeId| {
-        replicas.into_iter().all(|replica| ring.get_domains().is_outside_fifth(*node_id, replica))
+        let domains = ring.get_domains();
+        (!domains.separates_names() || !ring.is_slow(*node_id))
+            && replicas.into_iter().all(|replica| !domains.may_fail_together(*node_id, replica))
     };
     let choose_distant =
         |is_suitable: &dyn Fn(&NodeId) -> bool| choose(&|id| is_suitable(id) && is_distant(id));
@@ -131,25 +137,26 @@ mod tests {
     }
 
     #[test]
-    fn witnesses_stay_a_fifth_from_the_replicas_while_a_fifth_is_down() {
+    fn witness_is_distrusted_exactly_if_no_machine_is_a_fifth_from_the_replicas() {
         let mut random = fastrand::Rng::with_seed(1);
-        for machine_count in (10..=32).flat_map(|count| [count; 8]) {
+        for machine_count in (6..=32).flat_map(|count| [count; 8]) {
             let mut table = build_table(machine_count, None);
-            for node_id in random.choose_multiple(1..=machine_count, machine_count as usize / 5) {
+            let down_count = random.usize(..=machine_count as usize / 5);
+            for node_id in random.choose_multiple(1..=machine_count, down_count) {
                 table.members.get_mut(&NodeId(node_id)).unwrap().is_up = false;
             }
             let ring = Ring::new(&table);
-            for entry in &table.assignments {
-                let witnesses = choose_witnesses(entry.complete, &ring);
-                assert!(witnesses[0].is_some());
-                for witness in witnesses.into_iter().flatten() {
-                    let distance =
-                        Vec::from_iter(entry.complete.iter().map(|id| id.0.abs_diff(witness.0)));
-                    assert!(
-                        distance.iter().all(|distance| *distance >= machine_count / 5),
-                        "{distance:?} among {machine_count} machines"
-                    );
-                }
+            let is_near = |left: NodeId, right: NodeId| left.0.abs_diff(right.0) < machine_count.div_ceil(5);
+            for previous in &table.assignments {
+                let mut entry = Assignment { complete_epoch: previous.epoch, ..previous.clone() };
+                update_witnesses(previous, &mut entry, &ring, &BTreeSet::new(), 2);
+                let Assignment { complete, witnesses, .. } = entry;
+                let has_distant_machine = (table.members.keys())
+                    .any(|id| table.is_up(*id) && !complete.iter().any(|it| is_near(*id, *it)));
+                assert!(witnesses.has_current() && (has_distant_machine || down_count > 0));
+                let exposed = complete.into_iter().filter(|it| witnesses.iter_all().any(|id| is_near(id, *it)));
+                assert_eq!(witnesses.unconfirmable_replicas, Vec::from_iter(exposed));
+                assert_eq!(witnesses.unconfirmable_replicas.is_empty(), has_distant_machine);
             }
         }
     }

@@ -24,7 +24,20 @@ impl Ring {
     ///
     /// With three copies, members stay to keep the group at five unless their disks are lost. A
     /// smaller group would not survive two further losses, and neither would one that spares a rack.
+    ///
+    /// Unless the eligible machines force a change, the result survives whatever `current` does.
     pub fn choose_controllers(&self, current: &[NodeId], may_replace: bool) -> Vec<NodeId> {
+        let chosen = self.choose_preferred_controllers(current, may_replace);
+        let is_optional = chosen != current
+            && chosen.len() <= current.len()
+            && current.iter().all(|node_id| self.is_eligible(*node_id));
+        let compute_tolerance = |members| self.compute_controller_tolerance(members);
+        let keeps_current =
+            is_optional && !compute_tolerance(&chosen).covers(&compute_tolerance(current));
+        if keeps_current { current.to_vec() } else { chosen }
+    }
+
+    fn choose_preferred_controllers(&self, current: &[NodeId], may_replace: bool) -> Vec<NodeId> {
         let mut chosen = Vec::new();
         for is_usable in [Self::is_preferred_member, Self::is_eligible] {
             for &node_id in current.iter().filter(|node_id| is_usable(self, **node_id)) {

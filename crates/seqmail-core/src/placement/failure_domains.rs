@@ -45,6 +45,8 @@ pub struct FailureDomains {
     min_distance: usize,
     /// How many replicas of each shard the racks can separate. With 1, labels are ignored.
     rack_capacity: usize,
+    /// Indexed by `Location::rack_index`.
+    labels: Vec<String>,
 }
 
 impl Table {
@@ -91,7 +93,9 @@ impl FailureDomains {
             ranks.push(ranks[ranks.len() - 1] + usize::from(is_counted));
         }
         let min_distance = ranks[labels.len()].div_ceil(UNLABELED_DOMAIN_COUNT).max(1);
-        Self { locations, ranks, min_distance, rack_capacity }
+        let mut labels = vec![String::new(); rack_indexes.len()];
+        rack_indexes.into_iter().for_each(|(label, index)| label.clone_into(&mut labels[index]));
+        Self { locations, ranks, min_distance, rack_capacity, labels }
     }
 
     /// Whether labels separate a shard's two replicas.
@@ -105,17 +109,41 @@ impl FailureDomains {
         left.is_some() && left == right
     }
 
-    /// Whether no rack holds both nodes, and no fifth of all machines, rounded down. Unlike
-    /// [`Separation::Independent`], that leaves a witness for any two replicas while a fifth is down.
-    pub(crate) fn is_outside_fifth(&self, left: NodeId, right: NodeId) -> bool {
-        let [left, right] = [left, right].map(|node_id| self.get_location(node_id));
-        match left.rack_index.zip(right.rack_index).filter(|_| self.has_separate_racks()) {
-            Some((left, right)) => left != right,
-            None => {
-                left.machine_index.abs_diff(right.machine_index)
-                    >= self.get_machine_count() / UNLABELED_DOMAIN_COUNT
-            }
-        }
+    /// Whether one fault that `Table::compute_failure_tolerance` can list may hit the disks of both
+    /// nodes. Unlike for [`Separation`], the name order does not wrap around.
+    pub fn may_fail_together(&self, left: NodeId, right: NodeId) -> bool {
+        (self.has_separate_racks() && self.is_same_rack(left, right))
+            || self.get_name_distance(left, right) < self.get_adjacent_count()
+    }
+
+    /// Like `may_fail_together`, whichever machines were eligible at the time of the fault.
+    pub(crate) fn may_have_failed_together(&self, left: NodeId, right: NodeId) -> bool {
+        (self.labels.len() > 1 || self.has_separate_racks()) && self.is_same_rack(left, right)
+            || self.get_name_distance(left, right) < self.get_max_adjacent_count()
+    }
+
+    /// Whether all independent machines are apart by name. Two with different labels need not be.
+    pub(crate) fn separates_names(&self) -> bool {
+        self.labels.len() < 2 || !self.has_separate_racks()
+    }
+
+    /// Returns how many machines that are adjacent by name form a failure domain.
+    pub(super) fn get_adjacent_count(&self) -> usize {
+        if self.separates_names() { self.min_distance } else { 1 }
+    }
+
+    /// The same while every machine is eligible.
+    pub(crate) fn get_max_adjacent_count(&self) -> usize {
+        let count = self.get_machine_count().div_ceil(UNLABELED_DOMAIN_COUNT);
+        if self.separates_names() { count } else { 1 }
+    }
+
+    pub(super) fn get_name_distance(&self, left: NodeId, right: NodeId) -> usize {
+        self.get_location(left).machine_index.abs_diff(self.get_location(right).machine_index)
+    }
+
+    pub(super) fn get_label(&self, rack_index: usize) -> &str {
+        &self.labels[rack_index]
     }
 
     /// Returns the domains in which ineligible machines count, however many there are.

@@ -176,7 +176,8 @@ impl Ring {
     /// Returns the first result of `find`, which gets ever less strict tests for a node that joins
     /// `others`. A node that `may_take_role` rejects counts as slow.
     ///
-    /// Rack labels rank above speed. A failure domain that is only guessed from names ranks below it.
+    /// Rack labels rank above speed. A failure domain that is only guessed from names ranks below it,
+    /// except for the first backup, on which the shard's tolerance depends.
     pub fn find_best<T>(
         &self,
         others: impl Iterator<Item = NodeId> + Clone,
@@ -184,10 +185,11 @@ impl Ring {
         find: impl Fn(&dyn Fn(&NodeId) -> bool) -> Option<T>,
     ) -> Option<T> {
         let is_fast = |node_id| !self.is_slow(node_id) && may_take_role(node_id);
-        let has_rack = |node_id| self.members[&node_id].has_rack;
+        let is_first_backup = others.clone().count() == 1;
+        let may_be_slow = |node_id| is_first_backup || self.members[&node_id].has_rack;
         let tiers: [(_, &dyn Fn(NodeId) -> bool); 4] = [
             (Separation::Independent, &is_fast),
-            (Separation::Independent, &has_rack),
+            (Separation::Independent, &may_be_slow),
             (Separation::SameDomain, &is_fast),
             (Separation::SameDomain, &|_| true),
         ];

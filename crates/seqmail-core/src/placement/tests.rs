@@ -259,3 +259,23 @@ fn nodes_of_one_machine_have_one_rack_in_the_quorum_and_the_placement() {
         }
     }
 }
+
+#[test]
+fn adjacent_machines_with_a_replica_and_a_trusted_witness_are_not_survived() {
+    let mut table = build_genesis_table(&build_hellos(20, 1, 0, |_| None)).unwrap();
+    table.assignments[0].complete = [1, 101].map(NodeId).into();
+    table.assignments[0].witnesses = Witnesses::new([Some(NodeId(21)), None]);
+    assert_eq!(table.compute_failure_tolerance().adjacent_machine_count, 2);
+    table.assignments[0].witnesses.unconfirmable_replicas.push(NodeId(1));
+    assert_eq!(table.compute_failure_tolerance().adjacent_machine_count, 4);
+}
+
+#[test]
+fn machine_with_two_labels_is_reported_and_neither_rack_is_survived() {
+    let mut table = build_genesis_table(&build_hellos(8, 2, 0, |m| Some(m % 4))).unwrap();
+    table.members.get_mut(&NodeId(1)).unwrap().rack = Some("rack1".to_owned());
+    let tolerance = table.compute_failure_tolerance();
+    assert_eq!(tolerance.critical_racks, ["rack0", "rack1"]);
+    let text = tolerance.describe_missing_separation().unwrap();
+    assert!(text.starts_with("the nodes of node0.lab have different racks"), "{text}");
+}

@@ -1,17 +1,21 @@
 //! The correlated failures that a table survives, computed from where its copies are now.
+//!
+//! Only failure domains that the planner separates are listed, because a move could end any other
+//! tolerance. No move lowers what is listed, unless a drain requires it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 
-use super::failure_domains::{FailureDomains, Location, compare_names};
+use super::failure_domains::{Location, compare_names};
+use super::ring::Ring;
 use super::{Assignment, Table};
-use crate::id::NodeId;
+use crate::id::{NodeId, ShardId};
 
 /// A failure is survived if each shard keeps a complete replica that is up, the controller keeps a
-/// majority, and a machine remains for each copy. A labeled rack may also return on old disks, so it must not hold
-/// a replica together with a witness, unless a confirmation distrusts that witness.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+/// majority, and a machine remains for each copy. The failed machines may return on old or damaged disks, so they
+/// must not hold a replica together with a witness, unless a confirmation distrusts that witness.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct FailureTolerance {
     /// Any this many machines can fail together.
     pub machine_count: usize,
@@ -23,70 +27,210 @@ pub struct FailureTolerance {
     pub critical_racks: Vec<String>,
     /// The machines that are up and have no rack label.
     pub unlabeled_machine_count: usize,
+    /// The shards whose copies share a rack until a planned move has ended.
+    pub unseparated_shard_count: usize,
+    /// Whether a planned replacement of a controller member will raise the tolerance.
+    pub is_controller_unseparated: bool,
+    /// The machines whose running nodes have different rack labels. Each of those racks is critical.
+    pub ambiguous_machines: Vec<String>,
+}
+
+/// The failures after which enough of one shard's replicas, or of the controller's members, remain.
+pub(crate) struct GroupTolerance {
+    machine_count: usize,
+    adjacent_machine_count: usize,
+    critical_rack_indexes: Vec<usize>,
+}
+
+impl FailureTolerance {
+    /// Returns why the placement survives less than the current machines allow, if it does.
+    pub fn describe_missing_separation(&self) -> Option<String> {
+        if !self.ambiguous_machines.is_empty() {
+            let names = self.ambiguous_machines.join(", ");
+            Some(format!("the nodes of {names} have different racks; restart them with one --rack"))
+        } else if self.unseparated_shard_count > 0 {
+            let count = self.unseparated_shard_count;
+            Some(format!("the copies of {count} shards are in one rack, and are being moved"))
+        } else {
+            let text = "one rack has too many controller members, and they are being replaced";
+            self.is_controller_unseparated.then(|| text.to_owned())
+        }
+    }
+}
+
+impl GroupTolerance {
+    /// Whether this survives every failure that `other` does.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.machine_count >= other.machine_count
+            && self.adjacent_machine_count >= other.adjacent_machine_count
+            && self.critical_rack_indexes.iter().all(|it| other.critical_rack_indexes.contains(it))
+    }
+}
+
+impl Ring {
+    pub fn compute_replica_tolerance(
+        &self,
+        replicas: impl IntoIterator<Item = NodeId>,
+    ) -> GroupTolerance {
+        self.compute_group_tolerance(&self.locate_up_nodes(replicas), 1)
+    }
+
+    pub fn compute_controller_tolerance(&self, members: &[NodeId]) -> GroupTolerance {
+        let locations = self.locate_up_nodes(members.iter().copied());
+        self.compute_group_tolerance(&locations, members.len() / 2 + 1)
+    }
+
+    /// Whether other backups for the shard's primary would survive a failure that its replicas do not.
+    pub fn is_shard_unseparated(&self, shard: ShardId, assignment: &Assignment) -> bool {
+        let Assignment { complete, home, primary, .. } = *assignment;
+        let current = self.compute_replica_tolerance(complete);
+        if !complete.is_all_up(|node_id| self.is_up(node_id)) || self.is_max_tolerance(&current) {
+            return false;
+        }
+        let [planned @ .., _] = self.choose_replicas(shard, home, primary, |_, _| true);
+        let planned = self.compute_replica_tolerance(planned.into_iter().flatten());
+        planned.covers(&current) && !current.covers(&planned)
+    }
+
+    /// Whether the replacements that the planner will make in `members` raise their tolerance.
+    pub fn is_controller_unseparated(&self, members: &[NodeId]) -> bool {
+        let current = self.compute_controller_tolerance(members);
+        if self.is_max_tolerance(&current) {
+            return false;
+        }
+        // Each plan replaces one member.
+        let planned = (0..members.len())
+            .fold(members.to_vec(), |members, _| self.choose_controllers(&members, true));
+        let planned = self.compute_controller_tolerance(&planned);
+        planned.covers(&current) && !current.covers(&planned)
+    }
+
+    fn is_max_tolerance(&self, tolerance: &GroupTolerance) -> bool {
+        tolerance.covers(&self.get_max_tolerance())
+    }
+
+    fn get_max_tolerance(&self) -> GroupTolerance {
+        let machine_count = self.get_copy_count().get_backup_count();
+        GroupTolerance {
+            machine_count,
+            adjacent_machine_count: self.get_domains().get_adjacent_count().max(machine_count),
+            critical_rack_indexes: Vec::new(),
+        }
+    }
+
+    /// `required_count` of the machines at `locations` must remain.
+    fn compute_group_tolerance(
+        &self,
+        locations: &[Location],
+        required_count: usize,
+    ) -> GroupTolerance {
+        let max_tolerance = self.get_max_tolerance();
+        let spare_count = locations.len().saturating_sub(required_count);
+        let distances = (locations.windows(spare_count + 1))
+            .map(|window| window[spare_count].machine_index - window[0].machine_index);
+        let racks = locations.iter().filter_map(|location| location.rack_index);
+        let mut racks = Vec::from_iter(racks.filter(|_| self.get_domains().has_separate_racks()));
+        racks.sort_unstable();
+        let critical = racks.chunk_by(PartialEq::eq).filter(|run| run.len() > spare_count);
+        GroupTolerance {
+            machine_count: spare_count.min(max_tolerance.machine_count),
+            adjacent_machine_count: (distances.min().unwrap_or_default())
+                .min(max_tolerance.adjacent_machine_count),
+            critical_rack_indexes: critical.map(|run| run[0]).collect(),
+        }
+    }
+
+    /// Returns one location for each machine, in name order.
+    fn locate_up_nodes(&self, node_ids: impl IntoIterator<Item = NodeId>) -> Vec<Location> {
+        let up = node_ids.into_iter().filter(|node_id| self.is_up(*node_id));
+        let mut locations: Vec<_> = up.map(|id| self.get_domains().get_location(id)).collect();
+        locations.sort_by_key(|location| location.machine_index);
+        locations.dedup();
+        locations
+    }
 }
 
 impl Table {
     pub fn compute_failure_tolerance(&self) -> FailureTolerance {
-        let domains = FailureDomains::new(self);
-        let locate = |node_ids: &[NodeId]| {
-            let up = node_ids.iter().filter(|node_id| self.is_up(**node_id));
-            let mut locations: Vec<_> = up.map(|node_id| domains.get_location(*node_id)).collect();
-            locations.sort_by_key(|location| location.machine_index);
-            locations.dedup();
-            locations
-        };
-        let machines = locate(&Vec::from_iter(self.members.keys().copied()));
+        let ring = Ring::new(self);
+        let domains = ring.get_domains();
+        let machines = ring.locate_up_nodes(self.members.keys().copied());
         // Each group of machines, with the number of them that must remain.
-        let mut groups: Vec<(Vec<Location>, usize)> =
-            self.assignments.iter().map(|entry| (locate(&entry.complete), 1)).collect();
-        groups.push((locate(&self.controllers), self.controllers.len() / 2 + 1));
+        let mut groups: Vec<_> =
+            self.assignments.iter().map(|it| (ring.locate_up_nodes(it.complete), 1)).collect();
+        let controllers = ring.locate_up_nodes(self.controllers.iter().copied());
+        groups.push((controllers, self.controllers.len() / 2 + 1));
         groups.push((machines.clone(), self.copy_count.into()));
-        let spare_counts = groups.iter().map(|(group, count)| group.len().saturating_sub(*count));
-        let machine_count = spare_counts.min().unwrap_or_default();
+        let is_stopped = groups.iter().any(|(locations, count)| locations.len() < *count);
 
-        let mut adjacent_machine_count = domains.get_machine_count();
+        let mut total = ring.get_max_tolerance();
         let mut critical_indexes = BTreeSet::new();
-        let mut is_stopped = false;
         for (locations, required_count) in &groups {
-            let Some(spare_count) = locations.len().checked_sub(*required_count) else {
-                (is_stopped, adjacent_machine_count) = (true, 0);
-                break;
-            };
-            for window in locations.windows(spare_count + 1) {
-                let distance = window[spare_count].machine_index - window[0].machine_index;
-                adjacent_machine_count = adjacent_machine_count.min(distance);
-            }
-            let mut racks: Vec<_> = locations.iter().filter_map(|it| it.rack_index).collect();
-            racks.sort_unstable();
-            let critical = racks.chunk_by(PartialEq::eq).filter(|run| run.len() > spare_count);
-            critical_indexes.extend(critical.map(|run| run[0]));
+            let group = ring.compute_group_tolerance(locations, *required_count);
+            total.machine_count = total.machine_count.min(group.machine_count);
+            total.adjacent_machine_count =
+                total.adjacent_machine_count.min(group.adjacent_machine_count);
+            critical_indexes.extend(group.critical_rack_indexes);
         }
         for Assignment { complete, witnesses, .. } in &self.assignments {
-            let exposed = complete.into_iter().filter(|replica| {
-                !witnesses.unconfirmable_replicas.contains(replica)
-                    && witnesses.iter_all().any(|witness| domains.is_same_rack(witness, *replica))
-            });
-            critical_indexes.extend(exposed.filter_map(|it| domains.get_location(it).rack_index));
+            for replica in
+                complete.iter().filter(|id| !witnesses.unconfirmable_replicas.contains(id))
+            {
+                for witness in
+                    witnesses.iter_all().filter(|id| domains.may_fail_together(*id, *replica))
+                {
+                    let distance = domains.get_name_distance(witness, *replica);
+                    total.adjacent_machine_count =
+                        total.adjacent_machine_count.min(distance.max(1));
+                    if domains.is_same_rack(witness, *replica) {
+                        critical_indexes.extend(domains.get_location(witness).rack_index);
+                    }
+                }
+            }
         }
-        let rack_indexes: BTreeSet<_> = machines.iter().filter_map(|it| it.rack_index).collect();
-        if is_stopped {
-            critical_indexes.clone_from(&rack_indexes);
+
+        let mut racks = BTreeMap::<_, Vec<_>>::new();
+        for Location { machine_index, rack_index } in &machines {
+            rack_index.inspect(|index| racks.entry(*index).or_default().push(*machine_index));
         }
-        let mut critical_racks: Vec<_> = (self.members.iter())
-            .filter(|(node_id, member)| {
-                let rack_index = domains.get_location(**node_id).rack_index;
-                member.is_up && rack_index.is_some_and(|index| critical_indexes.contains(&index))
-            })
-            .filter_map(|(node_id, _)| self.get_rack(*node_id).map(str::to_owned))
-            .collect();
+        for (rack_index, machine_indexes) in &racks {
+            // Where the placement ignores labels, a rack is survived only as a set of machines.
+            let span = machine_indexes[machine_indexes.len() - 1] - machine_indexes[0];
+            let is_covered = domains.has_separate_racks()
+                || span < total.adjacent_machine_count
+                || machine_indexes.len() <= total.machine_count;
+            critical_indexes.extend((is_stopped || !is_covered).then_some(rack_index));
+        }
+        let mut critical_racks =
+            Vec::from_iter(critical_indexes.into_iter().map(|index| domains.get_label(index)));
+        let ambiguous_labels = self.list_ambiguous_labels();
+        critical_racks.extend(ambiguous_labels.values().flatten());
+        critical_racks
+            .retain(|label| racks.keys().any(|index| domains.get_label(*index) == *label));
         critical_racks.sort_by(|left, right| compare_names(left, right));
         critical_racks.dedup();
+        let unseparated_shards = self
+            .iter_assignments()
+            .filter(|(shard, entry)| ring.is_shard_unseparated(*shard, entry));
         FailureTolerance {
-            machine_count,
-            adjacent_machine_count,
-            rack_count: rack_indexes.len(),
-            critical_racks,
+            machine_count: total.machine_count,
+            adjacent_machine_count: total.adjacent_machine_count,
+            rack_count: racks.len(),
+            critical_racks: critical_racks.into_iter().map(str::to_owned).collect(),
             unlabeled_machine_count: machines.iter().filter(|it| it.rack_index.is_none()).count(),
+            unseparated_shard_count: unseparated_shards.count(),
+            is_controller_unseparated: ring.is_controller_unseparated(&self.controllers),
+            ambiguous_machines: ambiguous_labels.into_keys().map(str::to_owned).collect(),
         }
+    }
+
+    /// Returns the labels of each machine whose nodes that are up have several.
+    fn list_ambiguous_labels(&self) -> BTreeMap<&str, BTreeSet<&str>> {
+        let mut labels = BTreeMap::<_, BTreeSet<_>>::new();
+        for member in self.members.values().filter(|member| member.is_up) {
+            labels.entry(member.machine.as_str()).or_default().extend(member.rack.as_deref());
+        }
+        labels.retain(|_, labels| labels.len() > 1);
+        labels
     }
 }

@@ -17,7 +17,7 @@ pub struct Witnesses {
     pub is_complete: bool,
     /// The table version that has asked the primary for a floor, which ends `released`.
     pub change_version: Option<u64>,
-    /// The replicas that these witnesses cannot confirm, because one of them is in the same rack and
+    /// The replicas that these witnesses cannot confirm, because one of them is in the same failure domain and
     /// may have an equally old disk. It is recorded, so that no later change of the members drops it.
     pub unconfirmable_replicas: Vec<NodeId>,
 }

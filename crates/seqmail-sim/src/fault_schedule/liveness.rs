@@ -80,8 +80,16 @@ impl FaultSchedule<'_> {
         racks.remove(&None);
         let has_surviving_pair =
             racks.values().any(|rack| rack.len() == 2 && !rack.contains(&Some(lost_machine)));
+        // So may a replica and a witness in its failure domain, where the machines allow no other.
+        let is_lost = |id| {
+            self.world.find_node(id).map(|it| self.world.get_machine(it)) == Some(lost_machine)
+        };
+        let is_unconfirmable = self.world.get_table().assignments.iter().any(|entry| {
+            entry.complete.into_iter().any(is_lost)
+                && entry.witnesses.unconfirmable_replicas.iter().any(|id| !is_lost(*id))
+        });
         // With three copies, any two restarted disks may be old.
-        self.world.set_operator(has_surviving_pair || self.has_three_copies());
+        self.world.set_operator(has_surviving_pair || is_unconfirmable || self.has_three_copies());
         self.destroy_machine(lost_machine)?;
         let mut max_boot_delay = Duration::ZERO;
         for machine in self.list_machines() {

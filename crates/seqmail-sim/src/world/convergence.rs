@@ -104,6 +104,7 @@ impl World {
         lost.map(|(node_id, _)| {
             format!("lost disk {} is up or is a controller member", describe_node(*node_id))
         })
+        .or_else(|| table.compute_failure_tolerance().describe_missing_separation())
     }
 
     /// Returns the Raft voters once they all agree, and include every controller of the table whose

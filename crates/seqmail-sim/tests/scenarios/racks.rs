@@ -6,6 +6,7 @@ use seqmail_core::id::ShardId;
 use seqmail_core::placement::{FailureDomains, Separation, ShardHealth, Table};
 use seqmail_sim::{
     DiskImage, Fault, RackFault, SendOutcome, Violation, World, WorldConfig, run_scenario,
+    wait_until_reported_redundant,
 };
 
 use super::support::{Outcome, Script};
@@ -114,8 +115,16 @@ fn cluster_converges_to_new_labels_without_giving_up_a_copy() {
             world.set_load(true);
             world.set_racks((0..16).map(|machine| machine / 4).collect());
             (0..16).try_for_each(|node| world.restart_with_timeouts(node, None))?;
-            world.wait_until_redundant()?;
+            world.run_until("every node has its new label", |world| {
+                let table = world.get_table();
+                (0..16).all(|node| {
+                    let node_id = world.get_node_id(node);
+                    table.is_up(node_id)
+                        && table.get_rack(node_id) == Some(&format!("rack{}", node / 4))
+                })
+            })?;
             assert_eq!(world.get_table().compute_failure_tolerance().critical_racks.len(), 4);
+            world.wait_until_redundant()?;
             let mut checked_version = 0;
             world.run_until("the roles are separated", |world| {
                 let table = world.get_table();
@@ -135,6 +144,103 @@ fn cluster_converges_to_new_labels_without_giving_up_a_copy() {
             world.check_convergence()
         });
     }
+}
+
+/// Stops `stopped` for `duration`, and destroys `destroyed` as soon as a client would see the repair end.
+fn assert_next_fault_is_survived(
+    config: WorldConfig,
+    stopped: &[usize],
+    duration: Duration,
+    choose_destroyed: impl FnOnce(&World) -> Vec<usize>,
+) {
+    run_script(config, |world| {
+        world.create_cluster()?;
+        world.set_operator(false);
+        world.inject_all(stopped.iter().copied().map(Fault::Kill))?;
+        world.run_load(duration)?;
+        let destroyed = choose_destroyed(world);
+        stopped.iter().try_for_each(|node| world.lift(&Fault::Kill(*node)))?;
+        wait_until_reported_redundant(world)?;
+        RackFault::Destruction.inject(world, &destroyed)?;
+        world.check_convergence()
+    });
+}
+
+/// With two racks, a failover promotes a standby in the rack of the other replica.
+#[test]
+fn small_rack_can_fail_once_redundancy_is_reported_after_a_failover() {
+    for seed in 0..4 {
+        let config = WorldConfig { racks: vec![0, 0, 0, 0, 1, 1], ..WorldConfig::new(seed, 6) };
+        let stopped = [seed as usize];
+        assert_next_fault_is_survived(config, &stopped, Duration::from_millis(200), |_| vec![4, 5]);
+    }
+}
+
+#[test]
+fn rack_with_the_controller_majority_can_fail_once_redundancy_is_reported_after_a_return() {
+    for seed in 0..4 {
+        let config = WorldConfig { racks: vec![0, 1, 2], ..WorldConfig::new(seed, 9) };
+        assert_next_fault_is_survived(config, &[2, 5, 8], Duration::from_secs(4), |world| {
+            let critical_racks = world.get_table().compute_failure_tolerance().critical_racks;
+            if critical_racks == ["rack0"] { vec![0, 3, 6] } else { vec![1, 4, 7] }
+        });
+    }
+}
+
+#[test]
+fn redundancy_is_reported_only_once_a_started_replacement_has_joined() {
+    run_script(WorldConfig::new(0, 4), |world| {
+        world.create_cluster()?;
+        world.inject(Fault::Kill(3))?;
+        world.run_for(Duration::from_secs(5))?;
+        world.wipe_disk(3);
+        world.lift(&Fault::Kill(3))?;
+        wait_until_reported_redundant(world)?;
+        assert_eq!(world.get_table().controllers.len(), 4);
+        Ok(())
+    });
+}
+
+/// Six machines without labels survive two adjacent ones. While one is down, some shards have no other witness.
+#[test]
+fn old_disks_of_a_replica_and_an_adjacent_witness_are_not_confirmed() {
+    const CLIENT_COUNT: usize = 100;
+    run_script(WorldConfig { client_count: CLIENT_COUNT, ..WorldConfig::new(0, 6) }, |world| {
+        world.create_cluster()?;
+        world.set_operator(false);
+        world.inject(Fault::Kill(5))?;
+        world.run_for(Duration::from_secs(5))?;
+        assert_eq!(world.get_table().compute_failure_tolerance().adjacent_machine_count, 2);
+        let (client, shard, adjacent, peer) = (0..CLIENT_COUNT)
+            .find_map(|client| {
+                let shard = world.get_table().shard_map.get_shard(world.get_client_actor(client));
+                let [primary, backup, _] = world.get_replicas(shard);
+                let witness = *world.list_witnesses(shard).first()?;
+                let [replica, peer] = [[primary?, backup?], [backup?, primary?]]
+                    .into_iter()
+                    .find(|[replica, _]| replica.abs_diff(witness) == 1)?;
+                Some((client, shard, [replica, witness], peer))
+            })
+            .expect("a client's shard has a witness next to a replica");
+        let actor = world.add_actor(shard);
+        world.send_and_wait(client, &[actor])?;
+        let copies = adjacent.map(|node| world.copy_disk(node));
+        // No other node learns of this commit.
+        let others = (0..5).filter(|node| *node != peer);
+        world
+            .inject_all(others.clone().filter(|node| !adjacent.contains(node)).map(Fault::Pause))?;
+        world.send_and_wait(client, &[actor])?;
+        world.inject_all((0..6).map(Fault::PowerLoss))?;
+        adjacent.into_iter().zip(copies).for_each(|(node, copy)| world.restore_disk(node, copy));
+        for node in others {
+            world.lift(&Fault::Pause(node))?;
+            world.lift(&Fault::PowerLoss(node))?;
+        }
+        world.run_for(Duration::from_secs(15))?;
+        assert!(world.get_assignment(shard).is_halted);
+        assert_eq!(world.get_assignment(shard).forks, []);
+        world.check_convergence()
+    });
 }
 
 /// The old disks and two members that have left the controller are four of its five former members.

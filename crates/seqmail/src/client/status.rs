@@ -10,7 +10,8 @@ use seqmail_core::format::client::ReadKind;
 use seqmail_core::format::{decode_value, encode_value};
 use seqmail_core::metrics::{Slowness, resolve_conditional_delays};
 use seqmail_core::placement::get_generation;
-use seqmail_core::status::ShardStatus;
+pub(super) use seqmail_core::status::is_controller_settled;
+use seqmail_core::status::{MissingRedundancy, ShardStatus, find_missing_redundancy};
 
 use super::diagnosis::{
     describe_controller, describe_missing_table, describe_shards, join_limited,
@@ -20,8 +21,8 @@ use super::{Client, ClientError};
 use crate::events::EventHistory;
 use crate::query::Query;
 use crate::{
-    ActorFault, ActorId, ActorInspection, BlockedFile, CodecError, CopyCount, Member, NodeId,
-    NodeStatus, ShardHealth, Table, Usage,
+    ActorFault, ActorId, ActorInspection, BlockedFile, CodecError, Member, NodeId, NodeStatus,
+    Table, Usage,
 };
 
 /// How long `get_status` waits for a silent node.
@@ -176,8 +177,8 @@ impl Client {
 
     /// Waits until every shard has all of its replicas and each of their nodes answers, so that a
     /// failure that the controller has not noticed yet does not pass, and until the controller's
-    /// membership is settled. The cluster then tolerates the loss of another disk, or of two with three
-    /// copies, which therefore also waits until five machines are up.
+    /// membership is settled and no planned move separates more racks. The cluster then tolerates each fault
+    /// of [`Table::compute_failure_tolerance`]. With three copies, it also waits until five machines are up.
     pub fn wait_until_redundant(&self) -> Result<(), ClientError> {
         let deadline = self.shared.start_deadline("wait_until_redundant");
         self.poll_nodes(deadline, |table, answers| self.find_missing_redundancy(table, answers))
@@ -458,58 +459,22 @@ impl Client {
         let Some(table) = table else {
             return Some(describe_missing_table(&state.core, seed_addresses));
         };
-        let degraded = table
-            .iter_assignments()
-            .filter(|(_, assignment)| table.get_shard_health(assignment) != ShardHealth::Redundant);
-        let degraded: Vec<_> = degraded.map(|(shard, _)| shard).collect();
-        if !degraded.is_empty() {
-            let shards = describe_shards(&state.core, &degraded, seed_addresses);
-            return Some(format!("{} shards lack a replica: {shards}", degraded.len()));
-        }
-        let mut absent: BTreeSet<_> =
-            table.assignments.iter().flat_map(|assignment| assignment.iter_replicas()).collect();
         let statuses = answers.iter().filter_map(|answer| answer.status.as_ref().ok());
-        for status in statuses.clone() {
-            if status.is_joined && status.table_version <= table.version {
-                absent.remove(&status.node_id);
-            } else if table.controllers.len() < 3 {
-                // Two machines tolerate no loss, so a third one that has started is needed.
-                absent.insert(status.node_id);
+        Some(match find_missing_redundancy(table, statuses)? {
+            MissingRedundancy::Replicas(shards) => {
+                let description = describe_shards(&state.core, &shards, seed_addresses);
+                format!("{} shards lack a replica: {description}", shards.len())
             }
-        }
-        let names = absent.iter().map(|node_id| match table.members.get(node_id) {
-            Some(member) => member.address.clone(),
-            None => node_id.to_string(),
-        });
-        if !absent.is_empty() {
-            let names = join_limited(names);
-            return Some(format!("required nodes are unreachable or not joined: {names}"));
-        }
-        // A replacement that does not listen yet is in no answer, and may be needed as a voter.
-        let survived_count = table.compute_failure_tolerance().machine_count;
-        if table.copy_count == CopyCount::Three && survived_count < 2 {
-            return Some(format!(
-                "the cluster has 3 copies and survives {survived_count} lost machines; it needs 5 \
-                 machines that are up to survive 2"
-            ));
-        }
-        (!is_controller_settled(table, statuses))
-            .then(|| "a controller member is unreachable, or the membership is changing".to_owned())
+            MissingRedundancy::Nodes(node_ids) => {
+                let names = node_ids.iter().map(|node_id| match table.members.get(node_id) {
+                    Some(member) => member.address.clone(),
+                    None => node_id.to_string(),
+                });
+                format!("required nodes are unreachable or not joined: {}", join_limited(names))
+            }
+            MissingRedundancy::Tolerance(description) => description,
+        })
     }
-}
-
-/// A member that is down stays in the table only to keep the least size, and its voter may be an earlier disk.
-pub(super) fn is_controller_settled<'a>(
-    table: &Table,
-    statuses: impl Iterator<Item = &'a NodeStatus>,
-) -> bool {
-    let members: Vec<_> = table.controllers.iter().filter(|id| table.is_up(**id)).collect();
-    let settled = statuses.filter(|NodeStatus { node_id, controller_voters: voters, .. }| {
-        members.contains(&node_id)
-            && voters.len() == table.controllers.len()
-            && members.iter().all(|member| voters.contains(member))
-    });
-    settled.count() == members.len()
 }
 
 /// Whether the table lists another process of the answering node as up.

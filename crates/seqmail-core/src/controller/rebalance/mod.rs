@@ -64,7 +64,7 @@ pub(super) struct MoveDecision {
     /// The shards that a move has paused, in ascending order. Without `may_move`, each may take its
     /// next step in the change that records its pair, so that both steps share one pause.
     pub paused_shards: Vec<ShardId>,
-    /// Otherwise shards move only off a slow or draining node, or to another primary.
+    /// Otherwise shards move only off a slow or draining node, to another primary, or out of one rack.
     pub is_membership_stable: bool,
     /// Nodes that have just returned. They keep their roles, and get others only as a last resort.
     pub delayed_nodes: BTreeSet<NodeId>,
@@ -206,15 +206,26 @@ fn list_steps(assignments: &[Assignment], ring: &Ring, decision: &MoveDecision) 
         let is_draining = current.into_iter().flatten().any(|node_id| !ring.is_eligible(node_id));
         let has_new_primary = planned[0] != current[0];
         let needs_room = !is_urgent && !is_filling(assignment);
-        if (decision.is_membership_stable || is_urgent || is_draining || has_new_primary)
+        if (decision.is_membership_stable
+            || is_urgent
+            || is_draining
+            || has_new_primary
+            || ring.is_shard_unseparated(shard, assignment))
             && (room > 0 || !needs_room)
-            && let Some(next) = choose_step(assignment, planned, ring)
+            && let Some(next) = choose_step(shard, assignment, planned, ring)
             && !(assignment.is_pinned && next.primary != assignment.primary)
         {
-            room -= usize::from(needs_room);
             let is_optional = !has_new_primary && are_backups_sufficient(assignment, planned, ring);
-            steps.push(Step { shard, next, is_optional });
+            steps.push(Step { shard, next, is_optional, needs_room });
         }
     }
+    // Optional steps may wait indefinitely among slow nodes, so they get room last.
+    steps.sort_by_key(|step| (step.is_optional, step.is_optional && !step.next.is_active()));
+    steps.retain(|step| {
+        let has_room = room > 0 || !step.needs_room;
+        room = room.saturating_sub(step.needs_room.into());
+        has_room
+    });
+    steps.sort_by_key(|step| step.shard);
     steps
 }

@@ -2,6 +2,7 @@
 //!
 //! A node enters as the standby, becomes a backup once it is filled, and becomes the primary once
 //! it is complete. A step that changes the primary or a backup is a takeover, so a fault in it is an ordinary fault.
+//! No step lowers the shard's tolerance, unless a drain leaves no other way.
 
 use smallvec::SmallVec;
 
@@ -18,6 +19,8 @@ pub(super) struct Step {
     pub next: Assignment,
     /// The shard has its planned primary, and backups that are as good as the planned ones.
     pub is_optional: bool,
+    /// The step counts against the limit of a batch.
+    pub needs_room: bool,
 }
 
 /// `planned` is in the order of `Assignment::list_roles`.
@@ -42,6 +45,7 @@ pub(super) fn are_backups_sufficient(
 /// `planned` is in the order of `Assignment::list_roles`. Returns `None` if there is nothing to do,
 /// or the next step waits for the standby.
 pub(super) fn choose_step(
+    shard: ShardId,
     current: &Assignment,
     planned: [Option<NodeId>; 4],
     ring: &Ring,
@@ -50,11 +54,20 @@ pub(super) fn choose_step(
     // With fewer eligible machines than copies, a draining node keeps its copy.
     let planned = ReplicaSet::new(current.get_copy_count(), [primary, backup, second_backup])?;
     let previous = current.get_current_replicas()?;
+    let target = match choose_next_target(shard, current.home, previous, planned, ring) {
+        None if previous.iter().any(|node_id| !ring.is_eligible(*node_id)) => planned,
+        target => target?,
+    };
     let ready_standby = current.standby.filter(|_| current.is_standby_ready);
     let replicas = ready_standby
-        .and_then(|standby| promote_standby(previous, standby, planned, ring))
-        .unwrap_or_else(|| choose_handover(previous, planned, ring));
-    let standby = planned.into_iter().find(|id| !replicas.contains(id)).or(planned_standby);
+        .and_then(|standby| promote_standby(previous, standby, target, ring))
+        .filter(|replicas| {
+            keeps_tolerance(previous, replicas, ring)
+                || find_missing_replica(previous, target) == ready_standby
+        })
+        .unwrap_or_else(|| choose_handover(previous, target, ring));
+    let standby =
+        target.into_iter().chain(planned).find(|id| !replicas.contains(id)).or(planned_standby);
     let is_standby_ready = current.is_standby_ready && standby == current.standby;
     let primary = Some(replicas[0]);
     let mut next = Assignment { primary, standby, is_standby_ready, ..current.clone() };
@@ -63,6 +76,52 @@ pub(super) fn choose_step(
         start_epoch(&mut next, primary != current.primary);
     }
     (next != *current).then_some(next)
+}
+
+fn find_missing_replica(current: ReplicaSet, planned: ReplicaSet) -> Option<NodeId> {
+    planned.into_iter().find(|node_id| !current.contains(node_id))
+}
+
+fn keeps_tolerance(current: ReplicaSet, next: &[NodeId], ring: &Ring) -> bool {
+    let tolerance = ring.compute_replica_tolerance(next.iter().copied());
+    tolerance.covers(&ring.compute_replica_tolerance(current))
+}
+
+/// Returns `planned` if its next node can enter without lowering the tolerance. One that lies between
+/// the replicas by name cannot, so a node that is apart from it first replaces one of them.
+fn choose_next_target(
+    shard: ShardId,
+    home: NodeId,
+    current: ReplicaSet,
+    planned: ReplicaSet,
+    ring: &Ring,
+) -> Option<ReplicaSet> {
+    let can_enter = |replicas, target| {
+        let promoted = find_missing_replica(replicas, target)
+            .and_then(|standby| promote_standby(replicas, standby, target, ring));
+        promoted.is_none_or(|promoted| keeps_tolerance(current, &promoted, ring))
+    };
+    if !keeps_tolerance(current, &planned, ring) {
+        return None;
+    } else if can_enter(current, planned) {
+        return Some(planned);
+    }
+    let mut kept = Replicas::from_slice(&current);
+    kept.sort_by_key(|node_id| !ring.is_preferred(*node_id));
+    kept.pop();
+    let build_target = |node_id| {
+        let mut node_ids = kept.iter().copied().chain([node_id]);
+        ReplicaSet::new(current.get_copy_count(), [(); 3].map(|()| node_ids.next()))
+    };
+    [Ring::is_preferred, Ring::is_eligible].into_iter().find_map(|is_usable| {
+        let candidates = (ring.iter_preferences(shard, home))
+            .filter(|node_id| is_usable(ring, *node_id) && !current.contains(node_id));
+        candidates.filter_map(build_target).find(|target| {
+            keeps_tolerance(current, target, ring)
+                && can_enter(current, *target)
+                && can_enter(*target, planned)
+        })
+    })
 }
 
 /// Returns the replicas in which `standby` has replaced one of `current`, if that is progress.
@@ -78,7 +137,10 @@ fn promote_standby(
         let is_possible = separation > Separation::SameMachine;
         // As the only one that is kept, a planned backup would run the shard meanwhile.
         let is_planned = current.get_copy_count() != CopyCount::Two && planned.contains(node_id);
-        (is_possible, *node_id == planned[0], is_planned, separation, ring.is_preferred(*node_id))
+        let others = current.into_iter().filter(|other| other != node_id).chain([standby]);
+        let is_needed = !keeps_tolerance(current, &Replicas::from_iter(others), ring);
+        let is_preferred = ring.is_preferred(*node_id);
+        (is_possible, *node_id == planned[0], is_needed, is_planned, separation, is_preferred)
     };
     // The primary stays if it can, so that a backup does not carry its load meanwhile.
     let dropped = current.into_iter().rev().min_by_key(get_rank)?;

@@ -1,5 +1,7 @@
 //! The planner on tables alone: every takeover and fill succeeds in the change after its start.
 
+mod tolerance;
+
 use std::collections::BTreeMap;
 
 use super::*;
@@ -29,6 +31,8 @@ struct Cluster {
     /// The table changes that have moved a shard.
     phase_count: usize,
     plan_count: usize,
+    /// Otherwise pairs may share a rack, until the planner has separated them.
+    is_separated: bool,
 }
 
 /// The node of machine `number` has the id `number + 1`.
@@ -83,6 +87,7 @@ impl Cluster {
             round,
             phase_count,
             plan_count,
+            is_separated: true,
         };
         cluster.update_table(|_| {});
         cluster
@@ -120,8 +125,14 @@ impl Cluster {
             rebalancer.handle_tick(*now, table, input, &Timeouts::default());
             let moves = rebalancer.decide_moves(*now, table, &Timeouts::default());
             self.plan_count += usize::from(moves.speed_plan.is_some());
-            let (next, moved_shards) =
-                plan_table(table, &[], &EvictionDecision::default(), &[], &[], &moves);
+            let (next, moved_shards) = plan_table(
+                table,
+                &[],
+                &EvictionDecision::default(),
+                &[],
+                &table.controllers,
+                &moves,
+            );
             if next != *table {
                 self.phase_count += usize::from(!moved_shards.is_empty());
                 self.assert_pairs_stay_separated(&next);
@@ -132,7 +143,7 @@ impl Cluster {
 
     fn assert_pairs_stay_separated(&self, next: &Table) {
         let ring = Ring::new(next);
-        let has_racks = next.members.values().all(|member| member.rack.is_some());
+        let has_racks = self.is_separated && next.members.values().all(|it| it.rack.is_some());
         let expected = if has_racks { Separation::Independent } else { Separation::SameDomain };
         for entry in &next.assignments {
             let separation =
