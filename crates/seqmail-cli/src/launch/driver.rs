@@ -64,9 +64,9 @@ pub struct DriveArguments {
     launch: u32,
     #[arg(long)]
     term: u32,
-    /// Each machine that the launcher's command lists
-    #[arg(long = "machine")]
-    machines: Vec<String>,
+    /// Each host that the launcher's command declares lost
+    #[arg(long = "declare-lost")]
+    lost_hosts: Vec<String>,
     #[command(flatten)]
     steps: StepArguments,
 }
@@ -110,7 +110,7 @@ impl DriveArguments {
             results,
             terms,
             term: self.term,
-            machines: self.machines.clone(),
+            lost_hosts: self.lost_hosts.clone(),
             steps: self.steps.clone(),
             hook_activity: Arc::default(),
             plots: Plots::default(),
@@ -125,7 +125,7 @@ pub struct Driver {
     pub app: App,
     pub cluster: ClusterFile,
     pub client: Client,
-    pub machines: Vec<String>,
+    pub lost_hosts: Vec<String>,
     steps: StepArguments,
     results: ResultsDirectory,
     pub events: EventCopier,

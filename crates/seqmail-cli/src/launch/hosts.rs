@@ -12,6 +12,7 @@ use seqmail::ClusterFile;
 use super::history::find_latest_launch;
 use super::records::Outcome;
 use super::rendezvous::Registration;
+use super::slurm_topology::read_leaf_switches;
 use crate::host_list::{Host, parse_host_list};
 
 #[derive(Debug, clap::Args)]
@@ -28,6 +29,10 @@ pub struct HostArguments {
     /// Which of --hosts this is [default: the one that names this host]
     #[arg(long, value_name = "HOST", requires = "hosts")]
     host: Option<String>,
+    /// Hosts of a killed launch whose disks are gone for good, so that the cluster does not wait for
+    /// them. If a disk of another host is an old copy, the run can lose commits
+    #[arg(long = "declare-lost", value_name = "HOST", num_args = 1.., conflicts_with = "local")]
+    lost_hosts: Vec<String>,
 }
 
 #[derive(Debug)]
@@ -35,8 +40,12 @@ pub struct Hosts {
     /// Sorted, in lowercase.
     pub names: Vec<String>,
     pub own_name: String,
-    /// From the host list, or else from Slurm's topology.
+    /// From the host list.
     pub own_rack: Option<String>,
+    /// From Slurm's topology.
+    pub own_leaf_switches: Option<String>,
+    /// From `--declare-lost`, in lowercase.
+    pub lost_names: Vec<String>,
     /// This host's entry in `--hosts`, which is `own_name` unless its IP address has changed.
     listed_name: String,
     /// The number of simulated machines, if the whole cluster runs on this host.
@@ -45,21 +54,42 @@ pub struct Hosts {
 
 impl HostArguments {
     pub fn resolve(&self) -> Result<Hosts> {
+        let hosts = self.resolve_running_hosts()?;
+        if self.lost_hosts.is_empty() {
+            return Ok(hosts);
+        }
+        let lost_names = normalize_names(&self.lost_hosts).context("invalid --declare-lost")?;
+        let machines = hosts.list_machines();
+        if let Some(name) = lost_names.iter().find(|name| machines.contains(name)) {
+            bail!("--declare-lost names {name}, which takes part in this launch");
+        }
+        Ok(Hosts { lost_names, ..hosts })
+    }
+
+    fn resolve_running_hosts(&self) -> Result<Hosts> {
         if !self.hosts.is_empty() {
             let names = normalize_names(&self.hosts).context("invalid --hosts")?;
             let own_name = self.host.clone().map_or_else(|| find_own_name(&names), Ok)?;
             let hosts = Hosts::new(names, &own_name)?;
             let mut entries = parse_host_list(&self.hosts)?.into_iter();
             let entry = entries.find(|host| host.name.eq_ignore_ascii_case(&hosts.own_name));
-            let own_rack = entry.and_then(|host| host.rack).or_else(read_slurm_rack);
-            Ok(Hosts { own_rack, ..hosts })
+            let own_rack = entry.and_then(|host| host.rack);
+            Ok(Hosts { own_rack, own_leaf_switches: read_leaf_switches(), ..hosts })
         } else if self.local.is_none() && env::var_os("SLURM_JOB_ID").is_some() {
-            Ok(Hosts { own_rack: read_slurm_rack(), ..read_slurm_step()? })
+            Ok(Hosts { own_leaf_switches: read_leaf_switches(), ..read_slurm_step()? })
         } else {
             let own_name = get_host_name()?;
             let local_machine_count = Some(self.local.unwrap_or(3));
             let (names, listed_name) = (vec![own_name.clone()], own_name.clone());
-            Ok(Hosts { names, own_name, own_rack: None, listed_name, local_machine_count })
+            Ok(Hosts {
+                names,
+                own_name,
+                own_rack: None,
+                own_leaf_switches: None,
+                lost_names: Vec::new(),
+                listed_name,
+                local_machine_count,
+            })
         }
     }
 }
@@ -162,6 +192,8 @@ impl Hosts {
             listed_name: own_name.clone(),
             own_name,
             own_rack: None,
+            own_leaf_switches: None,
+            lost_names: Vec::new(),
             local_machine_count: None,
         })
     }
@@ -191,19 +223,6 @@ fn read_slurm_step() -> Result<Hosts> {
         names.len()
     );
     Hosts::new(names, &read("SLURMD_NODENAME")?)
-}
-
-fn read_slurm_rack() -> Option<String> {
-    let read = |name| env::var(name).ok();
-    find_leaf_switch(&read("SLURM_TOPOLOGY_ADDR")?, &read("SLURM_TOPOLOGY_ADDR_PATTERN")?)
-}
-
-/// `address` has the switches from the top down and then the node, and `pattern` has their types.
-/// A node's name may contain periods, and a level without a switch is empty.
-fn find_leaf_switch(address: &str, pattern: &str) -> Option<String> {
-    let components = address.split('.').zip(pattern.split('.'));
-    let switches = components.filter(|(name, kind)| *kind != "node" && !name.is_empty());
-    switches.last().map(|(name, _)| name.to_owned())
 }
 
 fn normalize_names(arguments: &[String]) -> Result<Vec<String>> {
@@ -289,17 +308,6 @@ mod tests {
         {
             let error = format!("{:#}", normalize_names(&[name.to_owned()]).unwrap_err());
             assert!(error.contains(expected), "{error}");
-        }
-    }
-
-    #[test]
-    fn rack_is_the_leaf_switch_of_the_slurm_topology() {
-        for (address, pattern, expected) in [
-            ("core.leaf3.node7", "switch.switch.node", Some("leaf3")),
-            ("core..leaf3.node7.lab", "switch.switch.switch.node", Some("leaf3")),
-            ("node7.lab", "node", None),
-        ] {
-            assert_eq!(find_leaf_switch(address, pattern).as_deref(), expected);
         }
     }
 

@@ -32,6 +32,7 @@ mod saved_run;
 mod shared_file;
 pub(crate) mod signals;
 mod simulation;
+mod slurm_topology;
 mod snapshots;
 mod stalls;
 mod supervisor;
@@ -206,7 +207,7 @@ impl LaunchArguments {
                         &code,
                         &registration,
                         &cluster,
-                        hosts.own_rack.clone(),
+                        slurm_topology::choose_own_rack(&launch, &hosts)?,
                     )?;
                     let supervisor = Supervisor::new(&launch, code, &hosts, &self.steps)?;
                     start_outage_reporter(cluster)?;
@@ -316,6 +317,7 @@ impl LaunchArguments {
             address: hosts.choose_own_address(self.get_interface(launch))?,
             data_directory,
             nodes: Vec::new(),
+            leaf_switches: hosts.own_leaf_switches.clone(),
         };
         let ports = registration.add_nodes(machines, settings.get_ports())?;
         registration.publish(&launch.get_cluster_launch(), &hosts.own_name)?;

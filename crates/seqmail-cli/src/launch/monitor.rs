@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use std::{process, thread};
+use std::{mem, process, thread};
 
 use anyhow::{Result, ensure};
 use seqmail::{ActorFault, ActorId, App, Checkpoint, Client, ClusterStatus, NodeReport};
@@ -26,6 +26,8 @@ pub struct Monitor {
     fault_times: BTreeMap<ActorId, Instant>,
     /// When every shard was last seen serving.
     serving_time: Instant,
+    /// The hosts that the cluster waits for, and that the user has not declared lost.
+    awaited_hosts: BTreeSet<String>,
 }
 
 impl Monitor {
@@ -33,7 +35,9 @@ impl Monitor {
         let client = Client::connect_anonymous(&driver.cluster)?;
         client.set_timeout(STATUS_INTERVAL * 5);
         let (fault_times, serving_time) = (BTreeMap::new(), Instant::now());
-        let monitor = Self { driver: driver.clone(), client, fault_times, serving_time };
+        let awaited_hosts = BTreeSet::new();
+        let monitor =
+            Self { driver: driver.clone(), client, fault_times, serving_time, awaited_hosts };
         spawn_final_task("seqmail-monitor", driver, move |_| monitor.watch_cluster())
     }
 
@@ -56,7 +60,7 @@ impl Monitor {
                 self.driver.events.copy_events();
                 return launch.directory.abort(&launch.plan, Status::Failed, message).map(drop);
             }
-            self.declare_unlisted_machines(&status);
+            self.handle_awaited_hosts(&status);
             stalls.report_stalls(&status, &self.driver.app);
             self.check_availability(&status)?;
             let Driver { launch, app, hook_activity, .. } = &*self.driver;
@@ -72,21 +76,44 @@ impl Monitor {
         }
     }
 
-    /// A machine that the launcher's command does not list will not start its nodes.
-    fn declare_unlisted_machines(&self, status: &ClusterStatus) {
-        let Some(table) = &status.table else { return };
-        let (node_ids, machines): (Vec<_>, BTreeSet<_>) = (status.list_awaited_nodes().into_iter())
-            .filter_map(|node_id| Some((node_id, &table.members.get(&node_id)?.machine)))
-            .filter(|(_, machine)| !self.driver.machines.contains(machine))
-            .unzip();
+    /// Repeats the user's declaration while the cluster waits for those hosts, and reports the others.
+    fn handle_awaited_hosts(&mut self, status: &ClusterStatus) {
+        let members = status.list_members();
+        let (lost, others): (Vec<_>, Vec<_>) = (status.list_awaited_nodes().into_iter())
+            .filter_map(|node_id| Some((node_id, members.get(&node_id)?.machine.clone())))
+            .partition(|(_, machine)| self.driver.lost_hosts.contains(machine));
+        let awaited_hosts = others.into_iter().map(|(_, machine)| machine).collect();
+        if mem::replace(&mut self.awaited_hosts, awaited_hosts) != self.awaited_hosts
+            && let Some(advice) = self.describe_awaited_hosts()
+        {
+            tracing::warn!("{advice}");
+        }
+        let (node_ids, hosts): (Vec<_>, BTreeSet<_>) = lost.into_iter().unzip();
         if node_ids.is_empty() {
             return;
         }
-        tracing::warn!(?machines, "the cluster waits for unlisted hosts; declaring them lost");
+        tracing::warn!(
+            ?hosts,
+            "the cluster waits for hosts of --declare-lost; declaring them lost"
+        );
         let addresses = Vec::from_iter(status.list_declared_addresses());
         if let Err(error) = self.client.declare_lost_with_addresses(&node_ids, &addresses) {
             tracing::warn!("{error}; retrying");
         }
+    }
+
+    fn describe_awaited_hosts(&self) -> Option<String> {
+        let join = |hosts: BTreeSet<&String>| {
+            Vec::from_iter(hosts.into_iter().map(String::as_str)).join(",")
+        };
+        (!self.awaited_hosts.is_empty()).then(|| {
+            format!(
+                "the cluster waits for {}. Launch there too, or if those disks are gone for good, \
+                 launch on the other hosts with `--declare-lost {}`",
+                join(self.awaited_hosts.iter().collect()),
+                join(self.awaited_hosts.iter().chain(&self.driver.lost_hosts).collect())
+            )
+        })
     }
 
     /// Fails also if only this host is cut off, so that another takes over.
@@ -98,7 +125,8 @@ impl Monitor {
         let timeout = self.driver.launch.config.get_launch_settings().client_timeout.0;
         ensure!(
             self.serving_time.elapsed() < timeout,
-            "the cluster was unavailable for launch.client_timeout ({timeout:?}): {cause}"
+            "the cluster was unavailable for launch.client_timeout ({timeout:?}): {cause}{}",
+            self.describe_awaited_hosts().map(|advice| format!("; {advice}")).unwrap_or_default()
         );
         Ok(())
     }

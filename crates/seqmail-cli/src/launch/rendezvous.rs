@@ -23,6 +23,9 @@ pub struct Registration {
     /// The parent of the nodes' data directories.
     pub data_directory: PathBuf,
     pub nodes: Vec<NodeEntry>,
+    /// From Slurm's topology. Earlier releases did not record them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub leaf_switches: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -23,8 +23,8 @@ pub struct Supervisor<'a> {
     launch: &'a Launch,
     code: RunCode,
     lease: Lease,
-    /// Of this launcher's command, which may list fewer hosts than the launch's plan.
-    machines: Vec<String>,
+    /// From `--declare-lost` of this launcher's command.
+    lost_hosts: Vec<String>,
     steps: &'a StepArguments,
     /// The term and the process.
     driver: Option<(u32, ChildProcess)>,
@@ -51,7 +51,7 @@ impl<'a> Supervisor<'a> {
             launch,
             code,
             lease: Lease::new(Terms::open(&launch.directory)?, hosts.own_name.clone(), timeout),
-            machines: hosts.list_machines(),
+            lost_hosts: hosts.lost_names.clone(),
             steps,
             driver: None,
             has_requested_stop: false,
@@ -229,7 +229,7 @@ impl<'a> Supervisor<'a> {
         let mut command = command_line.build_command("drive");
         command.arg("--run-dir").arg(&directory.run_directory);
         command.args([format!("--launch={}", directory.number), format!("--term={term}")]);
-        command.args(self.machines.iter().map(|machine| format!("--machine={machine}")));
+        command.args(self.lost_hosts.iter().map(|host| format!("--declare-lost={host}")));
         command.args(self.steps.format_arguments());
         ignore_stop_signals(&mut command);
         ChildProcess::spawn_with_own_output(command)

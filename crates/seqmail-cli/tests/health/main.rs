@@ -30,7 +30,7 @@ fn main() -> ExitCode {
         verdicts::launches_are_stopped_failed_and_finished_with_their_history,
         recovery::awaited_machine_is_named_and_can_be_declared_lost,
         recovery::returned_machine_with_lost_commits_fails_the_cluster,
-        recovery::launch_declares_an_unlisted_host_lost_and_fails_if_it_had_commits,
+        recovery::launch_declares_a_host_lost_only_on_request_and_fails_if_it_had_commits,
         recovery::declaration_needs_every_silent_address_of_the_cluster_file,
         recovery::previous_address_of_a_running_node_can_be_declared_lost,
         recovery::one_node_of_a_running_machine_can_be_declared_lost,

@@ -231,7 +231,7 @@ pub fn returned_machine_with_lost_commits_fails_the_cluster() {
     dashboard.wait_for_element("#findings", &["host1 has discarded commits"]);
 }
 
-pub fn launch_declares_an_unlisted_host_lost_and_fails_if_it_had_commits() {
+pub fn launch_declares_a_host_lost_only_on_request_and_fails_if_it_had_commits() {
     let mut workspace = Workspace::new(0);
     workspace.cluster_path = "run/cluster.toml";
     // Below the default range, so that no other test takes a port while its launcher is down.
@@ -260,7 +260,16 @@ pub fn launch_declares_an_unlisted_host_lost_and_fails_if_it_had_commits() {
     launchers.clear();
     workspace.wait_for_status("failed", 1);
     restore_disk(&workspace, "data0");
-    launchers.extend([0, 2].map(|index| start_host(index, &[hosts[0], hosts[2]])));
+    let listed = [hosts[0], hosts[2]];
+    launchers.extend([0, 2].map(|index| start_host(index, &listed)));
+    wait_until("the driver names the flag", || {
+        let log = fs::read_to_string(workspace.get_path("launch.log")).unwrap();
+        log.contains("`--declare-lost 127.0.0.3`").then_some(())
+    });
+    workspace.wait_for_status("stalled", 1);
+    launchers.clear();
+    let option = " --declare-lost 127.0.0.3";
+    launchers.extend([0, 2].map(|index| start_host_with(index, &listed, option)));
     workspace.wait_for_events("", &["127.0.0.3: a node was declared lost"]);
     workspace.wait_for_status("healthy", 0);
 

@@ -27,12 +27,15 @@ pub fn hosts_come_from_the_step() {
 
 pub fn racks_come_from_the_host_list_or_else_the_topology() {
     for (attribute, expected) in [("", "leaf7"), (",rack=R1", "r1")] {
+        // The second host has both leaf switches, which joins the racks of the others.
+        let mut leaves = ["leaf7", "leaf[7-8]", "leaf8"].into_iter();
         let workspace = Workspace::new();
         workspace.create_file(HOLD_FILE);
         let list = HOSTS.map(|host| format!("{host}{attribute}")).join(",");
         let launchers = HOSTS.map(|host| {
+            let leaf = leaves.next().unwrap();
             workspace.start_command(&format!(
-                "SLURM_TOPOLOGY_ADDR=core.leaf7.{host} SLURM_TOPOLOGY_ADDR_PATTERN=switch.switch.node \
+                "SLURM_TOPOLOGY_ADDR=core.{leaf}.{host} SLURM_TOPOLOGY_ADDR_PATTERN=switch.switch.node \
                  launch --run-dir run --config config.toml --data-dir disks --hosts {list} --host {host}"
             ))
         });
