@@ -204,11 +204,11 @@ impl Client {
         if !is_draining(&later_table, node_id) {
             check_drain(&table, &later_table, node_id)?;
         }
-        let mut is_cancelled = false;
+        let (member, mut is_cancelled) = (&table.members[&node_id], false);
         self.poll_nodes(deadline, |table, answers| {
             let statuses = answers.iter().filter_map(|answer| answer.status.as_ref().ok());
             let Some(table) = table else { return Some("no node has a table".to_owned()) };
-            is_cancelled = table.members.get(&node_id).is_some_and(|member| !member.is_draining);
+            is_cancelled = is_drain_cancelled(table, node_id, &member.address);
             let roles = list_roles(table, statuses, node_id);
             (!roles.is_empty() && !is_cancelled)
                 .then(|| format!("node {node_id} still has {}", join_limited(roles.into_iter())))
@@ -519,6 +519,13 @@ fn check_drain(table: &Table, later_table: &Table, node_id: NodeId) -> Result<us
     Ok(required_count)
 }
 
+/// A new disk at `address` is another node, which is not draining and takes over the node's shards.
+fn is_drain_cancelled(table: &Table, node_id: NodeId, address: &str) -> bool {
+    table.members.iter().any(|(id, member)| {
+        !member.is_draining && (*id == node_id || (member.is_up && member.address == address))
+    })
+}
+
 /// Lists what keeps the node from being removed.
 fn list_roles<'a>(
     table: &Table,
@@ -539,4 +546,32 @@ fn list_roles<'a>(
         .filter(|(_, assignment)| assignment.iter_replicas().any(|other| other == node_id));
     roles.extend(shards.map(|(shard, _)| format!("shard {shard}")));
     roles
+}
+
+#[cfg(test)]
+mod tests {
+    use seqmail_core::format::handshake::NodeHello;
+    use seqmail_core::id::Incarnation;
+    use seqmail_core::placement::build_genesis_table;
+
+    use super::*;
+
+    #[test]
+    fn new_disk_at_the_address_cancels_a_drain() {
+        let hellos = [1, 2, 3].map(|id| NodeHello {
+            node_id: NodeId(id),
+            incarnation: Incarnation(0),
+            address: format!("host{id}:1"),
+            machine: format!("machine{id}"),
+            rack: None,
+            table_version: 0,
+        });
+        let mut table = build_genesis_table(&hellos).unwrap();
+        let member = table.members[&NodeId(1)].clone();
+        table.members.get_mut(&NodeId(1)).unwrap().is_draining = true;
+        assert!(!is_drain_cancelled(&table, NodeId(1), "host1:1"));
+        table.members.remove(&NodeId(1));
+        table.members.insert(NodeId(4), member);
+        assert!(is_drain_cancelled(&table, NodeId(1), "host1:1"));
+    }
 }

@@ -77,7 +77,9 @@ pub enum ClientError {
         required_count: usize,
         purpose: &'static str,
     },
-    #[error("another command has started or cancelled the drain of node {0} meanwhile")]
+    #[error(
+        "another command has started or cancelled the drain of node {0} meanwhile, or a new disk has replaced it"
+    )]
     DrainConflict(NodeId),
     /// See [`run_interruptibly`](crate::run_interruptibly). It has the consequences of a timeout.
     #[error("the call was interrupted")]
