@@ -5,12 +5,30 @@ use std::process::{Command, Output};
 
 #[test]
 fn short_run_has_no_violation_and_leaves_no_file() {
-    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let kinds = "kill,pause,wipe,bit-flip,old-copy,restart-all-losing-machine,drain,\
                  outage-with-zeroed-batches";
+    assert_run_passes(&format!(
+        "--machines 3 --rate 600 --faults 10 --kinds {kinds} --max-outage 4"
+    ));
+}
+
+#[test]
+fn disk_faults_of_a_rack_cause_no_violation() {
+    assert_run_passes(
+        "--machines 6 --racks 3 --rate 100 --faults 2 --kinds rack-wipe,rack-old-copy",
+    );
+}
+
+#[test]
+fn two_disk_faults_with_three_copies_cause_no_violation() {
+    assert_run_passes("--machines 6 --copies 3 --rate 100 --faults 1 --kinds rack-last-batch-flip");
+}
+
+fn assert_run_passes(arguments: &str) {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let output = Command::new(PROGRAM)
-        .args(["run", "--unprivileged", "--machines", "3", "--rate", "600"])
-        .args(["--faults", "10", "--kinds", kinds, "--max-outage", "4"])
+        .args(["run", "--unprivileged"])
+        .args(arguments.split(' '))
         .arg("--data-dir")
         .arg(directory.path())
         .env("TMPDIR", directory.path())

@@ -20,6 +20,8 @@ pub use directory::RunDirectory;
 pub use signals::TerminationSignals;
 pub use tool::run_tool;
 
+type CommandHook = Box<dyn Fn(usize, &mut Command) + Send + Sync>;
+
 #[derive(Clone, Debug)]
 pub struct LocalClusterOptions {
     /// A program that has the `node` subcommand.
@@ -44,7 +46,7 @@ pub struct LocalCluster {
     options: LocalClusterOptions,
     cluster_file: ClusterFile,
     directory: RunDirectory,
-    command_hooks: Vec<fn(usize, &mut Command)>,
+    command_hooks: Vec<CommandHook>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,8 +103,8 @@ impl LocalCluster {
     }
 
     /// `hook` gets the machine and the command of each node that starts from now on.
-    pub fn add_command_hook(&mut self, hook: fn(usize, &mut Command)) {
-        self.command_hooks.push(hook);
+    pub fn add_command_hook(&mut self, hook: impl Fn(usize, &mut Command) + Send + Sync + 'static) {
+        self.command_hooks.push(Box::new(hook));
     }
 
     /// Writes a new cluster file with the same addresses, as another creation requires.

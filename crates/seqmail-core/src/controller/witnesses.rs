@@ -146,7 +146,8 @@ mod tests {
                 table.members.get_mut(&NodeId(node_id)).unwrap().is_up = false;
             }
             let ring = Ring::new(&table);
-            let is_near = |left: NodeId, right: NodeId| left.0.abs_diff(right.0) < machine_count.div_ceil(5);
+            let is_near =
+                |left: NodeId, right: NodeId| left.0.abs_diff(right.0) < machine_count.div_ceil(5);
             for previous in &table.assignments {
                 let mut entry = Assignment { complete_epoch: previous.epoch, ..previous.clone() };
                 update_witnesses(previous, &mut entry, &ring, &BTreeSet::new(), 2);
@@ -154,7 +155,9 @@ mod tests {
                 let has_distant_machine = (table.members.keys())
                     .any(|id| table.is_up(*id) && !complete.iter().any(|it| is_near(*id, *it)));
                 assert!(witnesses.has_current() && (has_distant_machine || down_count > 0));
-                let exposed = complete.into_iter().filter(|it| witnesses.iter_all().any(|id| is_near(id, *it)));
+                let exposed = complete
+                    .into_iter()
+                    .filter(|it| witnesses.iter_all().any(|id| is_near(id, *it)));
                 assert_eq!(witnesses.unconfirmable_replicas, Vec::from_iter(exposed));
                 assert_eq!(witnesses.unconfirmable_replicas.is_empty(), has_distant_machine);
             }

@@ -12,7 +12,7 @@ use seqmail_cli::local_cluster::LocalCluster;
 
 use super::testbed::Testbed;
 
-/// What happens to the disks of the one faulty machine.
+/// What happens to the disks of a faulty machine.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum DiskFault {
     Wipe,
@@ -46,7 +46,7 @@ impl DiskFault {
             Self::LastBatchFlip => paths.try_for_each(|path| flip_bit(path, true, random))?,
             Self::ZeroedBatches => paths.try_for_each(|path| zero_last_batches(path, random))?,
         }
-        testbed.operator.damaged_machine = Some(machine);
+        testbed.operator.damaged_machines.insert(machine);
         Ok(())
     }
 }

@@ -5,19 +5,20 @@ use std::{fmt, mem, thread};
 use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
 use fastrand::Rng;
-use seqmail::{ClientError, NodeId};
+use seqmail::{Assignment, ClientError, CopyCount, NodeId};
 use seqmail_cli::local_cluster::MachineState;
 use seqmail_cli::local_cluster::network::{Action, CLIENTS, FilterId, list_links};
 
 use super::damage::{DiskFault, DiskSnapshot, wipe_machine};
 use super::disks::Disk;
 use super::outage::run_outages;
+use super::racks::run_rack_fault;
 use super::restore::restore_run;
 use super::testbed::{SPARE_MACHINE_COUNT, Testbed};
 use crate::load::draw_duration;
 
 /// From this size, a cluster recovers by itself from a total power loss with one machine gone.
-pub const MIN_MACHINES_FOR_AUTOMATIC_RECOVERY: usize = 4;
+const MIN_MACHINES_FOR_AUTOMATIC_RECOVERY: usize = 4;
 
 /// `docs/internals/fault-testing.md` describes each kind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
@@ -43,6 +44,10 @@ pub enum FaultKind {
     OutageWithLastBatchFlip,
     OutageWithZeroedBatches,
     OutageWithLoss,
+    RackWipe,
+    RackOldCopy,
+    RackBitFlip,
+    RackLastBatchFlip,
     AddMachine,
     Drain,
     Restore,
@@ -69,7 +74,14 @@ impl FaultKind {
 
     /// Whether another machine is running until the fault is lifted.
     pub fn allows_overlap(self) -> bool {
-        !self.stops_all() && !self.has_outages() && !matches!(self, RollingRestart | Restore)
+        !self.stops_all()
+            && !self.has_outages()
+            && !self.hits_rack()
+            && !matches!(self, RollingRestart | Restore)
+    }
+
+    fn hits_rack(self) -> bool {
+        (RackWipe..=RackLastBatchFlip).contains(&self)
     }
 
     fn has_outages(self) -> bool {
@@ -78,10 +90,10 @@ impl FaultKind {
 
     pub fn get_disk_fault(self) -> Option<DiskFault> {
         Some(match self {
-            Wipe | RestartAllWithWipe | OutageWithWipe => DiskFault::Wipe,
-            OldCopy | RestartAllWithOldCopy | OutageWithOldCopy => DiskFault::OldCopy,
-            BitFlip | RestartAllWithBitFlip | OutageWithBitFlip => DiskFault::BitFlip,
-            LastBatchFlip | OutageWithLastBatchFlip => DiskFault::LastBatchFlip,
+            Wipe | RestartAllWithWipe | OutageWithWipe | RackWipe => DiskFault::Wipe,
+            OldCopy | RestartAllWithOldCopy | OutageWithOldCopy | RackOldCopy => DiskFault::OldCopy,
+            BitFlip | RestartAllWithBitFlip | OutageWithBitFlip | RackBitFlip => DiskFault::BitFlip,
+            LastBatchFlip | OutageWithLastBatchFlip | RackLastBatchFlip => DiskFault::LastBatchFlip,
             ZeroedBatches | OutageWithZeroedBatches => DiskFault::ZeroedBatches,
             LoseMachine | RestartAllLosingMachine | OutageWithLoss => DiskFault::Loss,
             _ => return None,
@@ -169,13 +181,14 @@ impl ActiveFault {
         if let Some(disk_fault) = kind.get_disk_fault() {
             if kind.has_outages() {
                 return run_outages(testbed, random, disk_fault, machine).map(|()| fault);
+            } else if kind.hits_rack() {
+                return run_rack_fault(testbed, random, disk_fault, machine).map(|()| fault);
             } else if disk_fault == DiskFault::OldCopy {
                 snapshot = Some(DiskSnapshot::take(&mut testbed.cluster, machine)?);
                 testbed.sleep(draw_duration(random, 1, 5000))?;
             }
         }
-        if kind == RestartAllLosingMachine && others.len() + 1 < MIN_MACHINES_FOR_AUTOMATIC_RECOVERY
-        {
+        if kind == RestartAllLosingMachine && may_need_declaration(testbed, machine) {
             testbed.operator.declarable_machine = Some(machine);
         }
         match kind {
@@ -303,6 +316,19 @@ impl ActiveFault {
         disks.iter_mut().for_each(Disk::free_space);
         disks.iter().try_for_each(Disk::remount)
     }
+}
+
+/// Whether the manual lets the cluster wait for `machine` after a total power loss.
+pub fn may_need_declaration(testbed: &Testbed, machine: usize) -> bool {
+    let is_lost = |node_id: NodeId| testbed.find_machine(node_id) == Some(machine);
+    let has_unconfirmable_peer = |entry: &Assignment| {
+        entry.complete.into_iter().any(is_lost)
+            && entry.witnesses.unconfirmable_replicas.iter().any(|node_id| !is_lost(*node_id))
+    };
+    testbed.list_running_machines(Some(machine)).len() + 1 < MIN_MACHINES_FOR_AUTOMATIC_RECOVERY
+        || testbed.rack_count.is_some()
+        || testbed.table.copy_count == CopyCount::Three
+        || testbed.table.assignments.iter().any(has_unconfirmable_peer)
 }
 
 /// With privileges, this also discards what the file systems have not written out.

@@ -6,6 +6,7 @@ mod faults;
 mod namespace;
 mod operator;
 mod outage;
+mod racks;
 mod restore;
 mod testbed;
 
@@ -13,8 +14,9 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
+use seqmail::CopyCount;
 
 use self::damage::DiskFault;
 use self::faults::{ActiveFault, FaultKind};
@@ -36,6 +38,12 @@ pub struct RunOptions {
     machine_count: u8,
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=8))]
     nodes_per_machine: u8,
+    /// Label the machines with this many racks, in turn
+    #[arg(long = "racks", value_name = "COUNT", value_parser = clap::value_parser!(u8).range(2..))]
+    rack_count: Option<u8>,
+    /// The machines that hold each commit. 3 needs at least 6 machines
+    #[arg(long = "copies", value_name = "COUNT", default_value = "2")]
+    copy_count: CopyCount,
     /// The longest pause or boot delay of the `outage-with-` kinds
     #[arg(long = "max-outage", value_name = "SECONDS", default_value_t = 60)]
     max_outage_s: u32,
@@ -53,6 +61,10 @@ pub struct RunOptions {
 }
 
 pub fn run_faults(options: &RunOptions) -> Result<()> {
+    ensure!(
+        options.copy_count == CopyCount::Two || options.machine_count >= 6,
+        "--copies 3 needs at least 6 --machines, so that 5 remain after a loss"
+    );
     let is_privileged = !options.is_unprivileged && namespace::try_enter_namespaces()?;
     let kinds = faults::select_kinds(&options.kinds, is_privileged)?;
     let run_in = |directory: &Path| {

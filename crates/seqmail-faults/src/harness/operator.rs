@@ -16,8 +16,8 @@ const REACTION_TIME: Duration = Duration::from_secs(5);
 pub struct Operator {
     /// A machine that never returns, if the cluster need not recover from that by itself.
     pub declarable_machine: Option<usize>,
-    /// The machine whose disk has lost synced writes since the last recovery.
-    pub damaged_machine: Option<usize>,
+    /// The machines whose disks have lost synced writes since the last recovery.
+    pub damaged_machines: BTreeSet<usize>,
     /// The machines that were given an empty journal since the last recovery.
     pub wiped_machines: BTreeSet<usize>,
     pub declaration_count: u32,
@@ -30,11 +30,12 @@ pub struct Operator {
 impl Operator {
     /// Whether a fault explains a new node id on `machine`.
     pub fn is_replacement_expected(&self, machine: usize) -> bool {
-        self.damaged_machine == Some(machine) || self.wiped_machines.contains(&machine)
+        self.damaged_machines.contains(&machine) || self.wiped_machines.contains(&machine)
     }
 
     pub fn clear_faults(&mut self) {
-        (self.declarable_machine, self.damaged_machine, self.awaited_since) = (None, None, None);
+        (self.declarable_machine, self.awaited_since) = (None, None);
+        self.damaged_machines.clear();
         self.wiped_machines.clear();
     }
 }
@@ -54,7 +55,7 @@ fn check_lost_writes(testbed: &mut Testbed, status: &ClusterStatus) -> Result<()
         let operator = &mut testbed.operator;
         let is_new = operator.lost_write_reports.insert((node.node_id, node.incarnation.0));
         ensure!(
-            !is_new || machine == operator.damaged_machine,
+            !is_new || machine.is_some_and(|machine| operator.damaged_machines.contains(&machine)),
             "node {} at {} reports lost writes, and its disk is intact",
             node.node_id,
             report.address
@@ -68,7 +69,7 @@ fn restart_diverged_nodes(testbed: &mut Testbed, status: &ClusterStatus) -> Resu
     let Some(table) = &status.table else { return Ok(()) };
     for (node_id, divergence) in &table.recovery.diverged_nodes {
         if testbed.operator.diverged_nodes.insert(*node_id) {
-            let is_explained = testbed.operator.damaged_machine.is_some();
+            let is_explained = !testbed.operator.damaged_machines.is_empty();
             ensure!(is_explained, "no disk has lost writes, and {divergence}");
             testbed.log(format_args!("  {divergence}"));
         }

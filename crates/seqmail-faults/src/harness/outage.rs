@@ -7,7 +7,7 @@ use anyhow::Result;
 use fastrand::Rng;
 
 use super::damage::{DiskFault, DiskSnapshot};
-use super::faults::{ActiveFault, FaultKind, MIN_MACHINES_FOR_AUTOMATIC_RECOVERY, cut_power};
+use super::faults::{ActiveFault, FaultKind, cut_power, may_need_declaration};
 use super::testbed::Testbed;
 use crate::load::draw_duration;
 
@@ -60,7 +60,7 @@ pub fn run_outages(
             "  {kind} of machine {machine} ({role:?}) from {start:.2} to {end:.2} s"
         ));
     }
-    let is_automatic = is_total && outages.len() + 1 >= MIN_MACHINES_FOR_AUTOMATIC_RECOVERY;
+    let is_automatic = is_total && !may_need_declaration(testbed, machine);
     if disk_fault == DiskFault::Loss && !is_automatic {
         testbed.operator.declarable_machine = Some(machine);
     }

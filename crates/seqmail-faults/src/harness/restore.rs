@@ -32,7 +32,7 @@ pub fn restore_run(testbed: &mut Testbed, random: &mut Rng, machine: usize) -> R
     testbed.connect_again()?;
     let is_listed = listed_machines.contains(&machine);
     listed_machines.try_for_each(|machine| testbed.cluster.restart(machine))?;
-    let mut process = testbed.load.start_restore(&directory)?;
+    let mut process = testbed.load.start_restore(&directory, testbed.table.copy_count)?;
     if is_listed {
         testbed.sleep(draw_duration(random, 50, 1000))?;
         cut_power(testbed, &[machine])?;

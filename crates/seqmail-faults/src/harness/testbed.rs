@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use std::{fmt, fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
-use seqmail::{ActorFault, Client, ClientError, ClusterStatus, NodeId, Table};
+use seqmail::{ActorFault, Client, ClientError, ClusterStatus, CopyCount, NodeId, Table};
 use seqmail_cli::local_cluster::network::Network;
 use seqmail_cli::local_cluster::{
     LocalCluster, LocalClusterOptions, MachineState, TerminationSignals,
@@ -41,6 +41,7 @@ pub struct Testbed {
     pub exiting_machine: Option<usize>,
     pub operator: Operator,
     pub max_outage: Duration,
+    pub rack_count: Option<usize>,
     leader_address: Arc<Mutex<Option<String>>>,
     eviction_count: u32,
     pub directory: PathBuf,
@@ -66,6 +67,10 @@ impl Testbed {
         };
         let mut cluster =
             LocalCluster::prepare(cluster_options, SPARE_MACHINE_COUNT * nodes_per_machine)?;
+        let rack_count = options.rack_count.map(usize::from);
+        cluster.add_command_hook(move |machine, command| {
+            command.args(format_rack(machine, rack_count).map(|rack| format!("--rack={rack}")));
+        });
         let network = is_privileged.then(|| Network::install(&mut cluster)).transpose()?;
         let mut disks = Vec::new();
         for machine in (0..cluster.get_machine_count()).filter(|_| is_privileged) {
@@ -74,7 +79,11 @@ impl Testbed {
         }
         (0..machine_count).try_for_each(|machine| cluster.restart(machine))?;
         let settle_timeout = options.workload.get_settle_timeout();
-        Client::create_cluster(cluster.get_cluster_file(), settle_timeout)?;
+        Client::create_cluster_with_copies(
+            cluster.get_cluster_file(),
+            options.copy_count,
+            settle_timeout,
+        )?;
         let leader_address = Arc::default();
         let client = connect_client(&cluster, &leader_address)?;
         let load = Load::start(&cluster.get_cluster_file_path(), directory, &options.workload)?;
@@ -90,6 +99,7 @@ impl Testbed {
             exiting_machine: None,
             operator: Operator::default(),
             max_outage: Duration::from_secs(options.max_outage_s.into()),
+            rack_count,
             leader_address,
             eviction_count: 0,
             directory: directory.to_owned(),
@@ -139,6 +149,10 @@ impl Testbed {
         let is_running = |machine| self.cluster.get_machine_state(machine) == MachineState::Running;
         let machines = 0..self.cluster.get_machine_count();
         machines.filter(|machine| is_running(*machine) && Some(*machine) != excluded).collect()
+    }
+
+    pub fn get_rack(&self, machine: usize) -> Option<String> {
+        format_rack(machine, self.rack_count)
     }
 
     pub fn find_machine(&self, node_id: NodeId) -> Option<usize> {
@@ -235,11 +249,13 @@ impl Testbed {
         if let Some(node_id) = up_ids.find(|node_id| !is_joined(node_id)) {
             return Ok(Some(format!("stopped node {node_id} counts as up")));
         }
-        // Each machine that is up has a voter, up to the limit.
+        // Each machine that is up has a voter, up to the limit. Three racks may have only one each.
         let voter_count = table.controllers.iter().filter(|node_id| is_joined(node_id)).count();
         let eligible = table.members.iter().filter(|(node_id, _)| table.is_eligible(**node_id));
         let machine_names: BTreeSet<_> = eligible.map(|(_, member)| &member.machine).collect();
-        if voter_count < machine_names.len().min(MAX_VOTER_COUNT) {
+        let has_fewer_voters = self.rack_count == Some(3) && table.copy_count == CopyCount::Two;
+        if voter_count < machine_names.len().min(if has_fewer_voters { 3 } else { MAX_VOTER_COUNT })
+        {
             return Ok(Some(format!("{voter_count} voters of {:?} are up", table.controllers)));
         }
         self.table = table;
@@ -296,6 +312,10 @@ impl fmt::Display for Interrupted {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("interrupted by a signal")
     }
+}
+
+fn format_rack(machine: usize, rack_count: Option<usize>) -> Option<String> {
+    rack_count.map(|count| format!("rack{}", machine % count))
 }
 
 fn connect_client(

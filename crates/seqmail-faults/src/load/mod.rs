@@ -176,9 +176,14 @@ impl Load {
     }
 
     /// Starts the workload's `restore` subcommand.
-    pub fn start_restore(&self, checkpoint_directory: &Path) -> Result<ChildProcess> {
+    pub fn start_restore(
+        &self,
+        checkpoint_directory: &Path,
+        copy_count: seqmail::CopyCount,
+    ) -> Result<ChildProcess> {
         let mut command = self.options.get_program()?.build_command("restore");
         command.arg("--cluster").arg(&self.cluster_path).arg(checkpoint_directory);
+        command.arg(format!("--copies={copy_count}"));
         spawn_process(command, &self.directory, "restore")
     }
 
