@@ -91,8 +91,12 @@ def test_checkpoints_complete_while_the_storage_of_one_node_hangs(tmp_path: Path
     with LocalCluster(app, command=build_hanging_command(tmp_path, 0)) as cluster:
         client = create_modules(cluster)
         client.write_checkpoint(tmp_path / "shared")
-        status = cluster.run_command("status").stdout
-        assert "the storage of checkpoints does not respond on " in status
+
+        def read_blocked_status() -> str | None:
+            status = cluster.run_command("status").stdout
+            return status if "the storage of checkpoints does not respond on " in status else None
+
+        status = cluster.wait_until(read_blocked_status)
         assert status.count(f" s for {tmp_path / 'shared'}") == 1
         checkpoint = client.write_checkpoint(tmp_path / "shared", stop=True)
     # The other nodes have written their parts, so no cut has waited for the blocked one.

@@ -380,9 +380,15 @@ fn a_drain_moves_a_shard_only_after_its_states_with_events_are_saved_again() {
     let [primary, backup, ..] = fetch_table().assignments[index].list_roles();
     let backup_address = fetch_table().members[&backup.unwrap()].address.clone();
     let backup_index = cluster.file.get_addresses().iter().position(|it| *it == backup_address);
+    let version = fetch_table().version;
     cluster.stop_node(backup_index.unwrap());
     cluster.start_node(backup_index.unwrap());
-    wait_until("the shard is pinned", || fetch_table().assignments[index].is_pinned.then_some(()));
+    wait_until("the backup has rejoined, and the shard is pinned", || {
+        let table = fetch_table();
+        let has_rejoined = table.members[&backup.unwrap()].join_version > version;
+        let is_up = table.members.values().all(|member| member.is_up);
+        (has_rejoined && is_up && table.assignments[index].is_pinned).then_some(())
+    });
     std::thread::scope(|scope| {
         let drain = scope.spawn(|| client.drain(primary.unwrap()));
         let table = wait_until("the node's other shards have left it", || {
@@ -390,11 +396,11 @@ fn a_drain_moves_a_shard_only_after_its_states_with_events_are_saved_again() {
             let mut entries = table.iter_assignments().filter(|it| it.0.to_index() != index);
             let has_role = entries.any(|(_, it)| it.list_roles().contains(&primary));
             drop(entries);
-            (!has_role).then_some(table)
+            (!has_role || drain.is_finished()).then_some(table)
         });
         IS_TURN_BLOCKED[3].store(false, Ordering::SeqCst);
-        assert_eq!(table.assignments[index].primary, primary);
         drain.join().unwrap().unwrap();
+        assert_eq!(table.assignments[index].primary, primary);
     });
 }
 

@@ -13,6 +13,6 @@
   table change, and a hung turn delays their moves. A suspended actor tries its input again, as after a failover.
 - **Also.** The interval between samples now grows while a replica does not answer, and a replica queues at most 32.
 - **Tests.** `idle_actors_move_to_a_restarted_node_with_other_results`, `a_drain_moves_a_shard_only_after_its_states_with_events_are_saved_again`,
-  `a_new_replica_replaces_the_events_of_a_suspended_actor`.
+  `a_new_replica_replaces_the_events_of_a_suspended_actor`, `rebalance/pin_tests.rs`.
 - **Failed attempt.** The first version also saved a named client whose state happened to end in the byte that marks events, and so suspended it.
   The reproduction script showed that (`the_filter_does_not_see_the_state_of_a_named_client`).

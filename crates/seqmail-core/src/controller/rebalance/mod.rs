@@ -11,6 +11,8 @@ mod batch_cost;
 mod congestion;
 mod history;
 mod homes;
+#[cfg(test)]
+mod pin_tests;
 mod policy;
 mod primaries;
 mod regret;
