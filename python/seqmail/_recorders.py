@@ -5,7 +5,6 @@ import importlib
 import json
 import math
 import os
-from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -71,7 +70,7 @@ def convert_attribute(name: str, value: Any) -> NDArray[Any]:
             f"the recorded attribute {name} must be None, or real numbers of up to 64 bits and "
             f"without a mask, not {type(value).__name__} with dtype {array.dtype}"
         )
-    if isinstance(value, Sequence) and array.dtype == np.float64:
+    if array.dtype == np.float64 and not isinstance(value, np.ndarray | np.generic):
         array = _keep_large_integers(name, value, array)
     is_half = (array.dtype.kind, array.dtype.itemsize) == ("f", 2)
     return array.astype(np.float32 if is_half else array.dtype.newbyteorder("="), copy=False)
@@ -86,25 +85,25 @@ def check_streams(streams: Streams) -> None:
         )
 
 
-def _keep_large_integers(name: str, value: Sequence[Any], floats: NDArray[Any]) -> NDArray[Any]:
-    """NumPy makes `floats` of a sequence that mixes an integer with a float or with a `uint64`."""
-    if not (np.abs(floats) >= 2**53).any():
+def _keep_large_integers(name: str, value: Any, floats: NDArray[Any]) -> NDArray[Any]:
+    """NumPy makes `floats` of a list or a table that mixes an integer with a float or a `uint64`."""
+    indexes = np.flatnonzero(np.abs(floats) >= 2**53)
+    if not indexes.size:
         return floats
-    items = np.asarray(value, object).flat
-    numbers = [item.item() if hasattr(item, "item") else item for item in items]
-    if not all(isinstance(number, int) for number in numbers) and all(
-        isinstance(number, float) or float(number) == number for number in numbers
-    ):
+    # A table's `__array__` would round its integers first.
+    items = np.asarray(value.astype(object) if hasattr(value, "astype") else value, object).ravel()
+    numbers = floats.ravel().tolist()
+    for index in indexes:
+        numbers[index] = np.asarray(items[index]).item()
+    if all(numbers[index] == float(numbers[index]) for index in indexes):
         return floats
     for dtype in np.int64, np.uint64:
         limits = np.iinfo(dtype)
         if all(limits.min <= number <= limits.max and number % 1 == 0 for number in numbers):
             return np.array([int(number) for number in numbers], dtype).reshape(floats.shape)
-    if all(float(number) == number for number in numbers):
-        return floats
     raise ValueError(
         f"no dtype holds all numbers of the recorded attribute {name} exactly, because it has "
-        "integers above 2**53 beside negative or fractional numbers. Record them separately"
+        "integers above 2**53 beside negative, fractional or missing numbers. Record them separately"
     )
 
 

@@ -163,7 +163,17 @@ def test_column_holds_values_of_several_types_exactly(first: Any, later: Any, dt
 
 
 @pytest.mark.parametrize(
-    "value", ["text", 1j, 2**70, np.ma.masked_equal([1, 2], 1), [-1, 2**63 + 1], [0.5, LARGE]]
+    "value",
+    [
+        "text",
+        1j,
+        2**70,
+        np.ma.masked_equal([1, 2], 1),
+        [-1, 2**63 + 1],
+        [0.5, LARGE],
+        pd.DataFrame({"id": [LARGE], "weight": [0.5]}),
+        pd.Series([LARGE, None], dtype="Int64"),
+    ],
 )
 def test_other_values_fail_the_step(value: Any) -> None:
     with pytest.raises((TypeError, ValueError), match=r"recorded attribute layer\.value"):

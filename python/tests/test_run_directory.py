@@ -122,7 +122,13 @@ def test_copy_cannot_advance_the_moved_journals_of_an_earlier_release(tmp_path: 
 
 
 @pytest.mark.parametrize(
-    "name", ["cluster.toml", "results/export/a", "checkpoints/checkpoint-000001.seqmail"]
+    "name",
+    [
+        "cluster.toml",
+        "results/export/a",
+        "checkpoints/checkpoint-000001.seqmail",
+        "snapshots/step-5.seqmail",
+    ],
 )
 def test_new_run_refuses_a_directory_with_foreign_files(tmp_path: Path, name: str) -> None:
     for file_name in (name, "launch-job.sh", "launch-2"):

@@ -76,8 +76,12 @@ def test_rows_outlast_the_declaration_of_their_recorder(
 ) -> None:
     workspace, setting = create_workspace(tmp_path), f"--set=limits.client_backlog_bytes={backlog}"
     workspace.launch_run("run", 0, setting, "--stop-at-step=35")
+    backup = tmp_path / "run/outputs/recorder-scores-backup"
+    shutil.copytree(tmp_path / "run/outputs/recorder-scores", backup)
+    backup_paths = set(backup.iterdir())
     workspace.edit_model(RECORDER_LINE, new_name and RECORDER_LINE.replace("scores", new_name))
     workspace.launch_run("run", 0, setting, "--upgrade-from", workspace.read_code_id("run"))
+    assert set(backup.iterdir()) == backup_paths
     directory = tmp_path / "run/results/export"
     expected = {"scores": range(1, 36)} | ({new_name: range(36, 41)} if new_name else {})
     assert {path.stem for path in directory.glob("*/*")} == {"Cell", "launch-results", *expected}

@@ -8,6 +8,7 @@
 - **Fix.** Nothing but `--keep-snapshots` deletes one. A snapshot is also a checkpoint, so only a deleted checkpoint makes one later than the restore.
   `--abandon` then goes back to that snapshot. It compares the files' message counts, and reads them only if the launches' records name a checkpoint
   that is missing.
+  A new run refuses a directory with snapshots, which it used to delete.
 - **Rejected.** Recording each snapshot's checkpoint number: numbers start again once `checkpoints/` is emptied, and earlier releases have no record.
   Moving later snapshots aside: the repeated steps replace the outputs and the input log that their forks need.
 - **Cost.** To go back beyond a snapshot, the user must delete it too.

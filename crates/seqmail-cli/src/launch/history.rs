@@ -13,6 +13,7 @@ use super::records::{
     RUN_RECORD_DIRECTORY_NAME, Status, Stopped,
 };
 use super::shared_file::{create_directory, create_private_directory, list_names, list_numbers};
+use super::snapshots::get_snapshot_directory;
 
 pub struct Request<'a> {
     pub run_directory: &'a Path,
@@ -176,7 +177,8 @@ pub fn check_unused(run_directory: &Path) -> Result<()> {
     let foreign_path = (find_entry(run_directory, |name| {
         [CLUSTER_FILE_NAME, RESULTS_DIRECTORY_NAME, RUN_RECORD_DIRECTORY_NAME].contains(&name)
     })?)
-    .or(find_entry(&launch.get_path(), |name| name.ends_with(".toml") || name.ends_with(".json"))?);
+    .or(find_entry(&launch.get_path(), |name| name.ends_with(".toml") || name.ends_with(".json"))?)
+    .or(find_entry(&get_snapshot_directory(run_directory), |name| name.ends_with(".seqmail"))?);
     let imported_path = (find_entry(&launch.get_input_directory(), |_| true)?)
         .or(find_entry(&launch.get_output_directory(), |name| name.ends_with(".outputs"))?)
         .or(find_entry(&launch.get_checkpoint_directory(), |name| name.ends_with(".seqmail"))?);

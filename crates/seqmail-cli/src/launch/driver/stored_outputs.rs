@@ -11,7 +11,9 @@ use seqmail::{ActorId, Backlog, Client, Received};
 use super::Driver;
 use crate::launch::Launch;
 use crate::launch::monitor::spawn_final_task;
-use crate::launch::output_log::{OutputStore, OutputStream, find_gap, list_streams, read_outputs};
+use crate::launch::output_log::{
+    OutputStore, OutputStream, find_gap, list_stream_names, list_streams, read_outputs,
+};
 use crate::launch::output_sessions::start_storing;
 use crate::launch::plots::Plots;
 use crate::launch::records::{OutputsChecked, Status, StopRequest};
@@ -48,7 +50,15 @@ impl Driver {
 
     pub(super) fn start_storing_outputs(self: &Arc<Self>) -> Result<()> {
         let streams = list_streams(&self.app, &self.launch.directory.get_output_directory())?;
-        streams.into_iter().try_for_each(|stream| self.start_storing_stream(stream))?;
+        let declared_names = list_stream_names(&self.app);
+        for stream in streams {
+            // Any other directory may be the user's copy of a stream, whose files must stay.
+            if declared_names.contains(&stream.client_name)
+                || count_stored_outputs(&self.client, &stream.client_name)? > 0
+            {
+                self.start_storing_stream(stream)?;
+            }
+        }
         if self.app.get_recorders().next().is_none() {
             return Ok(());
         }
