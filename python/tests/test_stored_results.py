@@ -171,3 +171,10 @@ def test_directories_may_link_to_another_file_system(
     assert workspace.run_command("export", "--run-dir=run", "--checkpoint=saved", "tables")[0] == 0
     assert read_scores(tmp_path / "tables") == list(range(1, 11))
     workspace.launch_run("fork", 0, "--from=run", "--from-step=35")
+
+
+def test_killed_launch_continues_with_a_shorter_snapshot_interval(tmp_path: Path) -> None:
+    workspace = create_workspace(tmp_path)
+    workspace.kill_run("run", "--snapshot-every=1000")
+    workspace.launch_run("run", 0, "--snapshot-every=15")
+    assert list_snapshots(tmp_path / "run") == [15, 30]

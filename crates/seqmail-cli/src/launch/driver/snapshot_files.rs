@@ -321,6 +321,29 @@ mod tests {
     }
 
     #[test]
+    fn record_of_version_1_is_restored() {
+        const CHUNK_NAME: &str = "2d711642b726b04401627ca9fbac32f5c8530fb1903cc4db02258717921a4881";
+        let [run, fork] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let files = SnapshotFiles::of_run(run.path());
+        let body = [
+            b"\x02\x00\x01d\x00\x01\x00\x01f\x01\x01\x40",
+            CHUNK_NAME.as_bytes(),
+            b"\xa0\x02\x09\x00\x01\x07\x01\x12\x00\x00\x01l\x02\x00\x03d/f",
+        ]
+        .concat();
+        let header = b"seqmail snapshot files, version 1\n";
+        let record = [header, &crc32_iscsi(&body).to_le_bytes()[..], &body].concat();
+        let directory = run.path().join("run-record/snapshot-files");
+        create_directory(&directory.join("chunks")).unwrap();
+        fs::write(directory.join("chunks").join(CHUNK_NAME), "x").unwrap();
+        fs::write(directory.join("step-5"), record).unwrap();
+        assert!(files.restore_files(5, fork.path()).unwrap());
+        assert_eq!(fs::read(fork.path().join("l")).unwrap(), b"x");
+        let metadata = fork.path().join("d/f").metadata().unwrap();
+        assert_eq!((metadata.mode() & 0o777, metadata.mtime()), (0o640, 9));
+    }
+
+    #[test]
     fn change_that_keeps_the_length_and_the_modification_time_is_stored() {
         let directory = tempfile::tempdir().unwrap();
         let (files, path) =
