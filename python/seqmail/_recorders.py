@@ -86,7 +86,7 @@ def check_streams(streams: Streams) -> None:
 
 
 def _keep_large_integers(name: str, value: Any, floats: NDArray[Any]) -> NDArray[Any]:
-    """NumPy makes `floats` of a list or a table that mixes an integer with a float or a `uint64`."""
+    """NumPy makes `floats` of a list or a table with an integer beside a float or a `uint64`."""
     indexes = np.flatnonzero(np.abs(floats) >= 2**53)
     if not indexes.size:
         return floats
@@ -103,7 +103,7 @@ def _keep_large_integers(name: str, value: Any, floats: NDArray[Any]) -> NDArray
             return np.array([int(number) for number in numbers], dtype).reshape(floats.shape)
     raise ValueError(
         f"no dtype holds all numbers of the recorded attribute {name} exactly, because it has "
-        "integers above 2**53 beside negative, fractional or missing numbers. Record them separately"
+        "integers above 2**53 beside negative, fractional or missing numbers. Record each alone"
     )
 
 
