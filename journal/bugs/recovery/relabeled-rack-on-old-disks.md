@@ -44,6 +44,9 @@ A survey before every election after a restart was rejected. All of five members
 Members that the old table lists as down are surveyed too, because they may be the ones that continued. Those that it lists as lost may stay silent under the third rule:
 without that, a generation of two machines waited for a new declaration at each restart, which an existing scenario showed.
 
+Two of 150 `--racks` seeds met that cost: a machine had been destroyed earlier and never declared, and another stayed away after a power loss. The simulator's check of an unattended
+recovery now declares the earlier one first, and still runs without an operator. A survey that needs no operator also made `status` name addresses for a moment, so it reports a wait only after 1 s.
+
 **What remains.** If labels are rolled back with the disks, and every machine with the newer table is silent and in one domain of the old table, at the address of a lost member or missing from the cluster file,
 each running node has exactly the state of a power loss that the cluster must survive. The labels with which those nodes start are then false.
 

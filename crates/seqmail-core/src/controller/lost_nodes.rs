@@ -9,6 +9,7 @@
 //! loss is exempt, and the survey includes the cluster file of the new disk or the operator that reports it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use super::version_survey::{VersionSurvey, compute_survey_coverage, list_surveyed_addresses};
 use crate::config::NodeConfig;
@@ -21,6 +22,9 @@ use crate::id::{Incarnation, NodeId};
 use crate::link::Links;
 use crate::placement::{Member, Table, get_generation};
 use crate::time::Instant;
+
+/// Every address is silent when a survey begins, which is no wait for an operator to end.
+const SURVEY_REPORT_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct LostNodes {
@@ -38,6 +42,9 @@ pub(super) struct LostNodes {
     settled_voters: Vec<NodeId>,
     /// The processes that were running when the survey began.
     restarted_voters: BTreeMap<NodeId, Incarnation>,
+    survey_needed_since: Option<Instant>,
+    /// An election has lacked only the survey for `SURVEY_REPORT_DELAY`.
+    pub is_survey_overdue: bool,
     pub survey: VersionSurvey,
 }
 
@@ -158,6 +165,9 @@ impl LostNodes {
             self.survey.discard_answers();
         }
         let needs_survey = consensus.needs_survey();
+        self.survey_needed_since = needs_survey.then(|| self.survey_needed_since.unwrap_or(now));
+        self.is_survey_overdue =
+            self.survey_needed_since.is_some_and(|since| now - since >= SURVEY_REPORT_DELAY);
         let is_surveying = needs_survey
             || (!is_follower
                 && ((may_be_outdated && is_awaiting_voters) || !lost_voters.is_empty()));

@@ -30,6 +30,7 @@ impl Controller {
         let addresses = self.lost_nodes.survey.get_silent_addresses();
         let is_waiting = !self.list_missing_voters().is_empty()
             || (self.is_current_member()
+                && self.lost_nodes.is_survey_overdue
                 && self.consensus.as_ref().is_some_and(Consensus::needs_survey));
         if is_waiting { addresses.to_vec() } else { Vec::new() }
     }

@@ -63,6 +63,8 @@ impl FaultSchedule<'_> {
         lost_machine: usize,
     ) -> Result<(), Violation> {
         self.heal()?;
+        // The promise is for one absent machine. Two may have the only newer table.
+        let has_unknown_machine = !self.world.declare_destroyed_machines()?;
         let load_time = self.rng.draw_duration(millis(10), millis(1000));
         self.world.run_for(load_time)?;
         let is_redundant = self.world.find_missing_redundancy().is_none();
@@ -89,7 +91,12 @@ impl FaultSchedule<'_> {
                 && entry.witnesses.unconfirmable_replicas.iter().any(|id| !is_lost(*id))
         });
         // With three copies, any two restarted disks may be old.
-        self.world.set_operator(has_surviving_pair || is_unconfirmable || self.has_three_copies());
+        self.world.set_operator(
+            has_surviving_pair
+                || is_unconfirmable
+                || has_unknown_machine
+                || self.has_three_copies(),
+        );
         self.destroy_machine(lost_machine)?;
         let mut max_boot_delay = Duration::ZERO;
         for machine in self.list_machines() {

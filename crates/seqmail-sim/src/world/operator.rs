@@ -66,6 +66,28 @@ impl World {
         }
     }
 
+    /// Runs until the table lists every member on a destroyed machine as lost. Returns false if one
+    /// of their nodes is no member, so that the table cannot record its loss.
+    pub(crate) fn declare_destroyed_machines(&mut self) -> Result<bool, Violation> {
+        let mut has_only_members = true;
+        for index in 0..self.nodes.len() {
+            if self.destroyed_machines.contains(&self.get_machine(index)) {
+                let members = self.get_table().members.keys().copied();
+                let members =
+                    Vec::from_iter(members.filter(|id| DiskImage::get_node_index(*id) == index));
+                has_only_members &= !members.is_empty();
+                for node_id in members {
+                    let seed_addresses = self.environment.seed_addresses.clone();
+                    self.apply_administration(Administration::DeclareLost {
+                        node_id,
+                        seed_addresses,
+                    })?;
+                }
+            }
+        }
+        Ok(has_only_members)
+    }
+
     /// Declares the node's address lost, rightly or not, for as long as a controller member waits for it.
     pub fn declare_address_lost(&mut self, node_index: usize) {
         let address = self.nodes[node_index].address.clone();

@@ -44,6 +44,25 @@ fn empty_disk_joins_beside_a_node_at_a_new_address() {
     );
 }
 
+/// The cluster file lists a machine that never starts, and that the survey may omit.
+#[test]
+fn survey_that_needs_no_operator_names_no_address() {
+    assert_scenario(
+        |seed| WorldConfig::new(seed, 4),
+        |world| {
+            world.create_cluster()?;
+            world.destroy_machine(3)?;
+            world.run_for(seconds(5))?;
+            world.inject_all((0..3).map(Fault::PowerLoss))?;
+            restore_power(world, 0..3)?;
+            world.run_until("a leader is elected", |world| {
+                assert_eq!(world.list_awaited_addresses(), [].into());
+                world.find_leader().is_some()
+            })
+        },
+    );
+}
+
 #[test]
 fn one_declaration_suffices_with_three_copies_and_a_majority_rack() {
     assert_scenario(
