@@ -342,6 +342,7 @@ fn shrink_first_table(frame: Vec<u8>) -> Vec<u8> {
 fn get_connection(event: &NetworkEvent) -> ConnectionId {
     match event {
         NetworkEvent::Received { connection, .. }
+        | NetworkEvent::Connected { connection }
         | NetworkEvent::Receiving { connection }
         | NetworkEvent::Drained { connection, .. }
         | NetworkEvent::Closed { connection, .. } => *connection,

@@ -26,6 +26,10 @@ pub enum NetworkCommand {
 /// A report from the transport.
 #[derive(Debug)]
 pub enum NetworkEvent {
+    /// The host has accepted a dial, which shows that the path works. Its process may answer much later.
+    Connected {
+        connection: ConnectionId,
+    },
     Received {
         connection: ConnectionId,
         frame: Bytes,

@@ -88,6 +88,8 @@ struct Host {
     sockets: BTreeMap<ConnectionId, Socket>,
     /// What the kernel holds until the process polls.
     inbox: VecDeque<(Socket, Packet)>,
+    /// The dials that their hosts have accepted since `take_accepted_dials`.
+    accepted_dials: Vec<ConnectionId>,
     traffic: Traffic,
     link: LinkCondition,
 }
@@ -148,6 +150,7 @@ impl Network {
             state: HostState::Stopped,
             sockets: BTreeMap::new(),
             inbox: VecDeque::new(),
+            accepted_dials: Vec::new(),
             traffic: Traffic::default(),
             link: LinkCondition::default(),
         });
@@ -162,6 +165,7 @@ impl Network {
         self.hosts[host.0].state = state;
         self.hosts[host.0].sockets.clear();
         self.hosts[host.0].inbox.clear();
+        self.hosts[host.0].accepted_dials.clear();
         self.retry_stalled(scheduler);
     }
 
@@ -264,6 +268,11 @@ impl Network {
         std::mem::take(&mut self.hosts[host.0].traffic)
     }
 
+    /// They wake no process, since only its timeouts depend on them.
+    pub fn take_accepted_dials(&mut self, host: HostId) -> Vec<ConnectionId> {
+        std::mem::take(&mut self.hosts[host.0].accepted_dials)
+    }
+
     pub fn has_input(&self, host: HostId) -> bool {
         !self.hosts[host.0].inbox.is_empty()
     }
@@ -337,6 +346,8 @@ impl Network {
             }
             if self.ends[peer.0].is_open {
                 self.push_input(scheduler, peer, packet);
+                let accepted_dial = self.ends[socket.0].id.filter(|_| is_syn);
+                self.hosts[source.0].accepted_dials.extend(accepted_dial);
             } else if is_syn {
                 self.send_reset(scheduler, peer, CloseReason::Refused);
             } else if matches!(packet, Packet::Segment | Packet::Frame(_)) {

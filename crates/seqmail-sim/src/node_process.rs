@@ -322,6 +322,9 @@ impl NodeProcess {
 impl Run {
     fn read_sockets(&mut self, host: HostId, environment: &mut Environment) -> usize {
         let Environment { network, scheduler, rng, .. } = environment;
+        for connection in network.take_accepted_dials(host) {
+            self.node.handle_network_event(NetworkEvent::Connected { connection });
+        }
         // The real transport bounds its work per poll, so a flush can come between any two frames.
         let max_count = if rng.draw_bool(0.2) { 1 } else { usize::MAX };
         let mut count = 0;

@@ -318,6 +318,7 @@ impl ClientCore {
                     self.handle_failure(connection, failure);
                 }
             }
+            NetworkEvent::Connected { .. } => {}
             NetworkEvent::Receiving { connection } => self.links.record_progress(connection),
             NetworkEvent::Drained { connection, byte_count } => {
                 self.links.record_drained_bytes(connection, byte_count)

@@ -432,7 +432,7 @@ impl Controller {
         let is_disk_hung = storage
             .get_write_started_at()
             .is_some_and(|since| now - since > config.timeouts.failure);
-        let timeout = config.timeouts.failure;
+        let timeout = links.get_failure_timeout();
         let get_last_progress = &|peer| links.observe_peer(peer).last_progress_at;
         let leader = LeaderView { node_id: config.node_id, is_disk_hung, get_last_progress };
         let decision = self.evictions.evaluate_reports(now, &leader, timeout, table, &reports);

@@ -7,10 +7,15 @@
 //! - Its link is silent, and so is the thread that answers its pings (`pings`).
 //! - It has owed an echo, or reported a stalled disk, for the failure timeout. That starts later while
 //!   its pongs say that it computes one long pass.
+//!
+//! While most partners run and answer late, the cluster or this node is overloaded, and an eviction or a
+//! redial would add load. The failure timeout then follows their delay.
 
 mod partners;
 mod pings;
 mod recent_max;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -37,6 +42,13 @@ const STALL_DIVISOR: u32 = 4;
 /// computes one gets this many further failure timeouts, since it may also be in an endless loop.
 /// The reports of nodes that are no partners, and so send no pings, evict it at the same time.
 const COMPUTING_TIMEOUT_FACTOR: u32 = 6;
+/// Heartbeats and the ticks at both ends explain a delay of this fraction of the failure timeout, and this time.
+const USUAL_DELAY_DIVISOR: u32 = 3;
+const USUAL_TICK_DELAY: Duration = Duration::from_millis(100);
+/// The failure timeout grows by this multiple of the rest of the partners' median delay,
+const MEDIAN_DELAY_FACTOR: u32 = 6;
+/// up to this multiple of `Timeouts::failure`, since most partners may also hang.
+const MAX_OVERLOAD_FACTOR: u32 = 32;
 
 /// The answer to a ping.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,6 +63,8 @@ pub(crate) struct FailureDetector {
     partners: BTreeMap<NodeId, Partner>,
     /// How late this node's ticks have been. A node that is late itself waits longer for pings.
     own_delay: RecentMax,
+    /// The median of the recent delays of this node and its partners.
+    median_delay: Duration,
     joined_at: Option<Instant>,
     startup_timeout: Duration,
     next_check_at: Instant,
@@ -61,10 +75,12 @@ struct Partner {
     /// An overloaded machine answers late before it seems silent, whichever end of the link it is.
     /// The timeout grows with this delay, because an eviction would only add load.
     echo_delay: RecentMax,
-    /// The timeout of a stalled disk or a long pass starts no earlier.
+    /// The timeout of a new partner, a stalled disk or a long pass starts no earlier.
     excused_until: Instant,
     /// It outlasts the connection.
     last_progress_at: Option<Instant>,
+    /// For how long the link had been silent when a ping was answered.
+    answered_silence: RecentMax,
     pings: Pings,
     is_silent: bool,
 }
@@ -83,6 +99,7 @@ impl FailureDetector {
             failure_timeout,
             partners: BTreeMap::new(),
             own_delay: RecentMax::default(),
+            median_delay: Duration::ZERO,
             joined_at: None,
             startup_timeout: Duration::ZERO,
             next_check_at: Instant::NEVER,
@@ -101,7 +118,11 @@ impl FailureDetector {
         self.startup_timeout = STARTUP_TIMEOUT_PER_MEMBER * table.members.len() as u32;
         let partners = find_partners(table, node_id).into_values().next().unwrap_or_default();
         self.partners.retain(|peer, _| partners.contains(peer));
-        partners.iter().for_each(|peer| _ = self.partners.entry(*peer).or_default());
+        // Other nodes than partners answer far less often, so their silence so far is no evidence.
+        let build_partner = || Partner { excused_until: now, ..Partner::default() };
+        partners
+            .iter()
+            .for_each(|peer| _ = self.partners.entry(*peer).or_insert_with(build_partner));
         links.sender.set_partners(partners);
     }
 
@@ -146,13 +167,34 @@ impl FailureDetector {
             }
             partner.echo_delay.decay();
         }
+        self.update_median_delay();
+        links.set_failure_timeout(self.get_overload_timeout());
         self.next_check_at = now;
+    }
+
+    /// Only a delay after which the partner has answered counts, so failed partners lengthen no timeout.
+    fn update_median_delay(&mut self) {
+        let delays = self.partners.values_mut().map(|partner| {
+            let delay = partner.echo_delay.get().max(partner.answered_silence.get());
+            partner.answered_silence.decay();
+            delay
+        });
+        let mut delays: Vec<_> = delays.chain([self.own_delay.get()]).collect();
+        let index = (delays.len() - 1) / 2;
+        self.median_delay = *delays.select_nth_unstable(index).1;
+    }
+
+    fn get_overload_timeout(&self) -> Duration {
+        let max_timeout = self.failure_timeout * MAX_OVERLOAD_FACTOR;
+        let usual_delay = self.failure_timeout / USUAL_DELAY_DIVISOR + USUAL_TICK_DELAY;
+        let added_time = self.median_delay.saturating_sub(usual_delay) * MEDIAN_DELAY_FACTOR;
+        (self.failure_timeout + added_time).min(max_timeout)
     }
 
     pub fn handle_pong(&mut self, now: Instant, pong: Pong, table: &Table) {
         for (peer, partner) in &mut self.partners {
             if table.members.get(peer).is_some_and(|it| it.incarnation == pong.incarnation) {
-                partner.pings.handle_pong(now);
+                partner.handle_pong(now);
                 if let Some(time) = partner.last_progress_at.filter(|_| pong.is_computing) {
                     let end = now.min(time + self.failure_timeout * COMPUTING_TIMEOUT_FACTOR);
                     partner.excused_until = partner.excused_until.max(end);
@@ -185,17 +227,17 @@ impl FailureDetector {
                 || (observation.disk_stalled_since.is_none()
                     && partner.is_echo_overdue(now, observation, timeout));
             if !mem::replace(&mut partner.is_silent, is_silent) && is_silent {
-                tracing::info!(%peer, silence = ?(now - last_progress_at), ?ping_timeout, "a partner is silent");
+                tracing::info!(%peer, silence = ?(now - last_progress_at), ?ping_timeout, ?timeout, "a partner is silent");
                 actions.push(Action::ReportSilence(peer));
             }
         }
         actions
     }
 
-    /// Returns the failure timeout, which is longer while a large cluster starts.
+    /// Returns the failure timeout, which is longer under overload and while a large cluster starts.
     pub fn get_timeout(&self, now: Instant) -> Duration {
         let is_starting = self.joined_at.is_some_and(|time| now - time < self.startup_timeout);
-        self.failure_timeout.max(self.startup_timeout * u32::from(is_starting))
+        self.get_overload_timeout().max(self.startup_timeout * u32::from(is_starting))
     }
 
     /// Returns each unresponsive or restarted member, with the `join_version` that the suspicion is about.
@@ -246,6 +288,11 @@ impl FailureDetector {
 }
 
 impl Partner {
+    fn handle_pong(&mut self, now: Instant) {
+        self.pings.handle_pong(now);
+        self.answered_silence.record(now - self.last_progress_at.unwrap_or(now));
+    }
+
     fn is_echo_overdue(
         &self,
         now: Instant,

@@ -1,5 +1,6 @@
 //! The life of a connection: dialing, the handshake, duplicates and closing.
 
+use std::mem;
 use std::time::Duration;
 
 use super::progress::Progress;
@@ -45,14 +46,24 @@ impl Connection {
         matches!(self, Connection::Probing { .. })
     }
 
-    pub fn is_handshake_expired(&self, now: Instant, timeout: Duration) -> bool {
-        matches!(self, Connection::Handshaking { since, .. } | Connection::DialingControl { since, .. } | Connection::Probing { since, .. } if now - *since > timeout)
+    /// Returns `None` once the handshake has ended.
+    pub fn get_handshake_start(&self) -> Option<Instant> {
+        match self {
+            Connection::Handshaking { since, .. }
+            | Connection::DialingControl { since, .. }
+            | Connection::Probing { since, .. } => Some(*since),
+            _ => None,
+        }
     }
 }
 
 impl Links {
     pub fn accept_connection(&mut self, now: Instant) -> ConnectionId {
         self.open_connection(now, None, None)
+    }
+
+    pub fn handle_connected(&mut self, connection: ConnectionId) {
+        self.unaccepted_dials.remove(&connection);
     }
 
     /// Gets a frame header, and so a table version, from whichever node is at `address`.
@@ -295,6 +306,7 @@ impl Links {
     fn add_connection(&mut self, address: Option<String>, state: Connection) -> ConnectionId {
         self.next_connection += 1;
         let connection = ConnectionId(self.next_connection);
+        self.unaccepted_dials.extend(address.is_some().then_some(connection));
         self.sender.add_connection(connection, address);
         let is_control = matches!(state, Connection::DialingControl { .. });
         let expected_node_id = match state {
@@ -383,6 +395,10 @@ impl Links {
         self.sender.set_connection(index, connection, hello.incarnation);
         let link = &mut self.links[index.to_index()];
         link.has_exited = false;
+        // A handshake takes several round trips, and is an answer too.
+        if !mem::replace(&mut link.has_unanswered_handshake, true) {
+            link.unanswered_since = link.unanswered_since.map(|_| now);
+        }
         link.last_alive_at = Some(now);
         link.last_incarnation = Some(hello.incarnation);
         link.table_version = hello.table_version;
@@ -400,6 +416,7 @@ impl Links {
 
     fn remove_connection(&mut self, connection: ConnectionId) -> Option<Connection> {
         let state = self.connections.remove(&connection)?;
+        self.unaccepted_dials.remove(&connection);
         self.sender.remove_connection(connection);
         match state {
             Connection::Client { .. } => self.events.push_back(LinkEvent::ClientClosed(connection)),

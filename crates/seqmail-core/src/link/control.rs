@@ -111,8 +111,9 @@ impl ControlChannels {
         outbound.into_iter().chain(self.inbound.remove(&peer).map(|inbound| inbound.connection))
     }
 
-    /// Schedules an empty frame in reply to what has arrived. Returns the silent and idle connections.
-    pub fn handle_tick(&mut self, now: Instant) -> Vec<ConnectionId> {
+    /// Schedules an empty frame in reply to what has arrived. Returns the connections that are idle,
+    /// or have been silent for `timeout`.
+    pub fn handle_tick(&mut self, now: Instant, timeout: Duration) -> Vec<ConnectionId> {
         for inbound in self.inbound.values_mut().filter(|inbound| inbound.is_reply_owed) {
             if now - inbound.replied_at >= self.silence_timeout / REPLIES_PER_TIMEOUT {
                 (inbound.is_reply_owed, inbound.replied_at) = (false, now);
@@ -121,7 +122,7 @@ impl ControlChannels {
         }
         let is_expired = |outbound: &&Outbound| {
             now - outbound.last_sent_at > IDLE_TIMEOUT
-                || outbound.unanswered_since.is_some_and(|since| now - since > self.silence_timeout)
+                || outbound.unanswered_since.is_some_and(|since| now - since > timeout)
         };
         let established = self.outbound.values().filter(|outbound| outbound.is_established);
         established.filter(is_expired).filter_map(|outbound| outbound.connection).collect()

@@ -3,15 +3,19 @@
 use std::mem;
 use std::time::Duration;
 
-use super::{Established, IDLE_TIMEOUT, Link, Links};
+use super::connection::Connection;
+use super::{Established, IDLE_TIMEOUT, Link, Links, SILENCE_TIMEOUT_FACTOR};
 use crate::format::peer::FrameHeader;
-use crate::id::{Incarnation, NodeId};
+use crate::id::{ConnectionId, Incarnation, NodeId};
 use crate::placement::Table;
 use crate::time::Instant;
 
 /// A peer that only exchanges messages with this node has partners that will report it sooner.
 /// This longer timeout matters when only the link to it has failed.
 pub(crate) const NON_PARTNER_TIMEOUT_FACTOR: u32 = 3;
+/// A peer whose host accepts connections and that does not answer them is overloaded or stopped, and
+/// each handshake adds to its load. So each such timeout doubles the next, up to this many times.
+const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
 
 /// What a link shows of its peer. The failure detector draws the conclusions.
 #[derive(Clone, Copy, Default)]
@@ -72,6 +76,15 @@ impl Link {
 }
 
 impl Links {
+    /// Returns `Timeouts::failure`, or more while most partners answer late.
+    pub fn get_failure_timeout(&self) -> Duration {
+        self.failure_timeout
+    }
+
+    pub fn set_failure_timeout(&mut self, timeout: Duration) {
+        self.failure_timeout = timeout;
+    }
+
     pub fn observe_peer(&self, peer: NodeId) -> PeerObservation {
         self.get_link(peer).map(Link::observe).unwrap_or_default()
     }
@@ -116,9 +129,10 @@ impl Links {
         link.last_alive_at = self.sender.confirm_bytes(index, header).or(link.last_alive_at);
         if established.progress.handle_header(header) {
             link.record_progress(now, is_partner && had_echo);
-            link.dial_count = 0;
+            (link.dial_count, link.timeout_count) = (0, 0);
             if !header.is_disk_stalled {
                 link.unanswered_since = is_partner.then_some(now);
+                link.has_unanswered_handshake = false;
             }
         }
     }
@@ -159,7 +173,7 @@ impl Links {
         if self.get_link(peer).is_some() {
             let link = self.get_link_mut(peer);
             (link.unanswered_since, link.has_exited) = (None, false);
-            (link.next_dial_at, link.dial_count) = (Instant(0), 0);
+            (link.next_dial_at, link.dial_count, link.timeout_count) = (Instant(0), 0, 0);
             link.echo_delay = Duration::ZERO;
             self.request_frame(peer);
         }
@@ -168,19 +182,17 @@ impl Links {
     /// Schedules heartbeats, and closes silent and idle connections.
     pub fn handle_tick(&mut self, now: Instant, table: Option<&Table>) {
         self.advance_creation_check(now);
-        let mut expired: Vec<_> = (self.connections.iter())
-            .filter(|(_, connection)| connection.is_handshake_expired(now, self.silence_timeout))
-            .map(|(id, _)| *id)
-            .collect();
+        let mut expired = self.expire_handshakes(now);
         self.last_tick_at = now;
         let max_transit_time = self.heartbeat_interval * NON_PARTNER_TIMEOUT_FACTOR;
         self.sender.min_transit_start =
             Instant(now.0.saturating_sub(max_transit_time.as_micros() as u64));
-        expired.extend(self.sender.control.handle_tick(now));
+        expired.extend(self.sender.control.handle_tick(now, self.get_silence_timeout(0)));
         let mut indexes = mem::take(&mut self.peer_buffer);
         indexes.extend(self.sender.iter_peers().map(|(_, index)| index));
         for index in indexes.drain(..) {
             self.extend_links(index);
+            let timeout = self.get_silence_timeout(self.links[index.to_index()].timeout_count);
             let (link, queue) = (&mut self.links[index.to_index()], self.sender.get_queue(index));
             let is_monitored = queue.is_partner || link.unanswered_since.is_some();
             let Some(established) = &link.established else {
@@ -196,12 +208,12 @@ impl Links {
                 continue;
             };
             let idle_time = now - queue.last_sent_at;
-            let is_silent = link.unanswered_since.is_some_and(|since| {
-                now - since.max(established.last_progress_at) > self.silence_timeout
-            });
+            let is_silent = (link.unanswered_since)
+                .is_some_and(|since| now - since.max(established.last_progress_at) > timeout);
             let factor = if queue.is_partner { 1 } else { NON_PARTNER_TIMEOUT_FACTOR };
             if is_silent || idle_time > IDLE_TIMEOUT {
                 expired.push(established.connection);
+                link.timeout_count += u32::from(is_silent);
             } else if idle_time >= self.heartbeat_interval * factor
                 && (is_monitored || queue.has_messages() || established.is_echo_owed)
             {
@@ -212,5 +224,38 @@ impl Links {
         for connection in expired {
             self.close_connection(connection);
         }
+    }
+
+    /// Returns the handshakes that have timed out. A dial that no host has accepted has cost nothing
+    /// yet, so its timeout does not grow, and a healed network is found as soon.
+    fn expire_handshakes(&mut self, now: Instant) -> Vec<ConnectionId> {
+        let mut expired = Vec::new();
+        for (&id, connection) in &self.connections {
+            let Some(since) = connection.get_handshake_start() else { continue };
+            let timeout = match connection {
+                _ if self.unaccepted_dials.contains(&id) => self.silence_timeout,
+                Connection::Handshaking { peer: Some(peer), .. } => {
+                    self.get_silence_timeout(self.get_link(*peer).map_or(0, |it| it.timeout_count))
+                }
+                // The dialer decides when to give up.
+                Connection::Handshaking { address: None, .. } => self.get_silence_timeout(u32::MAX),
+                _ => self.get_silence_timeout(0),
+            };
+            expired.extend((now - since > timeout).then_some(id));
+        }
+        for id in &expired {
+            if let Connection::Handshaking { peer: Some(peer), .. } = self.connections[id]
+                && !self.unaccepted_dials.contains(id)
+            {
+                self.get_link_mut(peer).timeout_count += 1;
+            }
+        }
+        expired
+    }
+
+    /// Returns for how long an accepted connection may be silent after `timeout_count` earlier timeouts.
+    fn get_silence_timeout(&self, timeout_count: u32) -> Duration {
+        let backoff = self.silence_timeout * (1 << timeout_count.min(MAX_TIMEOUT_DOUBLINGS));
+        backoff.max(self.failure_timeout * SILENCE_TIMEOUT_FACTOR)
     }
 }

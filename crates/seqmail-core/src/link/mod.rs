@@ -19,7 +19,7 @@ use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::connection::Connection;
 use self::control::ControlAction;
@@ -37,6 +37,8 @@ use crate::time::Instant;
 
 /// A link that carried nothing for this long is closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// The multiple of the failure timeout after which a silent connection is closed.
+const SILENCE_TIMEOUT_FACTOR: u32 = 3;
 
 pub(crate) enum LinkEvent {
     /// Messages in either direction may have been lost.
@@ -66,11 +68,15 @@ pub(crate) struct Link {
     dial: Option<ConnectionId>,
     next_dial_at: Instant,
     dial_count: u32,
+    /// The accepted connections that have timed out since the last echo.
+    timeout_count: u32,
     /// An address other than the table's that the peer has named in a handshake. It is dialed once,
     /// when the table's address has failed.
     announced_address: Option<String>,
     /// Since when the peer has owed an echo. It survives reconnects.
     unanswered_since: Option<Instant>,
+    /// A handshake has restarted that time, which only the first after an echo does.
+    has_unanswered_handshake: bool,
     /// The time of the handshake, or the send time of a later frame that the peer has confirmed.
     /// Arrival times are not used, since a frame can wait in the socket while this node is paused.
     pub last_alive_at: Option<Instant>,
@@ -106,11 +112,15 @@ pub(crate) struct Links {
     /// A connection that answers nothing for this long is closed, since TCP's own retransmission
     /// backs off far longer than a partition may last.
     silence_timeout: Duration,
+    /// `Timeouts::failure`, or more while most partners answer late.
+    failure_timeout: Duration,
     /// By the sender's `PeerIndex`. It catches up with new indexes at the next flush or tick.
     links: Vec<Link>,
     /// Empty between two calls.
     peer_buffer: Vec<PeerIndex>,
     connections: FxHashMap<ConnectionId, Connection>,
+    /// The dials that their host has not accepted yet.
+    unaccepted_dials: FxHashSet<ConnectionId>,
     next_connection: u64,
     /// The end of this node's latest pause.
     last_resumed_at: Instant,
@@ -132,16 +142,18 @@ impl Link {
 
 impl Links {
     pub fn new(hello: Hello, config: &NodeConfig) -> Self {
-        let silence_timeout = config.timeouts.failure * 3;
+        let silence_timeout = config.timeouts.failure * SILENCE_TIMEOUT_FACTOR;
         Self {
             sender: Sender::new(config, silence_timeout),
             hello,
             node_id: config.node_id,
             heartbeat_interval: config.timeouts.failure / 6,
             silence_timeout,
+            failure_timeout: config.timeouts.failure,
             links: Vec::new(),
             peer_buffer: Vec::new(),
             connections: FxHashMap::default(),
+            unaccepted_dials: FxHashSet::default(),
             next_connection: 0,
             last_resumed_at: Instant(0),
             next_dial_at: Instant::NEVER,

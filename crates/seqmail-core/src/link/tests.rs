@@ -5,6 +5,7 @@ use crate::config::{Limits, Timeouts};
 use crate::format::peer::{PeerMessage, decode_frame};
 use crate::frame::BufferRange;
 use crate::io::NetworkCommand;
+use crate::placement::build_genesis_table;
 
 const LOCAL: NodeId = NodeId(2);
 const PEER: NodeId = NodeId(1);
@@ -148,6 +149,37 @@ fn link_is_deferrable_unless_its_peer_is_a_partner() {
         };
         assert_eq!((connection, is_deferrable), (expected_connection, expected));
     }
+}
+
+/// Returns the dials of a minute in which `PEER` answers none. Its host may accept them.
+fn count_unanswered_dials(is_accepted: bool) -> usize {
+    let (mut links, _) = build_links();
+    let table = build_table(&[PEER, LOCAL]);
+    links.sender.set_partners([PEER].into());
+    let mut dial_count = 0;
+    for now in (0..60_000_000).step_by(50_000).map(Instant) {
+        links.handle_tick(now, Some(&table));
+        links.flush(now, Some(&table), false, |_| Vec::new());
+        while let Some(command) = links.sender.poll_command() {
+            if let NetworkCommand::Connect { connection, .. } = command {
+                dial_count += 1;
+                if is_accepted {
+                    links.handle_connected(connection);
+                }
+            }
+        }
+    }
+    dial_count
+}
+
+#[test]
+fn redials_back_off_only_while_the_host_accepts_them() {
+    assert_eq!([true, false].map(count_unanswered_dials), [6, 25]);
+}
+
+pub(crate) fn build_table(node_ids: &[NodeId]) -> Table {
+    let hellos = node_ids.iter().filter_map(|node_id| build_hello(*node_id, None).node);
+    build_genesis_table(&Vec::from_iter(hellos)).unwrap()
 }
 
 /// Returns the connection of a new link, whose first frames have been written.

@@ -108,9 +108,15 @@ impl Node {
         }
         self.request_voter_group_record();
         let (slow_nodes, round) = (self.speed.get_slow_nodes(), self.speed.get_round_times());
-        let speed = SpeedInput { slow_nodes, round };
+        let has_steps = self.shards.iter_present_hosts().any(|host| host.cohorts.has_members());
+        let step_count = Some(self.schedule.get_step_count())
+            .filter(|count| has_steps || (*count > 0 && self.shards.has_loan()));
+        let speed = SpeedInput { slow_nodes, round, step_count };
         self.controller.handle_tick(now, &self.tables, speed, &self.config, &mut self.links);
         self.schedule.handle_tick(now);
+        let overload_time =
+            self.links.get_failure_timeout().saturating_sub(self.config.timeouts.failure);
+        self.schedule.overload_time = overload_time;
         self.links.sender.max_deferred_bytes =
             if self.schedule.is_running_rounds(now) { self.config.limits.part_bytes } else { 0 };
         self.is_report_due = true;
@@ -119,6 +125,7 @@ impl Node {
             let is_committing = local.is_committing;
             let Some((host, log)) = local.get_host() else { continue };
             host.decay_traffic();
+            host.overload_time = overload_time;
             if is_committing && let Some(admission) = &self.admission {
                 // If no thread is free for turns, messages must still reach parking.
                 host.deliver_arrivals(&mut pass_cost, log);
@@ -196,7 +203,10 @@ impl Node {
         local.open_since =
             log.has_open_record().then(|| unchanged.unwrap_or((log.is_awaited(), now)));
         let Some((is_awaited, open_since)) = local.open_since else { return };
-        let delay = self.schedule.get_seal_delay(now, shard, is_awaited, is_busy);
+        let mut delay = self.schedule.get_seal_delay(now, shard, is_awaited, is_busy);
+        if !is_awaited && local.host.as_deref().is_some_and(ShardHost::has_pending_step_input) {
+            delay = delay.max(self.schedule.get_cleanup_step_wait());
+        }
         if now - open_since >= delay
             || local.is_record_full(&self.config.limits)
             || (is_awaited

@@ -310,6 +310,7 @@ impl Node {
             NetworkEvent::Drained { connection, byte_count } => {
                 self.pending_inputs.needs_full_flush |= self.handle_drained(connection, byte_count);
             }
+            NetworkEvent::Connected { connection } => links.handle_connected(connection),
             NetworkEvent::Receiving { connection } => links.handle_receiving(*now, connection),
             NetworkEvent::Closed { connection, reason } => {
                 self.pending_inputs.needs_full_flush = true;

@@ -10,7 +10,7 @@ use crate::turn::Application;
 
 impl Outbox {
     /// Calls `visit` with the cause, the age and the time without progress of each queue's oldest
-    /// delivery. An early vote is unacknowledged for `park_delay`, so ages near it are skipped.
+    /// delivery. A message for a busy actor is unacknowledged for `park_delay`, so ages near it are skipped.
     pub fn visit_delays(
         &self,
         now: Instant,
@@ -23,9 +23,13 @@ impl Outbox {
             let queue = lane.get_queue()?;
             let delivery = queue.iter().next()?;
             let (age, idle_time) = (get_age(delivery.chunk), now - lane.acked_at);
+            let is_step_input = application.takes_step_input(delivery.tag.get_recipient().group);
+            // A vote that has left waits for its step, and its recipient reports if that is late.
+            if is_step_input && lane.get_unsent_bytes() == 0 {
+                return None;
+            }
             // The time that early input has spent in a hold is no delay.
-            let was_early = age >= now - queue.released_chunk_time
-                && application.takes_step_input(delivery.tag.get_recipient().group);
+            let was_early = age >= now - queue.released_chunk_time && is_step_input;
             Some((delivery, if was_early { age.min(idle_time) } else { age }, idle_time))
         });
         // A client reads when it chooses to, and a held pair's votes are early. So may be a

@@ -108,6 +108,7 @@ impl ShardHost {
         log: &mut ShardLog,
     ) {
         let Some(lane) = self.inbox.extend_lane(peer, &data) else { return };
+        self.inbox.last_received_at = received_at;
         let (bytes, origin) = (body.clone(), Origin::Lane(lane));
         let section = Section { bytes, origin, received_at };
         let key = self.inbox.sections.insert(section, 1);

@@ -36,6 +36,7 @@ pub(crate) struct CohortState {
     /// The lowest of each kind of member, or `Rank::MAX`.
     pub held_rank: Rank,
     pub missing_rank: Rank,
+    pub held_count: usize,
     /// The latest end of a period in which a member has run its last step.
     pub deferred_until: WallTime,
 }
@@ -85,12 +86,13 @@ impl CohortId {
 
 impl CohortState {
     pub const EMPTY: Self =
-        Self { held_rank: Rank::MAX, missing_rank: Rank::MAX, deferred_until: 0 };
+        Self { held_rank: Rank::MAX, missing_rank: Rank::MAX, held_count: 0, deferred_until: 0 };
 
     pub fn merge(self, other: Self) -> Self {
         Self {
             held_rank: self.held_rank.min(other.held_rank),
             missing_rank: self.missing_rank.min(other.missing_rank),
+            held_count: self.held_count + other.held_count,
             deferred_until: self.deferred_until.max(other.deferred_until),
         }
     }
@@ -140,6 +142,7 @@ impl Cohorts {
         CohortState {
             held_rank: if cohort.held.is_empty() { Rank::MAX } else { cohort.held_rank },
             missing_rank: missing_ranks.min().unwrap_or(Rank::MAX),
+            held_count: cohort.held.len(),
             deferred_until: cohort.deferred_until,
         }
     }

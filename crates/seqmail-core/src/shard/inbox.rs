@@ -47,6 +47,8 @@ pub(super) struct Inbox {
     tick: u64,
     /// No section of a lane is older.
     min_received_at: Instant,
+    /// When a lane last had a new section.
+    pub last_received_at: Instant,
 }
 
 #[derive(Clone, Copy)]

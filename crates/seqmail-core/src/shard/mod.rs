@@ -130,6 +130,12 @@ pub(crate) struct ShardHost {
     vote_parking_at: Option<Instant>,
     /// When a lane's sender last had to stop.
     sender_blocked_at: Option<Instant>,
+    /// What overload has added to the node's failure timeout.
+    pub overload_time: Duration,
+    /// When votes were last parked for their age alone.
+    votes_parked_at: Option<Instant>,
+    /// Bounds the share of the time that goes to the search for overdue messages.
+    next_parking_scan_at: Instant,
     room_waiters: RoomWaiters,
     reclamation: Reclamation,
     application: Arc<Application>,
@@ -169,7 +175,7 @@ impl ActorRuntime {
     fn is_slow(&self) -> bool {
         self.schedule.is_behind
             || self.schedule.has_blocked_messages
-            || self.step.is_some()
+            || (self.step.is_some() && self.schedule.state != TurnState::Queued)
             || matches!(self.schedule.state, TurnState::Running | TurnState::Suspended)
     }
 }
@@ -212,6 +218,9 @@ impl ShardHost {
             flow: FlowControl::default(),
             vote_parking_at: None,
             sender_blocked_at: None,
+            overload_time: Duration::ZERO,
+            votes_parked_at: None,
+            next_parking_scan_at: Instant(0),
             room_waiters: RoomWaiters::default(),
             reclamation: Reclamation::new(now, table_version),
             application,

@@ -16,6 +16,11 @@ use crate::id::Slot;
 use crate::image::ShardLog;
 use crate::time::Instant;
 
+/// An actor's steps have stopped once it has waited for this multiple of its longest recent step,
+const STEP_INTERVAL_FACTOR: u32 = 4;
+/// and for `Timeouts::park_delay`, which overload lengthens, or for this multiple of that while its shard still receives or runs.
+const ACTIVE_DELAY_FACTOR: u32 = 16;
+
 impl ShardHost {
     /// Returns the age at which a step actor's message is parked early. Under congestion, that frees
     /// the older half of what the lanes hold.
@@ -31,9 +36,20 @@ impl ShardHost {
         (max_age.unwrap_or_default() / 2).clamp(short, max_delay)
     }
 
-    /// Whether the actor's votes wait only for steps that keep running, and hold up no sender. With a
-    /// vote delay they are always several steps old, so parking them by age would never end.
-    pub(super) fn is_awaiting_delayed_steps(
+    /// Whether the shard has step actors, and messages whose receipts are not recorded.
+    pub fn has_pending_step_input(&self) -> bool {
+        self.cohorts.has_members() && !self.inbox.sections.is_empty()
+    }
+
+    /// Whether a sender has had to stop within `park_delay`.
+    pub(super) fn has_blocked_sender_recently(&self, now: Instant, park_delay: Duration) -> bool {
+        self.has_blocked_sender()
+            || self.sender_blocked_at.is_some_and(|time| now - time < park_delay)
+    }
+
+    /// Whether the actor has only the votes of its next steps, and those steps have not stopped. Such
+    /// votes are as old as a step is long, so parking them by age would make slow steps slower for good.
+    pub(super) fn is_awaiting_steps(
         &self,
         now: Instant,
         slot: Slot,
@@ -43,9 +59,12 @@ impl ShardHost {
         let runtime = &self.runtimes[slot];
         runtime.step.as_deref().is_some_and(|step| {
             let message_count = runtime.inputs.get_counts().message_count;
-            step.has_only_delayed_votes(message_count, log.image.get_actor(slot))
-                && self.get_wait_time(now, step) < park_delay
-                && self.sender_blocked_at.is_none_or(|blocked_at| now - blocked_at >= park_delay)
+            let delay = park_delay.saturating_add(self.overload_time * STEP_INTERVAL_FACTOR);
+            let is_active =
+                now - self.inbox.last_received_at < delay || self.scheduler.has_ready_actor();
+            let timeout = delay.saturating_mul(if is_active { ACTIVE_DELAY_FACTOR } else { 1 });
+            step.has_only_regular_votes(message_count, log.image.get_actor(slot))
+                && self.get_wait_time(now, step) < timeout.max(step.interval * STEP_INTERVAL_FACTOR)
         })
     }
 

@@ -47,6 +47,10 @@ impl Sections {
         key as SectionKey
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.sections.is_empty()
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &Section> {
         self.sections.iter().map(|(_, section)| section)
     }

@@ -145,11 +145,9 @@ impl StepState {
         PAIR_ALLOWANCE + u32::from(self.max_vote_delay) - 1
     }
 
-    /// Whether the declared vote delay explains why the actor has `message_count` messages.
-    pub fn has_only_delayed_votes(&self, message_count: usize, actor: &ActorImage) -> bool {
-        self.max_vote_delay > 1
-            && self.ordinary_count == 0
-            && message_count <= self.get_max_plane_count() * actor.voters.len()
+    /// Whether the actor's `message_count` messages are only the votes of its next few steps.
+    pub fn has_only_regular_votes(&self, message_count: usize, actor: &ActorImage) -> bool {
+        self.ordinary_count == 0 && message_count <= self.get_max_plane_count() * actor.voters.len()
     }
 
     fn get_max_plane_count(&self) -> usize {

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use seqmail_sim::{Fault, World, WorldConfig, assert_scenario};
+use seqmail_core::config::Timeouts;
+use seqmail_core::placement::Assignment;
+use seqmail_sim::{Fault, World, WorldConfig, assert_scenario, run_scenario};
 
 use super::support::*;
 
@@ -46,6 +48,34 @@ fn blocked_connection_between_other_nodes_is_not_taken_for_congestion() {
         assert!(is_evicted, "the blocked connection still stalls its messages");
         world.wait_until_delivered()
     });
+}
+
+/// Either end is evicted, joins again at once, and is evicted again once it has its roles back.
+#[test]
+fn lasting_cut_returns_the_shards_of_its_evicted_machine_ever_later() {
+    for rebalance_delay in [Duration::ZERO, Timeouts::default().rebalance_delay] {
+        let mut config = WorldConfig { node_counts: vec![2, 2, 1, 2], ..WorldConfig::new(1, 4) };
+        config.timeouts.rebalance_delay = rebalance_delay;
+        let report = run_scenario(config, |world| {
+            world.create_cluster()?;
+            world.wait_until_redundant()?;
+            world.inject(world.build_block(&[5, 6], &[4]))?;
+            world.run_load(seconds(30))?;
+            let mut stall_count = 0;
+            for _ in 0..60 {
+                world.run_for(seconds(1))?;
+                let is_stalled = |entry: &Assignment| {
+                    let pair = [entry.primary, entry.backup].map(|it| world.find_node(it?));
+                    pair.contains(&Some(4)) && (pair.contains(&Some(5)) || pair.contains(&Some(6)))
+                };
+                stall_count += usize::from(world.get_table().assignments.iter().any(is_stalled));
+            }
+            assert!(stall_count <= 20, "a pair spans the cut in {stall_count} of 60 samples");
+            world.wait_until_delivered()?;
+            world.check_convergence()
+        });
+        assert!(report.result.is_ok(), "{rebalance_delay:?}: {report}");
+    }
 }
 
 /// A link that carries any bytes counts as slow, and evicts no node.

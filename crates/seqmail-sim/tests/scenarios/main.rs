@@ -26,6 +26,7 @@ mod reclamation;
 mod regressions;
 mod relief;
 mod replaced_disks;
+mod saturation;
 mod schedule;
 mod silence;
 mod slow_disks;

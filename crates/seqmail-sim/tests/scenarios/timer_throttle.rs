@@ -104,8 +104,8 @@ fn backlog_for_one_peer_delays_no_timer() {
 }
 
 /// Returns the seconds for each tick and the peak outbox bytes of a node that can fire under half of its ticks on time.
-fn measure_overload(tick_count: u32) -> (f64, u64) {
-    let mut world = World::new(build_slow_network_without_moves(1));
+fn measure_overload(config: WorldConfig, tick_count: u32) -> (f64, u64) {
+    let mut world = World::new(config);
     world.create_cluster().unwrap();
     let shards: Vec<_> = world.get_table().iter_assignments().map(|(shard, _)| shard).collect();
     let recipients: Vec<_> = shards.into_iter().map(|shard| world.add_actor(shard)).collect();
@@ -120,7 +120,7 @@ fn measure_overload(tick_count: u32) -> (f64, u64) {
     }
     let (start_time, mut peak_bytes) = (world.get_time(), 0);
     let has_finished = |world: &World, sender: ActorId| {
-        world.get_pair_totals(sender, recipients[0]).admitted_count == tick_count as usize
+        world.get_pair_totals(sender, recipients[0]).admitted_count >= tick_count as usize
     };
     let mut outbox_bytes = 0;
     while outbox_bytes > 0 || !senders.iter().all(|sender| has_finished(&world, *sender)) {
@@ -132,10 +132,23 @@ fn measure_overload(tick_count: u32) -> (f64, u64) {
     ((world.get_time() - start_time).as_secs_f64() / f64::from(tick_count), peak_bytes)
 }
 
+/// The shards that return to the saturated node bring their outboxes, which at most doubles its peak.
+#[test]
+fn longer_overload_costs_no_throughput_and_bounded_memory() {
+    assert_cost_of_longer_overload(build_slow_network, 200);
+}
+
 #[test]
 fn longer_overload_costs_neither_throughput_nor_memory_without_moves() {
+    assert_cost_of_longer_overload(build_slow_network_without_moves, 150);
+}
+
+fn assert_cost_of_longer_overload(build_config: fn(u64) -> WorldConfig, max_peak_percent: u64) {
     let results @ [(short_seconds, short_bytes), (long_seconds, long_bytes)] =
-        [TICK_COUNT, 10 * TICK_COUNT].map(measure_overload);
+        [TICK_COUNT, 10 * TICK_COUNT].map(|count| measure_overload(build_config(1), count));
     assert!(short_seconds > 0.2, "no overload: {results:?}");
-    assert!(long_seconds < 1.1 * short_seconds && long_bytes < short_bytes * 3 / 2, "{results:?}");
+    assert!(
+        long_seconds < 1.1 * short_seconds && long_bytes < short_bytes * max_peak_percent / 100,
+        "{results:?}"
+    );
 }

@@ -299,7 +299,10 @@ impl Inputs {
             if let NetworkEvent::Drained { connection, byte_count } = event {
                 self.needs_full_flush |= core.handle_drained(connection, byte_count);
             } else {
-                self.needs_full_flush |= !matches!(event, NetworkEvent::Receiving { .. });
+                self.needs_full_flush |= !matches!(
+                    event,
+                    NetworkEvent::Connected { .. } | NetworkEvent::Receiving { .. }
+                );
                 core.handle_network_event(event);
             }
         }

@@ -390,7 +390,7 @@ impl Transport {
     fn write_next(&mut self, priority: Priority, events: &mut impl EventSink) -> bool {
         let Some(index) = self.write_queue.pop(priority) else { return false };
         self.try_lend_connection(index);
-        match self.advance_dial(index).and_then(|()| self.write_connection(index, events)) {
+        match self.advance_dial(index, events).and_then(|()| self.write_connection(index, events)) {
             Ok(()) => self.schedule_connection(index),
             Err(reason) => self.fail_connection(index, reason, events),
         }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use mio::Token;
 use mio::net::TcpStream;
 use seqmail_core::id::ConnectionId;
-use seqmail_core::io::CloseReason;
+use seqmail_core::io::{CloseReason, NetworkEvent};
 
 use super::dialer::{DialProgress, Dialer};
 use super::poller::SOCKET_INTEREST;
@@ -57,8 +57,12 @@ impl Transport {
         self.write_queue.push(index, super::Priority::Urgent);
     }
 
-    pub(super) fn advance_dial(&mut self, index: usize) -> Result<(), CloseReason> {
-        let state = &mut self.connections[index].state;
+    pub(super) fn advance_dial(
+        &mut self,
+        index: usize,
+        events: &mut impl EventSink,
+    ) -> Result<(), CloseReason> {
+        let Connection { id, state, .. } = &mut self.connections[index];
         let State::Dialing(dialer) = state else { return Ok(()) };
         let timeout = match dialer.advance(self.poller.get_registry(), Token(index))? {
             DialProgress::Waiting => return Ok(()),
@@ -67,6 +71,8 @@ impl Transport {
             DialProgress::Connected(socket) => {
                 *state =
                     State::Connected(Stream::new(socket, self.tls_config.start_client()?)?.into());
+                let connection = id.expect("a dialed connection has an id");
+                events.handle_event(NetworkEvent::Connected { connection });
                 self.limits.handshake_timeout
             }
         };

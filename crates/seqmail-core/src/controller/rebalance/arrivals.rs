@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
+use super::BUDGET_DIVISOR;
+use crate::config::Timeouts;
 use crate::id::{Incarnation, NodeId};
 use crate::placement::Table;
 use crate::time::Instant;
@@ -11,6 +13,9 @@ use crate::time::Instant;
 /// An admission this long after the previous one is treated as the first.
 const ADMISSION_MEMORY: Duration = Duration::from_secs(60);
 const MAX_DELAY_DOUBLINGS: u32 = 4;
+/// The delay that doubles is at least this many failure timeouts, so that the shards of a node that
+/// keeps being evicted make progress elsewhere even without a `Timeouts::rebalance_delay`.
+const MIN_REPEAT_DELAY_FACTOR: u32 = 2;
 
 #[derive(Default)]
 pub(super) struct Arrivals {
@@ -72,28 +77,36 @@ impl Arrivals {
         self.change_times.is_some_and(|[first, _]| now - first < delay)
     }
 
-    /// Returns the nodes that were admitted less than `delay` ago, or a multiple of it for one that
-    /// keeps being evicted. Only the `max_count` latest are delayed, or a rolling restart would
-    /// leave all shards to the few remaining nodes.
-    pub fn list_delayed_nodes(
-        &self,
-        now: Instant,
-        delay: Duration,
-        max_count: usize,
-    ) -> BTreeSet<NodeId> {
-        let delayed = self.members.iter().filter(|(_, arrival)| {
-            let delay = delay.saturating_mul(1 << arrival.repeat_count.min(MAX_DELAY_DOUBLINGS));
+    /// Returns the nodes that were admitted less than `Timeouts::rebalance_delay` ago. Only the latest
+    /// fifth of the members is delayed, or a rolling restart would leave all shards to the few
+    /// remaining nodes. Those that keep being evicted wait ever longer, and may be half of the members.
+    pub fn list_delayed_nodes(&self, now: Instant, timeouts: &Timeouts) -> BTreeSet<NodeId> {
+        let repeat_delay = timeouts.rebalance_delay.max(timeouts.failure * MIN_REPEAT_DELAY_FACTOR);
+        let is_delayed = |arrival: &Arrival| {
+            let delay = match arrival.repeat_count {
+                0 => timeouts.rebalance_delay,
+                count => repeat_delay.saturating_mul(1 << count.min(MAX_DELAY_DOUBLINGS)),
+            };
             arrival.is_up && arrival.admitted_at.is_some_and(|time| now - time < delay)
-        });
-        let mut delayed: Vec<_> = delayed.map(|(id, it)| (it.join_version, *id)).collect();
-        delayed.sort_unstable();
-        // Nodes that were admitted together stay together.
-        let start = delayed.len().saturating_sub(max_count);
-        let min_version = delayed.get(start).map_or(0, |(version, _)| *version);
+        };
+        let mut delayed = self.list_latest_nodes(BUDGET_DIVISOR, is_delayed);
+        delayed.extend(self.list_latest_nodes(2, |it| it.repeat_count > 0 && is_delayed(it)));
         delayed
-            .into_iter()
-            .filter(|(version, _)| *version >= min_version)
-            .map(|(_, id)| id)
-            .collect()
+    }
+
+    /// Returns the last admitted of the nodes that `is_selected`, up to the members divided by `divisor`.
+    fn list_latest_nodes(
+        &self,
+        divisor: usize,
+        is_selected: impl Fn(&Arrival) -> bool,
+    ) -> BTreeSet<NodeId> {
+        let selected = self.members.iter().filter(|(_, arrival)| is_selected(arrival));
+        let mut selected: Vec<_> = selected.map(|(id, it)| (it.join_version, *id)).collect();
+        selected.sort_unstable();
+        // Nodes that were admitted together stay together.
+        let start = selected.len().saturating_sub((self.members.len() / divisor).max(1));
+        let min_version = selected.get(start).map_or(0, |(version, _)| *version);
+        let latest = selected.into_iter().filter(|(version, _)| *version >= min_version);
+        latest.map(|(_, id)| id).collect()
     }
 }

@@ -58,6 +58,12 @@ impl NodeHistory {
         self.held_cost.is_some()
     }
 
+    /// Whether the node has regained shards so recently that losing any would be a relapse.
+    pub fn is_relapse(&self, now: Instant, period: Duration) -> bool {
+        let memory = period.saturating_mul(RELAPSE_PERIOD_COUNT);
+        self.returned_at.is_some_and(|time| now - time < memory)
+    }
+
     pub fn add_sample(
         &mut self,
         now: Instant,
@@ -79,10 +85,9 @@ impl NodeHistory {
     pub fn update_share(&mut self, now: Instant, absent_count: usize, period: Duration) -> bool {
         let previous_count = mem::replace(&mut self.absent_count, absent_count);
         if absent_count > previous_count {
-            let memory = period.saturating_mul(RELAPSE_PERIOD_COUNT);
-            if let Some(returned_at) = self.returned_at.take() {
-                self.relapse_count =
-                    (self.relapse_count + 1) * u32::from(now - returned_at < memory);
+            let is_relapse = self.is_relapse(now, period);
+            if self.returned_at.take().is_some() {
+                self.relapse_count = (self.relapse_count + 1) * u32::from(is_relapse);
             }
             self.held_cost = Some(self.expected_cost);
         } else if absent_count < previous_count {

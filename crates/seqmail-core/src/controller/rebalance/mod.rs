@@ -11,6 +11,7 @@ mod batch_cost;
 mod congestion;
 mod history;
 mod homes;
+mod persistence;
 #[cfg(test)]
 mod pin_tests;
 mod policy;
@@ -96,14 +97,13 @@ impl Rebalancer {
         let speed_plan =
             self.speed_planner.plan.clone().filter(|_| !table.has_unconfirmed_replica());
         let is_quiet = now - self.last_change_at >= MOVE_INTERVAL_PER_MEMBER * member_count as u32;
-        let max_delayed_count = (member_count / BUDGET_DIVISOR).max(1);
         let is_batch_running = self.batch.iter_unfinished(now, table).next().is_some();
         MoveDecision {
             may_move: speed_plan.is_some() || (is_quiet && !is_batch_running),
             paused_shards: self.iter_paused_shards(now, table).collect(),
             speed_plan,
             is_membership_stable: !self.arrivals.is_membership_changing(now, delay),
-            delayed_nodes: self.arrivals.list_delayed_nodes(now, delay, max_delayed_count),
+            delayed_nodes: self.arrivals.list_delayed_nodes(now, timeouts),
         }
     }
 

@@ -10,6 +10,7 @@ use std::time::Duration;
 use super::batch_cost::BatchCost;
 use super::congestion::Congestion;
 use super::history::NodeHistory;
+use super::persistence::Persistence;
 use super::policy::Policy;
 use super::regret::Regret;
 use super::shares::{Candidate, Candidates, RETURN_SLOWDOWN, Share};
@@ -47,6 +48,7 @@ pub(super) struct SpeedPlanner {
     /// The home and the planned primary of each shard in the last table.
     placements: Vec<[NodeId; 2]>,
     congestion: Congestion,
+    persistence: Persistence,
     /// The plan for the next table.
     pub plan: Option<SpeedPlan>,
 }
@@ -63,6 +65,8 @@ pub(crate) struct SpeedInput<'a> {
     pub slow_nodes: &'a SlowNodes,
     /// Of this node, which as a member of the controller is not a slow one.
     pub round: RoundTimes,
+    /// The steps that this node has started, if it has step actors.
+    pub step_count: Option<u64>,
 }
 
 impl SpeedPlanner {
@@ -192,6 +196,7 @@ impl SpeedPlanner {
         let running_since = self.batch_cost.get_running_since(now, period);
         let mut reports = input.slow_nodes.iter_comparable_reports().collect();
         self.congestion.discount_reports(now, table, &mut reports, input.round.path_time, period);
+        let mut samples = BTreeMap::new();
         for (node_id, history) in &mut self.nodes {
             let mut report = reports.remove(node_id);
             // The copies of a batch lengthen the round trips of the nodes that it has not changed.
@@ -201,7 +206,16 @@ impl SpeedPlanner {
                 speed.round_trip = speed.round_trip.min(history.round_trip);
             }
             history.round_trip = report.map_or(Duration::ZERO, |report| report.speed.round_trip);
-            let cost = report.map(|report| PathCost::from_report(&report, input.round.path_time));
+            let sample = report.map(|it| (it, PathCost::from_report(&it, input.round.path_time)));
+            samples.extend(sample.map(|sample| (*node_id, sample)));
+        }
+        let up_count = table.members.values().filter(|member| member.is_up).count();
+        self.persistence.record_sample(now, &samples, up_count, input.step_count, period);
+        for (node_id, history) in &mut self.nodes {
+            let is_counted = history.has_lost_roles()
+                || (history.is_relapse(now, period) && !self.persistence.is_cluster_overloaded())
+                || self.persistence.is_confirmed(*node_id, input.step_count.is_some(), period);
+            let cost = samples.get(node_id).map(|(_, cost)| *cost).filter(|_| is_counted);
             history.add_sample(now, cost.unwrap_or(PathCost::FAST), elapsed, period);
         }
     }

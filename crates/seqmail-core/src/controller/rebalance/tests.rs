@@ -28,6 +28,7 @@ struct Cluster {
     /// By machine number, for the machines without such a factor.
     reports: BTreeMap<u64, SpeedReport>,
     round: RoundTimes,
+    step_time: Duration,
     /// The table changes that have moved a shard.
     phase_count: usize,
     plan_count: usize,
@@ -85,6 +86,7 @@ impl Cluster {
             factor_percents,
             reports,
             round,
+            step_time: round.path_time,
             phase_count,
             plan_count,
             is_separated: true,
@@ -121,7 +123,8 @@ impl Cluster {
                 let report = build_report(self.resource, *factor_percent);
                 slow_nodes.record_report(*now, get_node_id(*number), Some(report));
             }
-            let input = SpeedInput { slow_nodes: &slow_nodes, round: self.round };
+            let step_count = Some(now.0 / self.step_time.as_micros() as u64);
+            let input = SpeedInput { slow_nodes: &slow_nodes, round: self.round, step_count };
             rebalancer.handle_tick(*now, table, input, &Timeouts::default());
             let moves = rebalancer.decide_moves(*now, table, &Timeouts::default());
             self.plan_count += usize::from(moves.speed_plan.is_some());
@@ -189,6 +192,7 @@ fn slow_machine_loses_every_role_in_one_change_and_returns_through_probation() {
 /// Returns the second in which each try starts, and the number of seconds under load.
 fn run_machine_that_is_slow_only_under_load() -> (Vec<u64>, usize) {
     let mut cluster = Cluster::new(12, None);
+    cluster.run_for(1);
     let (mut try_seconds, mut was_loaded, mut loaded_count) = (Vec::new(), false, 0);
     for second in 0..200 {
         let is_loaded = cluster.count_roles(5)[0] > 4;
@@ -528,6 +532,53 @@ fn new_nodes_get_an_equal_share() {
     }
     cluster.run_for(20);
     assert!((0..12).all(|number| cluster.count_roles(number)[0] == 6));
+}
+
+/// Every node waits for a core for most of the time. The round trips are noise, with a verdict above 1 s.
+fn draw_overload_reports(
+    random: &mut fastrand::Rng,
+    node_count: u64,
+) -> BTreeMap<u64, SpeedReport> {
+    let round_trip = Duration::from_millis(150);
+    let baseline = NodeSpeed { cpu_wait_percent: 95, round_trip, ..NodeSpeed::default() };
+    let draw_report = |number| {
+        let round_trip = Duration::from_millis(random.u64(100..1100));
+        let slowness = build_report(SlowResource::Network, 300).speed.slowness;
+        let slowness = slowness.filter(|_| round_trip.as_secs() >= 1);
+        (number, SpeedReport { speed: NodeSpeed { round_trip, slowness, ..baseline }, baseline })
+    };
+    (0..node_count).map(draw_report).collect()
+}
+
+#[test]
+fn overloaded_cluster_moves_only_the_shards_of_a_node_that_stays_slower() {
+    let (mut cluster, mut random) = (Cluster::new(30, None), fastrand::Rng::with_seed(1));
+    cluster.step_time = Duration::from_secs(1);
+    let mut run_overload = |cluster: &mut Cluster| {
+        for _ in 0..30 {
+            cluster.reports = draw_overload_reports(&mut random, 30);
+            cluster.run_for(2);
+        }
+    };
+    run_overload(&mut cluster);
+    assert_eq!(cluster.plan_count, 0);
+    cluster.resource = SlowResource::Disk;
+    cluster.factor_percents.insert(7, 10_000);
+    run_overload(&mut cluster);
+    assert_eq!((cluster.list_relieved(), cluster.phase_count), (vec![7], 1));
+}
+
+#[test]
+fn machine_that_is_slow_for_less_than_three_steps_keeps_its_shards() {
+    let mut cluster = Cluster::new(20, None);
+    cluster.step_time = Duration::from_millis(1500);
+    for number in 0..10 {
+        cluster.factor_percents = [(number, 400)].into();
+        cluster.run_for(2);
+    }
+    assert_eq!(cluster.plan_count, 0);
+    cluster.run_for(5);
+    assert_eq!(cluster.list_relieved(), [9]);
 }
 
 #[test]

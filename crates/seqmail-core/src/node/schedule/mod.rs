@@ -68,6 +68,8 @@ const MAX_ROUND_SEAL_DELAY: Duration = Duration::from_millis(100);
 const PUNCTUAL_PERIOD_DIVISOR: u64 = 16;
 /// A record that holds only cleanup waits this long for a turn to share it with.
 const CLEANUP_SEAL_DELAY: Duration = Duration::from_millis(500);
+/// Once votes for a slower step have arrived, it waits for this many steps.
+const CLEANUP_STEP_COUNT: u32 = 2;
 /// How long background entries wait for the next round's write.
 const BACKGROUND_WRITE_DELAY: Duration = Duration::from_millis(120);
 /// A node that has run a round this recently expects another.
@@ -96,6 +98,8 @@ struct UncommittedRound {
 
 pub(super) struct Schedule {
     max_timeout: Duration,
+    /// What overload has added to the failure timeout, and so adds to `max_timeout`.
+    pub overload_time: Duration,
     commit_latency: Duration,
     /// The shortest recent journal write.
     sync_latency: Duration,
@@ -137,6 +141,7 @@ impl Schedule {
     pub fn new(limits: &Limits, max_timeout: Duration) -> Self {
         Self {
             max_timeout,
+            overload_time: Duration::ZERO,
             commit_latency: Duration::ZERO,
             sync_latency: MAX_WRITE_WAIT,
             steps: StepWaits::default(),
@@ -186,6 +191,11 @@ impl Schedule {
         self.frames.remove_silent_sources(now);
         self.records.remove_silent_sources(now);
         self.steps.remove_old_thresholds(now);
+    }
+
+    /// Returns the number of steps that the node's cohorts have started.
+    pub fn get_step_count(&self) -> u64 {
+        self.steps.step_count
     }
 
     /// Call at the start of each flush, with the median time from a seal to its commit.
@@ -387,6 +397,11 @@ impl Schedule {
         }
     }
 
+    /// Returns how long cleanup waits for the record of a step whose votes are arriving.
+    pub fn get_cleanup_step_wait(&self) -> Duration {
+        self.steps.step_interval * CLEANUP_STEP_COUNT
+    }
+
     /// Whether to seal the record of `shard`, with `byte_count` bytes, ahead of the rest of its round.
     pub fn poll_early_seal(
         &mut self,
@@ -545,12 +560,15 @@ impl Schedule {
 
     fn get_peer_timeout(&self) -> Duration {
         let peer_time = TIMEOUT_PER_PEER * self.get_peer_count() as u32;
-        (MIN_TIMEOUT + self.commit_latency * TIMEOUT_COMMIT_COUNT + peer_time).min(self.max_timeout)
+        (MIN_TIMEOUT + self.commit_latency * TIMEOUT_COMMIT_COUNT + peer_time)
+            .min(self.max_timeout + self.overload_time)
     }
 
     fn get_step_timeouts(&self) -> TimeoutRange {
         let split_cost = MAX_STEP_TIMEOUT_PER_PEER * self.get_peer_count() as u32;
-        TimeoutRange { min: self.get_peer_timeout(), max: split_cost }
+        let min = self.get_peer_timeout();
+        let is_overloaded = !self.overload_time.is_zero() || min >= self.max_timeout;
+        TimeoutRange { min, max: split_cost, is_overloaded }
     }
 
     /// Like `get_timeout`, for an input that may never come. It is zero after a small round.

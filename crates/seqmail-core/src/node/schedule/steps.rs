@@ -1,11 +1,13 @@
 //! Decides when a cohort of step actors runs: once it is complete, or one timeout after its first
-//! actor was ready. `shard/cohorts.rs` says what is complete.
+//! actor was ready. `shard/cohorts.rs` says what is complete. Under overload, and after a step's
+//! first split, the timeout restarts with each further ready actor: it then means that the votes have stopped.
 //!
 //! A split gains nothing if the early actors depend on the late ones, and costs every peer a second
 //! frame. So the timeout covers the jitter that the cohort's steps have shown, and a split lasts only
 //! as long as the graph keeps causing it.
 
 use std::collections::BTreeMap;
+use std::mem;
 use std::time::Duration;
 
 use super::MAX_ROUND_INTERVAL;
@@ -27,14 +29,16 @@ const PROBE_PHASE: u64 = 33;
 
 #[derive(Default)]
 pub(super) struct StepWaits {
-    /// When each cohort got its first held actor, or its step period began.
-    held_since: BTreeMap<CohortId, Instant>,
+    /// When each cohort's timeout started or its step period began, and how many actors it last held.
+    held_since: BTreeMap<CohortId, (Instant, usize)>,
     /// For the members that have run their last step together, the node's count of received
     /// deliveries before which they cannot all be ready, and when that was known.
     thresholds: BTreeMap<(CohortId, Rank), (u64, Instant)>,
     histories: BTreeMap<CohortId, History>,
     /// Of the last round. It is also that of a cohort without a history, such as a new shard's.
-    step_interval: Duration,
+    pub step_interval: Duration,
+    /// Counts the first round of each cohort's step.
+    pub step_count: u64,
 }
 
 /// The range of a cohort's timeout.
@@ -42,6 +46,8 @@ pub(super) struct StepWaits {
 pub(super) struct TimeoutRange {
     pub min: Duration,
     pub max: Duration,
+    /// Most peers are late, so a late vote shows no slow actor.
+    pub is_overloaded: bool,
 }
 
 /// What a cohort inherits from the first round of the step before.
@@ -88,7 +94,7 @@ impl History {
 
 impl StepWaits {
     pub fn add_cohort(&mut self, now: Instant, id: CohortId) {
-        self.held_since.entry(id).or_insert(now);
+        self.held_since.entry(id).or_insert((now, 0));
     }
 
     /// Returns the first cohort after `previous` that may have a held actor.
@@ -108,7 +114,13 @@ impl StepWaits {
         // A round that has run across the end of a period must not be split in the next one. A
         // clock that steps back also leaves the period.
         let deferred_time = state.deferred_until.saturating_sub(now.wall);
-        let since = self.held_since.entry(id).or_insert(now.monotonic);
+        let is_split = self.histories.get(&id).is_some_and(|it| it.started_at.is_none());
+        let (since, held_count) = self.held_since.entry(id).or_insert((now.monotonic, 0));
+        if mem::replace(held_count, state.held_count) < state.held_count
+            && (range.is_overloaded || is_split)
+        {
+            *since = now.monotonic;
+        }
         if (1..=id.period).contains(&deferred_time) {
             *since = now.monotonic + Duration::from_micros(deferred_time);
             return *since;
@@ -148,6 +160,7 @@ impl StepWaits {
             rank_lifetime: 1,
             timeout_step: None,
         });
+        self.step_count += u64::from(history.started_at.is_some());
         history.record_round(now, id.step, is_timeout);
         let (history, next_id) = (History { started_at: Some(now), ..*history }, id.get_next());
         self.step_interval = history.step_interval;

@@ -100,6 +100,17 @@ fn work_outside_a_round_waits_at_no_stage() {
 }
 
 #[test]
+fn under_overload_a_cohort_times_out_only_once_no_further_actor_becomes_ready() {
+    let mut schedule = build_schedule();
+    schedule.overload_time = Duration::from_secs(1);
+    let starts = [(1000, 1), (1020, 2), (1040, 5), (1060, 5)].map(|(time, held_count)| {
+        let state = CohortState { held_count, ..INCOMPLETE };
+        schedule.poll_cohort_start(to_now(time), COHORT, state)
+    });
+    assert_eq!(starts, [1000, 1020, 1040, 1040].map(|time| to_instant(time + TIMEOUT)));
+}
+
+#[test]
 fn small_round_of_timers_waits_at_no_stage_without_pending_commits() {
     let mut schedule = build_schedule();
     run_timers(&mut schedule, 1010, 10);

@@ -31,7 +31,7 @@ use crate::time::Instant;
 
 /// How long a slow actor may hold a message once it has a parked backlog or a lane is congested.
 const SHORT_PARK_DELAY: Duration = Duration::from_millis(20);
-/// Bounds the cost of looking at every actor between ticks.
+/// Bounds the cost of looking at every actor.
 const MIN_DELAY_PER_ACTOR: Duration = Duration::from_micros(1);
 /// Bounds a pass, during which the node sends no heartbeat. The oldest messages are parked first.
 const MAX_PASS_MAILBOX_COUNT: usize = 2048;
@@ -46,7 +46,10 @@ impl ShardHost {
     ) {
         self.update_idle_clients(now);
         self.measure_raised_queues(&config.limits, log);
-        self.park_overdue_mailboxes(now, SHORT_PARK_DELAY, config, log);
+        if now >= self.next_parking_scan_at {
+            self.next_parking_scan_at = now + MIN_DELAY_PER_ACTOR * self.runtimes.len() as u32;
+            self.park_overdue_mailboxes(now, SHORT_PARK_DELAY, config, log);
+        }
     }
 
     /// A step's missing vote may be behind a blocked lane, which only parking frees. So votes are
@@ -90,13 +93,18 @@ impl ShardHost {
         if !self.inbox.has_overdue_section(now, min_delay) {
             return;
         }
+        let is_blocking = self.has_blocked_sender_recently(now, long_delay);
+        let may_park_votes = is_blocking
+            || is_congested
+            || self.votes_parked_at.is_none_or(|time| now - time >= long_delay);
         let vote_delay = self.get_vote_delay(now, min_vote_delay, long_delay);
         let mut overdue = Vec::new();
         for (slot, runtime) in Slot::enumerate(&self.runtimes) {
             // An actor that only waits for its turn is part of an ordinary backlog.
             let parked_count = runtime.inputs.get_counts().parked_count;
             if (!runtime.is_slow() && parked_count == 0)
-                || self.is_awaiting_delayed_steps(now, slot, long_delay, log)
+                || (runtime.step.is_some() && !may_park_votes)
+                || (!is_blocking && self.is_awaiting_steps(now, slot, long_delay, log))
             {
                 continue;
             }
@@ -106,7 +114,7 @@ impl ShardHost {
                 continue;
             };
             let age = now - first_unparked.received_at;
-            let is_urgent = parked_count > 0 || is_congested;
+            let is_urgent = (parked_count > 0 && runtime.step.is_none()) || is_congested;
             let urgent_delay = match runtime.step {
                 Some(_) => vote_delay,
                 None if runtime.schedule.has_blocked_messages => min_vote_delay,
@@ -121,6 +129,8 @@ impl ShardHost {
         if overdue.len() > MAX_PASS_MAILBOX_COUNT {
             overdue.select_nth_unstable(MAX_PASS_MAILBOX_COUNT);
             overdue.truncate(MAX_PASS_MAILBOX_COUNT);
+        } else if overdue.iter().any(|(_, slot, _)| self.runtimes[*slot].step.is_some()) {
+            self.votes_parked_at = Some(now);
         }
         let slots = overdue.into_iter().map(|(_, slot, min_age)| (slot, min_age));
         self.park_or_return(now, slots, config, log);

@@ -76,6 +76,7 @@ impl Endpoint {
                     assert!(!self.closed.contains_key(&connection));
                     self.received.push((connection, frame));
                 }
+                NetworkEvent::Connected { .. } => {}
                 NetworkEvent::Receiving { .. } => self.partial_read_count += 1,
                 NetworkEvent::Drained { byte_count, .. } => self.drained_bytes += byte_count,
                 NetworkEvent::Closed { connection, reason } => {
