@@ -126,7 +126,7 @@ pub fn failed_checkpoint_keeps_the_disks_for_the_next_launch() {
     workspace.start_launcher("").expect_exit(1, "--abandon 1");
 
     // One of the hosts does not return.
-    let launchers = workspace.start_hosts(&HOSTS[..2], "");
+    let launchers = workspace.start_hosts(&HOSTS[..2], &format!("--declare-lost {}", HOSTS[2]));
     workspace.wait_for_driver();
     workspace.remove_file(HOLD_FILE);
     workspace.expect_complete_run(launchers);

@@ -275,6 +275,35 @@ fn old_disks_of_a_rack_with_two_controller_members_do_not_elect_an_old_table() {
     }
 }
 
+/// The two old disks are adjacent by name, or one was off while the cluster became redundant again.
+#[test]
+fn two_old_disks_without_labels_and_two_former_members_elect_no_leader() {
+    for (old, is_first_off) in [([0, 1], false), ([0, 2], true)] {
+        run_script(WorldConfig::new(0, 8), |world| {
+            world.create_cluster()?;
+            let former = [4, 6];
+            let controllers = &world.get_table().controllers;
+            assert!(
+                old.iter().chain(&former).all(|it| controllers.contains(&world.get_node_id(*it)))
+            );
+            let copies = old.map(|node| world.copy_disk(node));
+            kill_in_turn(world, former.into_iter().chain(is_first_off.then_some(old[0])))?;
+            world.run_load(Duration::from_secs(3))?;
+            let tolerance = world.get_table().compute_failure_tolerance();
+            assert_eq!(tolerance.adjacent_machine_count, if is_first_off { 1 } else { 2 });
+            world.inject_all((0..8).map(Fault::PowerLoss))?;
+            old.into_iter().zip(copies).for_each(|(node, copy)| world.restore_disk(node, copy));
+            for node in old.into_iter().chain(former) {
+                world.lift(&Fault::Kill(node))?;
+                world.lift(&Fault::PowerLoss(node))?;
+            }
+            let has_leader = |world: &World| world.find_leader().is_some();
+            assert!(!world.run_for_at_most(Duration::from_secs(10), has_leader)?);
+            world.check_convergence()
+        });
+    }
+}
+
 /// A rack of two beside one of ten is just large enough to count, and each change ends that.
 #[test]
 fn old_disks_of_a_small_rack_are_not_confirmed_after_the_members_change() {
