@@ -3,6 +3,8 @@
 import contextlib
 import dataclasses
 import functools
+import io
+import pickle
 from collections.abc import Callable
 from typing import Any
 
@@ -29,12 +31,78 @@ class Reduction:
         if self.combine is None:
             raise ValueError(f"the broadcast {self.name} got more than one value in a step")
         with np.errstate(over="raise"):
+            if not isinstance(values, np.ndarray) and not any(map(_is_leaf, values)):
+                return _reduce_containers(self.combine, values)
             if isinstance(self.combine, np.ufunc):
                 return _reduce_with_ufunc(self.combine, values)
             if isinstance(values, np.ndarray) and _widen_dtype(values.dtype) == values.dtype:
                 return functools.reduce(self.combine, values)
             combine = functools.partial(_call_with_checked_arrays, self.combine)
             return functools.reduce(functools.partial(_call_with_checked_result, combine), values)
+
+
+class _LeafPickler(pickle.Pickler):
+    """Pickles any container without its NumPy arrays and scalars, which it lists in `leaves`."""
+
+    def __init__(self, value: Any, *, should_repeat_shared: bool = False) -> None:
+        self.buffer, self.leaves = io.BytesIO(), list[Any]()
+        super().__init__(self.buffer, pickle.HIGHEST_PROTOCOL)
+        self.fast = should_repeat_shared
+        self.dump(value)
+
+    def reducer_override(self, value: Any) -> Any:
+        if not _is_leaf(value):
+            return NotImplemented
+        self.leaves.append(value)
+        return _Leaf, (len(self.leaves) - 1,)
+
+    def build_copy(self, convert_leaf: Callable[[Any], Any]) -> Any:
+        leaves = [convert_leaf(leaf) for leaf in self.leaves]
+
+        class Unpickler(pickle.Unpickler):
+            def find_class(self, module: str, name: str) -> Any:
+                found = super().find_class(module, name)
+                return leaves.__getitem__ if found is _Leaf else found
+
+        return Unpickler(io.BytesIO(self.buffer.getvalue())).load()
+
+
+class _Leaf:
+    """Stands for an index into `_LeafPickler.leaves`."""
+
+
+def _is_leaf(value: Any) -> bool:
+    return isinstance(value, np.ndarray | np.generic) and not value.dtype.hasobject
+
+
+def _reduce_containers(combine: Callable[[Any, Any], Any], values: Any) -> Any:
+    """Also reduces a copy of `values` with wider NumPy integers, and one with checked arrays."""
+    inputs, estimates, leaves = None, list[Any](), list[Any]()
+    # A value that plain `pickle` refuses, or a function that needs the original dtype, gives no
+    # estimate. The copies come first, since `combine` may change its arguments.
+    with contextlib.suppress(Exception):
+        inputs = _LeafPickler(values)
+    if inputs is None or all(_widen_dtype(leaf.dtype) == leaf.dtype for leaf in inputs.leaves):
+        return functools.reduce(combine, values)
+    with contextlib.suppress(Exception), np.errstate(all="ignore"):
+        wide_values = inputs.build_copy(lambda leaf: leaf.astype(_widen_dtype(leaf.dtype)))
+        estimates = _list_leaves(functools.reduce(combine, wide_values))
+    try:
+        functools.reduce(combine, inputs.build_copy(lambda leaf: _wrap_integers(leaf.copy())))
+    except OverflowError:
+        raise
+    except Exception:  # The last call raises it again, unless it is due to the subclass.
+        pass
+    result = functools.reduce(combine, values)
+    with contextlib.suppress(Exception):
+        leaves = _list_leaves(result)
+    if len(leaves) == len(estimates):
+        _check_result(leaves, estimates)
+    return result
+
+
+def _list_leaves(value: Any) -> list[Any]:
+    return _LeafPickler(value, should_repeat_shared=True).leaves
 
 
 class _CheckedArray(np.ndarray[Any, Any]):
