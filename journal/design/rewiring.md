@@ -26,7 +26,7 @@ which costs a small reduction one more commit.
 
 A block without contributors steps on the root's votes alone. So the root stops once all blocks are empty, and the finish lets such a block's votes stay.
 
-An early step is found by the root, and not in the requester's turn, since an actor does not store the reduction's delay. That error cannot be fixed by resuming.
+An early step was first found only by the root, after its commit. `../bugs/steps/invalid-request-stops-run.md` moves that check to the requester.
 
 ## Removal
 

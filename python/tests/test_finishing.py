@@ -202,6 +202,11 @@ def test_stray_contribution_fails_the_launch(tmp_path: Path, stop_step_count: in
     assert status == 1 and "is not a contributor in `start_reduction`" in log, log
 
 
+def test_periodic_checkpoint_finds_a_stray_contribution(tmp_path: Path) -> None:
+    launcher = Launcher(tmp_path, "stray_contributor endless")
+    assert "Sensor/1000 has contributed" in launcher.fail_run("launch.checkpoint_interval = 0.5")
+
+
 def test_run_that_only_needs_more_time_resumes(tmp_path: Path) -> None:
     launcher = Launcher(tmp_path, "paced_ring input long")
     assert "Raise that if it only needs more time" in launcher.fail_run(

@@ -10,7 +10,7 @@ import pytest
 
 import seqmail
 from seqmail import Address, Batch, Context
-from seqmail.testing import LocalCluster
+from seqmail.testing import LocalCluster, Simulation
 
 app = seqmail.App("reductions")
 KEYS, STEP_COUNT, VOTE_DELAY = [1, 2, 300, 301, 2**64 - 1], 12, 3
@@ -165,6 +165,35 @@ def test_overflow_in_any_function_is_an_error(combine: Any, create_value: Any) -
         reduction._combine_all([create_value(30_000), create_value(30_001)])
 
 
+@dataclasses.dataclass
+class Histogram:
+    counts: Any
+
+    def __iadd__(self, other: "Histogram") -> "Histogram":
+        self.counts += other.counts
+        return self
+
+
+@pytest.mark.parametrize(
+    ("combine", "wrap"),
+    [
+        (lambda left, right: (left[0] + right[0], "text"), lambda counts: (counts, "text")),
+        (lambda left, right: [np.add(left[0], right[0])], lambda counts: [counts[0]]),
+        (lambda left, right: {"a": np.dot(left["a"], right["a"])}, lambda counts: {"a": counts}),
+        (lambda left, right: [left[0] * right[0] % 251], lambda counts: [counts]),
+        (operator.iadd, Histogram),
+    ],
+)
+def test_overflow_in_a_container_is_an_error(combine: Any, wrap: Any) -> None:
+    def build_values(*counts: int) -> list[Any]:
+        return [wrap(np.full(1, count, np.int16)) for count in counts]
+
+    reduction = dataclasses.replace(VOTES, combine=combine)
+    assert repr(reduction._combine_all(build_values(3, 4))) == repr(combine(*build_values(3, 4)))
+    with pytest.raises(OverflowError, match="does not fit int16"):
+        reduction._combine_all(build_values(30_000, 30_001))
+
+
 @pytest.mark.parametrize(
     "combine",
     [
@@ -203,3 +232,15 @@ def test_reduction_may_start_before_the_graph_of_its_recipients_is_placed() -> N
         client.place_graph(Column, [(0, 1)])
         client.send(column, None)
         cluster.wait_until(lambda: getattr(client.read(column), "results", 0) == [None, None, 7])
+
+
+def test_audit_finds_a_contribution_from_a_block_without_members() -> None:
+    with Simulation(app) as simulation:
+        for key in (0, 1000):
+            simulation.send(Address(Sensor, key), 1)
+        simulation.wait_until_idle()
+        simulation.client.audit()
+        simulation.client.start_reduction(SPIKES, [0], [0], delay=0)
+        simulation.wait_until_idle()
+        with pytest.raises(seqmail.SeqmailError, match="Sensor/1000 has contributed"):
+            simulation.client.audit()

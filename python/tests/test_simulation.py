@@ -225,13 +225,15 @@ def test_first_vote_may_be_empty_and_not_missing() -> None:
 
 
 @pytest.mark.parametrize("step", [0, 2])
-def test_second_start_fails(step: int) -> None:
+def test_second_start_fails_unless_it_is_equal(step: int) -> None:
     app, node_class = build_ring()
     with Simulation(app) as simulation:
         simulation.start_model(node_class, RING)
         simulation.run_to_step(step)
+        simulation.start_model(node_class, RING)
+        assert len(simulation.read(Address(node_class, 0)).inputs) == step
         with pytest.raises(Exception, match="already been started"):
-            simulation.start_model(node_class, RING)
+            simulation.start_model(node_class, RING, "other parameters")
 
 
 def test_invalid_start_sends_nothing() -> None:

@@ -163,7 +163,7 @@ impl Command {
             Self::RunToStep(arguments) => arguments.run(app),
             Self::Advance(arguments) => arguments.run(app),
             Self::Continue(arguments) => arguments.run(app),
-            Self::Audit(arguments) => arguments.run(),
+            Self::Audit(arguments) => arguments.run(app),
             Self::Export(arguments) => arguments.run(app),
             Self::Journal(command) => command.run(),
         };

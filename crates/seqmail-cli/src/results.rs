@@ -61,15 +61,21 @@ pub(crate) enum Source {
 }
 
 impl AuditArguments {
-    pub(crate) fn run(self) -> Result<()> {
-        let report = match self.source.open()? {
-            Source::Cluster(client) | Source::LiveRun(LiveRun { client, .. }) => client.audit()?,
-            Source::Checkpoint(checkpoint) | Source::Run(SavedRun { checkpoint, .. }) => {
-                checkpoint.audit()?
+    pub(crate) fn run(self, app: &App) -> Result<()> {
+        let (report, omission) = match self.source.open()? {
+            Source::Cluster(client) | Source::LiveRun(LiveRun { client, .. }) => {
+                (client.audit()?, app.find_omitted_contribution(|| client.measure_backlog(app))?)
             }
+            Source::Checkpoint(checkpoint) | Source::Run(SavedRun { checkpoint, .. }) => (
+                checkpoint.audit()?,
+                app.find_omitted_contribution(|| checkpoint.measure_backlog(app))?,
+            ),
         };
         write_output(format_report(&report))?;
         ensure!(report.is_balanced(), "the audit found {} mismatches", report.mismatch_count);
+        if let Some(description) = omission {
+            anyhow::bail!(description);
+        }
         let waiting_count = report.queued_count - report.queued_output_count;
         ensure!(
             !self.drained || waiting_count == 0,

@@ -168,20 +168,21 @@ impl DynamicActor for PythonActor {
     ) -> Result<(), String> {
         self.run_turn(context, |turn| {
             let mut batch = BatchBuilder::default();
-            for (sender, payload) in messages {
-                match Header::split_message(payload).map_err(Failure::of_decoding(sender))? {
-                    (Header::Message, body) if turn.actor_type.has_batch_handler => {
+            while let Some((sender, payload)) = messages.next() {
+                let (header, body) =
+                    Header::split_message(payload).map_err(Failure::of_decoding(sender))?;
+                if !matches!(header, Header::Message) {
+                    turn.handle_collected_messages(&mut batch)?;
+                }
+                match header {
+                    // `handle_batch` has removed the actor.
+                    _ if messages.has_ended() => {}
+                    Header::Message if turn.actor_type.has_batch_handler => {
                         batch.push(sender, Some(body));
                     }
-                    (Header::Message, body) => turn.handle_message(sender, body)?,
-                    (Header::Request(reply_to), body) => {
-                        turn.handle_collected_messages(&mut batch)?;
-                        turn.handle_request(ReplyTo(reply_to), body)?;
-                    }
-                    (Header::Start(header), body) => {
-                        turn.handle_collected_messages(&mut batch)?;
-                        turn.handle_start(sender, &header, body)?;
-                    }
+                    Header::Message => turn.handle_message(sender, body)?,
+                    Header::Request(reply_to) => turn.handle_request(ReplyTo(reply_to), body)?,
+                    Header::Start(header) => turn.handle_start(sender, &header, body)?,
                 }
             }
             turn.handle_collected_messages(&mut batch)

@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 use pyo3::PyClass;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyType};
-use seqmail::{ActorId, App, ClientError, ClusterFile, SendMode, StepControl, StepError};
+use seqmail::{
+    ActorId, App, ClientError, ClusterFile, SendMode, StartSends, StepControl, StepError,
+};
 
 use crate::address::{Address, extract_group, extract_keys};
 use crate::application::{Application, Registry};
@@ -18,7 +20,7 @@ use crate::interpreter::{convert_seconds, import_cached, run_blocking};
 use crate::message::Header;
 use crate::pending::{PendingRequest, PendingSend, Received, check_signals};
 use crate::process_local::ProcessLocal;
-use crate::start::ModelStart;
+use crate::start::{ModelStart, convert_start_failure};
 use crate::state::ActorState;
 use crate::step_limit::StepLimit;
 use crate::topology::Graph;
@@ -174,16 +176,14 @@ impl Client {
             delay,
             key_limit,
         )?;
-        let sends: Vec<_> = self.call(reduction.py(), |client| {
-            client.check_sends_enabled()?;
-            let start_send = |(recipient, payload): (_, &[u8])| PendingSend {
-                send: ProcessLocal::new(client.start_send_to(recipient, payload)),
-                recipient,
-            };
-            Ok(plan.iter_messages().map(start_send).collect())
-        })?;
-        (sends.into_iter())
-            .try_for_each(|send| PendingSend::wait(&Bound::new(reduction.py(), send)?, None))
+        let (py, client) = (reduction.py(), self.get_client()?);
+        client.check_sends_enabled().map_err(convert_client_error)?;
+        let mut sends = StartSends::new(&client);
+        let result = run_blocking(py, || {
+            plan.iter_messages().try_for_each(|(id, payload)| sends.start_send(id, payload))?;
+            sends.wait_for_all()
+        });
+        result?.map_err(|failure| convert_start_failure(py, failure))
     }
 
     /// Connects the actors of `topology` and starts their steps. Each one's `handle_start` gets
@@ -203,15 +203,15 @@ impl Client {
         let (py, parameters) = (topology.py(), parameters.into_pyobject(topology.py())?);
         let start = ModelStart { actor_type, topology, voters, reductions, vote_delay, step_rate };
         let body = Format::Pickle.encode(&parameters)?.read(<[u8]>::to_vec);
-        let (client, mut sends) = (self.get_client()?, Vec::new());
+        let client = self.get_client()?;
         client.check_sends_enabled().map_err(convert_client_error)?;
+        let mut sends = StartSends::new(&client);
+        let convert_failure = |failure| convert_start_failure(py, failure);
         start.send_headers(&self.registry, (&self.app, &client), |recipient, header| {
             let payload = header.build_message(&body);
-            let send = run_blocking(py, || client.start_send_to(recipient, &payload[..]))?;
-            sends.push(PendingSend { send: ProcessLocal::new(send), recipient });
-            Ok(())
+            run_blocking(py, || sends.start_send(recipient, &payload[..]))?.map_err(convert_failure)
         })?;
-        sends.into_iter().try_for_each(|send| PendingSend::wait(&Bound::new(py, send)?, None))
+        run_blocking(py, || sends.wait_for_all())?.map_err(convert_failure)
     }
 
     /// Places the actors of `actor_type` so that neighbors share a node. `edges` is a
@@ -267,12 +267,17 @@ impl Client {
     /// Raises `SeqmailError` on any mismatch.
     fn audit(&self, py: Python<'_>) -> PyResult<BTreeMap<&'static str, u64>> {
         let client = self.get_client()?;
-        let report = run_blocking(py, move || client.audit())?.map_err(convert_error)?;
+        let report = run_blocking(py, || client.audit())?.map_err(convert_error)?;
         if let Some(mismatch) = report.mismatches.first() {
             let count = report.mismatch_count;
             return Err(SeqmailError::new_err(format!(
                 "{count} mismatches, the first: {mismatch}"
             )));
+        }
+        let measure_backlog = || client.measure_backlog(&self.app);
+        let omission = run_blocking(py, || self.app.find_omitted_contribution(measure_backlog))?;
+        if let Some(description) = omission.map_err(convert_error)? {
+            return Err(SeqmailError::new_err(description));
         }
         report.possible_losses.iter().try_for_each(|loss| emit_warning(py, &loss.to_string()))?;
         Ok(BTreeMap::from([

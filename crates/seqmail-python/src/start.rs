@@ -4,13 +4,13 @@ use numpy::{PyArray1, PyArrayMethods, PyReadonlyArray1};
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
-use seqmail::{ActorId, StartError, StartPlan};
+use seqmail::{ActorId, SendFailure, StartError, StartFailure, StartPlan};
 use serde::{Deserialize, Serialize};
 
 use crate::address::{extract_group, extract_keys};
 use crate::application::{ActorType, Registry};
 use crate::context::convert_step_rate;
-use crate::errors::convert_client_error;
+use crate::errors::{convert_client_error, convert_refusals};
 use crate::format::{Encoded, Format};
 use crate::interpreter::{import_cached, run_blocking};
 use crate::message::Header;
@@ -119,6 +119,14 @@ impl StartHeader {
         }
         let own_format = actor_type.typed_vote_formats.get(&actor_type.info.id);
         own_format.unwrap_or(&actor_type.vote_format).encode(vote).map(Some)
+    }
+}
+
+/// The caller repeats the whole start, so one send's unknown outcome becomes its cause.
+pub fn convert_start_failure(py: Python<'_>, failure: StartFailure) -> PyErr {
+    match failure.failure {
+        SendFailure::Refused(error) => convert_refusals(py, &[(failure.recipient, error)]),
+        SendFailure::NotSent(cause) | SendFailure::Unknown(_, cause) => convert_client_error(cause),
     }
 }
 

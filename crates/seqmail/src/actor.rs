@@ -79,8 +79,9 @@ pub trait Actor: State + Send + Sized + 'static {
 
 /// The senders and messages of one turn, in send order for each sender.
 ///
-/// The batch ends early when the turn has run for a few milliseconds, so that its work commits. A
-/// message that does not decode ends it too, and fails the turn.
+/// The batch ends early when the turn has run for a few milliseconds, so that its work commits, and
+/// after [`Context::remove_actor`] or [`Context::start_steps`]. A message that does not decode ends
+/// it too, and fails the turn.
 pub struct Batch<'a, M: ?Sized> {
     messages: Messages<'a>,
     error: Option<String>,
@@ -107,6 +108,12 @@ impl<'a, M: Payload + ?Sized> Iterator for Batch<'a, M> {
 }
 
 impl<'a, M: ?Sized> Batch<'a, M> {
+    /// For an interpreter that reads ahead: whether a handler has removed or started the actor.
+    #[doc(hidden)]
+    pub fn has_ended(&self) -> bool {
+        self.messages.has_ended()
+    }
+
     /// Runs `handle` on a batch of `messages`, and advances them past those that it took.
     #[inline(always)]
     pub(crate) fn lend<R>(

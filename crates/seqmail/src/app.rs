@@ -295,6 +295,10 @@ impl App {
         (entry.render_state)(actor.key, saved_state)
     }
 
+    pub(crate) fn has_reductions(&self) -> bool {
+        !self.reduction_groups.is_empty()
+    }
+
     pub(crate) fn is_reduction(&self, group: GroupId) -> bool {
         self.reduction_groups.contains(&group)
     }

@@ -92,7 +92,7 @@ pub use reduction::{Reduction, ReductionPlan};
 pub use reply::ReplyTo;
 #[doc(hidden)]
 pub use rewiring::apply_recipient_changes;
-pub use start::{Start, StartError, StartPlan};
+pub use start::{Start, StartError, StartFailure, StartPlan, StartSends};
 pub use state::{EventFunction, EventSourced, StateSaver, TrackedBuffer, load_state};
 #[doc(hidden)]
 pub use state::{EventLog, EventStart, ReplayChecks, ReplaySample, SavedValue};

@@ -8,7 +8,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::context::expect_encoded;
-use crate::{Actor, CodecError, Context, Payload, SendError, StepActor};
+use crate::{
+    Actor, App, Backlog, CodecError, Context, Payload, Queue, SendError, StartError, StartSends,
+    StepActor,
+};
 
 /// Combines one value of each contributor in each step, and gives every recipient the result.
 /// Register it with [`App::register_reduction`](crate::App::register_reduction).
@@ -102,10 +105,37 @@ impl ReductionPlan {
 }
 
 impl crate::Client {
-    /// Starts a reduction at step 0. Repeating it with the same plan has no effect.
-    pub fn start_reduction(&self, plan: &ReductionPlan) -> Result<(), crate::SendFailure> {
-        let sends = plan.iter_messages().map(|(id, payload)| self.start_send_to(id, payload));
-        sends.collect::<Vec<_>>().iter().try_for_each(|send| send.wait())
+    /// Starts a reduction at step 0. After any failure, repeat the call: a reducer ignores a second
+    /// start with the same plan.
+    pub fn start_reduction(&self, plan: &ReductionPlan) -> Result<(), StartError> {
+        let mut sends = StartSends::new(self);
+        plan.iter_messages().try_for_each(|(id, payload)| sends.start_send(id, payload))?;
+        Ok(sends.wait_for_all()?)
+    }
+}
+
+impl App {
+    /// Describes a contribution that the results lack, if the cut of `measure_backlog` has one.
+    /// Only a cut shows that for a block of keys without any member.
+    #[doc(hidden)]
+    pub fn find_omitted_contribution<E>(
+        &self,
+        measure_backlog: impl FnOnce() -> Result<Backlog, E>,
+    ) -> Result<Option<String>, E> {
+        if !self.has_reductions() {
+            return Ok(None);
+        }
+        let queue = measure_backlog()?.omitted_contributions.first().copied();
+        Ok(queue.map(|queue| self.describe_stray_contribution(queue)))
+    }
+
+    #[doc(hidden)]
+    pub fn describe_stray_contribution(&self, Queue { sender, recipient, .. }: Queue) -> String {
+        let [sender, recipient] = [sender, recipient].map(|id| self.format_address(id));
+        format!(
+            "actor {sender} has contributed to {recipient}, but is not a contributor in \
+             `start_reduction`, so the results lack its values"
+        )
     }
 }
 

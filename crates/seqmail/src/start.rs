@@ -4,6 +4,7 @@ use std::borrow::Borrow;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use seqmail_core::format::encode_value;
 use seqmail_core::id::GroupId;
 use seqmail_core::reduction::get_distributor_key;
 use serde::{Deserialize, Serialize};
@@ -11,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::context::expect_encoded;
 use crate::{
     Actor, ActorId, Address, Client, ClientError, Context, GroupInfo, MAX_VOTE_DELAY, Payload,
-    Placement, Reduction, Refusals, SendFailure, StepActor, Topology,
+    PendingSend, Placement, Reduction, Refusals, SendError, SendFailure, StepActor, Topology,
 };
 
 /// One actor's edges and settings. Its handler passes it to [`Context::start_steps`].
@@ -36,6 +37,19 @@ pub struct StartPlan<'a> {
     reductions: Vec<GroupId>,
     vote_delay: u64,
     step_period: Duration,
+}
+
+/// The pipelined sends of `start_model` or `start_reduction`, which have no effect when repeated.
+#[doc(hidden)]
+pub struct StartSends<'a> {
+    client: &'a Client,
+    sends: Vec<(ActorId, PendingSend)>,
+}
+
+#[doc(hidden)]
+pub struct StartFailure {
+    pub recipient: ActorId,
+    pub failure: SendFailure,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -177,23 +191,78 @@ impl<'a> StartPlan<'a> {
 
 impl Client {
     /// Sends each actor of `plan` the message that `build_message` makes of its key and its [`Start`],
-    /// and waits until all are accepted.
+    /// and waits until all are accepted. After any failure, repeat the call: an actor discards a
+    /// message equal to the one that has started it.
     pub fn start_model<A: StepActor, M: Borrow<A::Message>>(
         &self,
         plan: &StartPlan,
         build_message: impl Fn(u64, Start) -> M,
     ) -> Result<(), StartError> {
-        let start_send = |(actor, start): (ActorId, _)| {
-            self.start_send_to::<A::Message>(actor, build_message(actor.key, start).borrow())
-        };
-        let sends: Vec<_> = plan.prepare_starts(self)?.map(start_send).collect();
-        Ok(sends.iter().try_for_each(|send| send.wait())?)
+        let mut sends = StartSends::new(self);
+        for (actor, start) in plan.prepare_starts(self)? {
+            sends.start_send::<A::Message>(actor, build_message(actor.key, start).borrow())?;
+        }
+        Ok(sends.wait_for_all()?)
+    }
+}
+
+impl<'a> StartSends<'a> {
+    pub fn new(client: &'a Client) -> Self {
+        Self { client, sends: Vec::new() }
+    }
+
+    /// Fails if the client has had no room for its timeout, which each further send would take again.
+    pub fn start_send<M: Payload + ?Sized>(
+        &mut self,
+        recipient: ActorId,
+        message: &M,
+    ) -> Result<(), StartFailure> {
+        let send = self.client.start_send_to(recipient, message);
+        self.sends.push((recipient, send.clone()));
+        match send.is_resolved().then(|| send.wait()) {
+            Some(Err(
+                failure @ (SendFailure::Refused(SendError::OutboxFull) | SendFailure::NotSent(_)),
+            )) => Err(StartFailure { recipient, failure }),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the first failure. It waits for the sends after a refusal too, and stops at a timeout.
+    pub fn wait_for_all(&self) -> Result<(), StartFailure> {
+        let mut result = Ok(());
+        for &(recipient, ref send) in &self.sends {
+            let Err(failure) = send.wait() else { continue };
+            let is_refusal = matches!(failure, SendFailure::Refused(_));
+            result = result.and(Err(StartFailure { recipient, failure }));
+            if !is_refusal {
+                break;
+            }
+        }
+        result
+    }
+}
+
+/// The caller has seen one failure for all sends. An unseen refusal would refuse the repetition.
+impl Drop for StartSends<'_> {
+    fn drop(&mut self) {
+        self.sends.iter().for_each(|(_, send)| send.acknowledge_refusal());
+    }
+}
+
+/// One send's unknown outcome says nothing about the others, so it becomes its cause.
+impl From<StartFailure> for StartError {
+    fn from(StartFailure { failure, .. }: StartFailure) -> Self {
+        match failure {
+            SendFailure::Unknown(_, cause) => Self::Client(cause),
+            failure => Self::Send(failure),
+        }
     }
 }
 
 impl Context<'_> {
     /// Sets the running actor's voters, vote delay and step period, and sends its recipients
-    /// `first_vote`, or an empty vote. No backlog refuses it. A second start fails the turn.
+    /// `first_vote`, or an empty vote. No backlog refuses it. A second start fails the turn, but no
+    /// handler gets a later copy of the message that contains `start`.
     pub fn start_steps<A: StepActor>(
         &mut self,
         start: &Start,
@@ -211,7 +280,7 @@ impl Context<'_> {
     ) -> Result<(), Refusals> {
         let group = self.get_actor().group;
         let voters = start.voter_keys.iter().map(|&key| ActorId { group, key });
-        self.turn.check_unstarted();
+        self.turn.begin_start(encode_value(start));
         self.set_voters(voters.chain(start.other_voters.iter().copied()));
         self.set_step_period(start.step_period);
         // Also without recipients, since `connect` may add some.

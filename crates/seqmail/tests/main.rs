@@ -25,6 +25,7 @@ mod recovery;
 mod reductions;
 mod refusal_retries;
 mod removed_edges;
+mod repeated_starts;
 mod requests;
 mod resource_bounds;
 mod rewiring;

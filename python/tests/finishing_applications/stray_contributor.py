@@ -6,7 +6,7 @@ import seqmail
 from seqmail import Address, Batch, Context, Run
 
 # isort: split
-from finishing_options import declare_finish
+from finishing_options import OPTIONS, declare_finish
 
 app = seqmail.App("stray-contributor")
 
@@ -46,7 +46,7 @@ def supply_input(run: Run) -> None:
 @declare_finish(app, Monitor)
 def is_finished(run: Run) -> bool:
     monitor = run.client.read(Address(Monitor, 0))
-    return bool(monitor and monitor.count)
+    return bool(monitor and monitor.count) and "endless" not in OPTIONS
 
 
 if __name__ == "__main__":

@@ -179,6 +179,10 @@ fn write_periodic_checkpoint(driver: &Driver) -> Result<()> {
     }
     let checkpoint = replace_checkpoint(driver)?;
     tracing::info!("wrote {}", checkpoint.get_path().display());
+    let app = &driver.app;
+    if let Some(reason) = app.find_omitted_contribution(|| checkpoint.measure_backlog(app))? {
+        driver.launch.directory.publish(&StopRequest { status: Status::Failed, reason })?;
+    }
     Ok(())
 }
 

@@ -26,6 +26,8 @@ pub struct Backlog {
     pub required_votes: Vec<Queue>,
     /// Contributions of actors that no reduction has as members. No finished run may have any.
     pub stray_contributions: Vec<Queue>,
+    /// Those of them whose reduction has started without their block of keys. They are errors in any cut.
+    pub omitted_contributions: Vec<Queue>,
     /// All votes for steps that have not run.
     pub vote_count: u64,
     /// Each actor whose next step has all its votes, with the number of that step.
@@ -198,10 +200,12 @@ impl<'a> BacklogCounter<'a> {
                 backlog.messages.push(Queue { sender, recipient, count });
             }
         });
+        let stray_contributions = graph.list_stray_contributions(application);
         Backlog {
             handled_count: report.handled_count,
             required_votes: graph.list_required_votes(application),
-            stray_contributions: graph.list_stray_contributions(application),
+            omitted_contributions: graph.list_omitted_contributions(&stray_contributions),
+            stray_contributions,
             ready_steps: graph.list_ready_steps(),
             next_steps: graph.find_next_steps(),
             step_counts: graph.count_steps(),

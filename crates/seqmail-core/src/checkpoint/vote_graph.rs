@@ -16,6 +16,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::{ActorRecord, Queue};
 use crate::id::{ActorId, GroupId, SequenceNumber};
 use crate::turn::{Application, StepProgress, Vote, VoteSource, VoteStep, VoteSummary};
+use crate::types::is_combiner_key;
 
 #[derive(Default)]
 pub(super) struct VoteGraph {
@@ -55,6 +56,8 @@ struct VoteQueue {
     steps: Range<u64>,
     /// Whether the votes name their steps. A counted vote does not show which turn has sent it.
     is_numbered: bool,
+    /// At least the number of votes that the pair has ever had.
+    last_sequence: u64,
 }
 
 impl VoteGraph {
@@ -109,7 +112,8 @@ impl VoteGraph {
         if count > 0 {
             vertex.present_count += usize::from(vertex.voters.binary_search(&voter).is_ok());
             let (steps, is_numbered) = (end_step - count..end_step, last.step != VoteStep::Counted);
-            self.queues.push(VoteQueue { voter, recipient, steps, is_numbered });
+            let last_sequence = last.sequence;
+            self.queues.push(VoteQueue { voter, recipient, steps, is_numbered, last_sequence });
         }
         count
     }
@@ -148,21 +152,20 @@ impl VoteGraph {
             let has_no_contribution = is_reducer(voter)
                 && is_reducer(recipient)
                 && voter.voters.iter().all(|index| is_reducer(&self.vertices[*index as usize]));
-            let required_end = if has_no_contribution
-                || recipient.may_keep_any_vote(voter, application)
-            {
-                start
-            } else if queue.is_numbered && voter.has_steps() && !awaits_shorter_input {
-                let outside_steps = voter.find_votes_outside_steps(recipient.id.group);
-                let has_outside_vote = outside_steps.start.max(start) < outside_steps.end.min(end);
-                (input_length.unwrap_or(voter.end_step)).max(if has_outside_vote {
-                    outside_steps.end
+            let required_end =
+                if has_no_contribution || recipient.may_keep_any_vote(voter, application) {
+                    start
+                } else if queue.is_numbered && voter.has_steps() && !awaits_shorter_input {
+                    let outside_steps = voter.find_votes_outside_steps(recipient.id.group);
+                    let has_outside_vote =
+                        outside_steps.start.max(start) < outside_steps.end.min(end);
+                    let surplus_end = voter.find_surplus_end(queue, recipient.id.group);
+                    (input_length.unwrap_or(voter.end_step))
+                        .max(surplus_end)
+                        .max(if has_outside_vote { outside_steps.end } else { 0 })
                 } else {
-                    0
-                })
-            } else {
-                end
-            };
+                    end
+                };
             let count = required_end.clamp(start, end) - start;
             (count > 0).then_some(Queue { sender: voter.id, recipient: recipient.id, count })
         };
@@ -184,6 +187,24 @@ impl VoteGraph {
             .then_some(Queue { sender: voter.id, recipient: recipient.id, count })
         };
         self.queues.iter().filter_map(find_stray_votes).collect()
+    }
+
+    /// Returns those of `strays` that no later start or `join` can include. The reducers that read
+    /// the combiners name all of them at once, so one of those shows which blocks have no member.
+    pub fn list_omitted_contributions(&self, strays: &[Queue]) -> Vec<Queue> {
+        let mut combiners = FxHashMap::<GroupId, FxHashSet<u64>>::default();
+        let groups: FxHashSet<_> = strays.iter().map(|queue| queue.recipient.group).collect();
+        for vertex in self.vertices.iter().filter(|vertex| groups.contains(&vertex.id.group)) {
+            for voter in vertex.voters.iter().map(|index| self.vertices[*index as usize].id) {
+                if voter.group == vertex.id.group && is_combiner_key(voter.key) {
+                    combiners.entry(voter.group).or_default().insert(voter.key);
+                }
+            }
+        }
+        let is_omitted = |Queue { recipient, .. }: &&Queue| {
+            combiners.get(&recipient.group).is_some_and(|keys| !keys.contains(&recipient.key))
+        };
+        strays.iter().filter(is_omitted).copied().collect()
     }
 
     /// Returns, by index, the most steps that a connected actor has run which has a voter without
@@ -268,6 +289,17 @@ impl Vertex {
         self.voters.is_empty()
             && !self.has_timers
             && (self.summary.has_set_voters || is_unused_result)
+    }
+
+    /// If this actor has sent more than one vote for each of its steps, the input's length says
+    /// nothing about the recipient's steps. Returns the first step within its lead then, or else 0.
+    fn find_surplus_end(&self, queue: &VoteQueue, group: GroupId) -> u64 {
+        let lead = self.progress.vote_leads.iter().find(|lead| lead.group == group);
+        let (lead, initial_end) = (lead.map_or(0, |lead| lead.step_count), self.summary.vote_end);
+        let has_higher_rate = self.summary.source == Some(VoteSource::Step)
+            && queue.steps.end.min(queue.last_sequence) > self.end_step + lead.max(initial_end);
+        let lead = lead.max(initial_end.saturating_sub(self.progress.first_step));
+        if has_higher_rate { queue.steps.end.saturating_sub(lead) } else { 0 }
     }
 
     /// Returns the steps of `group` for which a message or a timer may have voted, after this

@@ -33,3 +33,27 @@ pub fn decode_value<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Decode
     let value = reader.read_value()?;
     if reader.is_empty() { Ok(value) } else { Err(DecodeError("bytes after the value")) }
 }
+
+/// Appends `value`, and then `extension` unless that is the default. A stored struct can so gain fields.
+pub(crate) fn append_extended_value<E: Default + PartialEq + Serialize>(
+    buffer: &mut Vec<u8>,
+    value: &impl Serialize,
+    extension: &E,
+) {
+    append_value(buffer, value);
+    if *extension != E::default() {
+        append_value(buffer, extension);
+    }
+}
+
+#[inline]
+pub(crate) fn decode_extended_value<'a, T: Deserialize<'a>, E: Default + Deserialize<'a>>(
+    bytes: &'a [u8],
+) -> Result<(T, E), DecodeError> {
+    let mut reader = codec::Reader::new(bytes);
+    let value = reader.read_value()?;
+    Ok((
+        value,
+        if reader.is_empty() { E::default() } else { decode_value(reader.get_remainder())? },
+    ))
+}

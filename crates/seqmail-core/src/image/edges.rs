@@ -19,6 +19,7 @@ pub(crate) enum EdgeChange {
     /// Only format version 3 has written it. It has no effect.
     Version3EarlyVoteEnd(u64),
     ForgetVoter(ActorId),
+    SetStartDigest(u64),
 }
 
 impl ActorImage {
@@ -83,6 +84,7 @@ impl ActorImage {
                 self.vote_history.get_or_insert_default().base_counts.insert(sender, count);
             }
             EdgeChange::Version3EarlyVoteEnd(_) => {}
+            EdgeChange::SetStartDigest(digest) => history.start_digest = digest,
             EdgeChange::ForgetVoter(voter) => {
                 let end_step =
                     self.vote_history.as_mut().and_then(|it| it.voter_ends.remove(&voter));

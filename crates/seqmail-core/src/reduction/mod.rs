@@ -16,6 +16,7 @@ use self::rewirable::{RewirableReducer, Settings};
 use crate::format::encode_value;
 use crate::id::{ActorId, GroupId};
 use crate::turn::MAX_VOTE_DELAY;
+use crate::types::is_combiner_key;
 pub use crate::types::{BLOCK_LENGTH, get_combiner_key, get_distributor_key};
 
 /// The root of a rewirable reduction votes for two reducers of each block below its key limit.
@@ -134,7 +135,7 @@ impl ReductionGroups {
 pub(crate) fn get_reducer_layer(key: u64) -> u8 {
     match key {
         ROOT_KEY => 1,
-        _ if key.is_multiple_of(2) => 0,
+        _ if is_combiner_key(key) => 0,
         _ => 2,
     }
 }

@@ -11,7 +11,8 @@ use crate::format::patch::PatchWriter;
 use crate::format::{append_value, decode_value};
 use crate::id::{ActorId, GroupId};
 use crate::turn::{
-    Behavior, Envelope, Group, Messages, Pacing, Placement, SaveFormat, Timer, TurnContext, Vote,
+    Behavior, Envelope, Group, Messages, Pacing, Placement, RequestRules, SaveFormat, Timer,
+    TurnContext, Vote,
 };
 
 /// Combines two or more encoded values, which are in the order of their contributors' keys.
@@ -88,10 +89,8 @@ impl Behavior for Reducer {
         match self.state.as_mut().ok_or("a reducer has voters and no setup")? {
             ReducerState::Fixed(setup) => {
                 if let Some(request) = votes.iter().find_map(|vote| vote.requests.first()) {
-                    return Err(format!(
-                        "actor {} has requested {:?}, which needs a key_limit in start_reduction",
-                        request.requester, request.change
-                    ));
+                    RequestRules::default()
+                        .check_request(*request, context.get_step().unwrap_or(0))?;
                 }
                 setup.send_result(context, combine_values(&votes, &*self.combine)?.as_deref())
             }
@@ -133,8 +132,10 @@ impl ReducerSetup {
     }
 
     fn send_result(&self, context: &mut TurnContext, value: Option<&[u8]>) -> Result<(), String> {
-        let (keys, vote) =
+        let (keys, mut vote) =
             (self.recipient_keys.iter().copied(), Envelope { value, ..Envelope::default() });
+        let is_distributor = self.recipient_group != context.get_actor().group;
+        vote.extension.rules = is_distributor.then(RequestRules::default);
         let step = context.get_step().filter(|_| self.delay == 0);
         send_vote(context, self.recipient_group, keys, step, &vote)
     }
@@ -143,15 +144,20 @@ impl ReducerSetup {
 impl ReducerState {
     pub fn decode(bytes: &[u8]) -> Result<Self, String> {
         let result = match bytes {
-            [REWIRABLE_TAG, bytes @ ..] => decode_value(bytes).map(Self::Rewirable),
+            [REWIRABLE_TAG, bytes @ ..] => RewirableReducer::decode(bytes).map(Self::Rewirable),
             _ => decode_value(bytes).map(Self::Fixed),
         };
         result.map_err(|error| format!("invalid setup of a reducer: {error}"))
     }
 
     pub fn write_to(&self, buffer: &mut Vec<u8>) {
-        buffer.extend(matches!(self, Self::Rewirable(_)).then_some(REWIRABLE_TAG));
-        append_value(buffer, self);
+        match self {
+            Self::Fixed(setup) => append_value(buffer, setup),
+            Self::Rewirable(reducer) => {
+                buffer.push(REWIRABLE_TAG);
+                reducer.write_to(buffer);
+            }
+        }
     }
 
     fn has_setup_of(&self, other: &Self) -> bool {

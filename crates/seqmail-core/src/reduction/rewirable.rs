@@ -1,23 +1,45 @@
 //! The reducers of a reduction whose members can change, and which carries changes of edges.
 //!
 //! Each block below the key limit has a combiner and a distributor. The root keeps each request
-//! until the step in which its notices are due. It also votes for the combiners, `get_lookahead`
-//! steps ahead, so that none passes a step for which a contributor may still join.
+//! until the step in which its notices are due. It also votes for the combiners, up to the
+//! reduction's delay ahead, so that none passes a step for which a contributor may still join.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 
 use serde::{Deserialize, Serialize};
 
 use super::reducer::{CombineFunction, combine_values, defer_until_placed, send_vote};
 use super::{BLOCK_LENGTH, ROOT_KEY, ReductionGroups, get_combiner_key, get_distributor_key};
+use crate::config::MAX_MESSAGE_BYTES;
+use crate::encoding::{DecodeError, append_extended_value, decode_extended_value};
 use crate::id::{ActorId, GroupId};
-use crate::turn::{ChangeRequest, Envelope, Notice, NoticeKind, TurnContext, WiringChange};
+use crate::turn::{
+    ChangeRequest, Envelope, EnvelopeExtension, MAX_VOTE_HEADER_BYTES, Notice, NoticeKind,
+    RequestRules, TurnContext, VoteLeads, WiringChange,
+};
+
+/// The root's first turn sends at most this many votes, far fewer than a turn may.
+const MAX_INITIAL_VOTE_COUNT: u64 = 1 << 18;
+/// Bounds what a list adds to a vote apart from its items: its length, and the envelope.
+const LIST_OVERHEAD_BYTES: usize = 64;
 
 /// It is stored, so only append.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RewirableReducer {
     pub(super) settings: Settings,
     role: Role,
+    #[serde(skip)]
+    extension: StateExtension,
+}
+
+/// What format version 5 has added to a `RewirableReducer`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct StateExtension {
+    /// A combiner's requests that have not fitted in its last vote.
+    deferred_requests: Vec<ChangeRequest>,
+    /// At the root, those of all requesters and of the contributors that get results.
+    vote_leads: VoteLeads,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,11 +82,20 @@ impl RewirableReducer {
             ]
         });
         let roles = blocks.chain([(ROOT_KEY, Role::Root(Root::default()))]);
-        roles.map(move |(key, role)| (key, Self { settings, role }))
+        roles.map(move |(key, role)| (key, Self { settings, role, extension: Default::default() }))
+    }
+
+    pub(super) fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        decode_extended_value(bytes).map(|(reducer, extension)| Self { extension, ..reducer })
+    }
+
+    pub(super) fn write_to(&self, buffer: &mut Vec<u8>) {
+        append_extended_value(buffer, self, &self.extension);
     }
 
     pub(super) fn start_steps(&self, context: &mut TurnContext) -> Result<(), String> {
         let Settings { groups, delay, .. } = self.settings;
+        let mut vote = Envelope::default();
         let (group, keys, delay) = match &self.role {
             Role::Combiner { keys } => {
                 self.settings.set_combiner_voters(context, keys);
@@ -73,13 +104,15 @@ impl RewirableReducer {
             Role::Root(_) => {
                 let keys: Vec<_> = self.settings.iter_blocks().map(get_combiner_key).collect();
                 context.set_voters(keys.iter().map(|&key| ActorId { group: groups.reducers, key }));
-                (groups.reducers, keys, self.settings.get_lookahead())
+                let lookahead = delay.clamp(1, MAX_INITIAL_VOTE_COUNT / keys.len() as u64);
+                (groups.reducers, keys, lookahead)
             }
             Role::Distributor { .. } if defer_until_placed(context, groups.recipients, 0) => {
                 return Ok(());
             }
             Role::Distributor { keys } => {
                 context.set_voters([ActorId { group: groups.reducers, key: ROOT_KEY }]);
+                vote.extension.rules = Some(self.settings.get_rules());
                 (groups.recipients, keys.iter().copied().collect(), delay)
             }
         };
@@ -89,7 +122,7 @@ impl RewirableReducer {
         // These empty votes are sent once, so they need not wait for room.
         context.reserve_room();
         context.set_vote_delay(group, delay);
-        send_vote(context, group, keys, None, &Envelope::default())
+        send_vote(context, group, keys, None, &vote)
     }
 
     /// Returns whether the state has changed.
@@ -102,42 +135,75 @@ impl RewirableReducer {
         let (settings, step) = (self.settings, context.get_step().ok_or("a step has no number")?);
         let value = combine_values(&votes, combine)?;
         let are_blocks_empty = votes.iter().all(|vote| vote.is_block_empty);
-        let (mut requests, mut notices) = (Vec::new(), Vec::new());
+        let mut requests = mem::take(&mut self.extension.deferred_requests);
+        let had_deferred_requests = !requests.is_empty();
+        let (mut notices, mut vote_leads) = (Vec::new(), VoteLeads::new());
         for mut vote in votes {
             requests.append(&mut vote.requests);
             notices.append(&mut vote.notices);
+            vote_leads.append(&mut vote.extension.vote_leads);
         }
-        let (value, groups) = (value.as_deref(), settings.groups);
+        let own_key = context.get_actor().key;
+        notices.retain(|it| {
+            [get_combiner_key(it.key), get_distributor_key(it.key)].contains(&own_key)
+        });
+        vote_leads.sort_unstable();
+        vote_leads.dedup();
+        let mut vote = Envelope { value: value.as_deref(), ..Envelope::default() };
         match &mut self.role {
             Role::Combiner { keys } => {
-                let vote =
-                    Envelope { requests, is_block_empty: keys.is_empty(), value, notices: vec![] };
-                send_vote(context, groups.reducers, [ROOT_KEY], Some(step), &vote)?;
+                vote.extension.vote_leads = vote_leads;
+                let deferred = settings.defer_requests(step, &vote, &mut requests)?;
+                let has_changed =
+                    had_deferred_requests || !deferred.is_empty() || !notices.is_empty();
+                (vote.requests, vote.is_block_empty) =
+                    (requests, keys.is_empty() && deferred.is_empty());
+                self.extension.deferred_requests = deferred;
+                send_vote(context, settings.groups.reducers, [ROOT_KEY], Some(step), &vote)?;
                 notices.iter().for_each(|notice| apply_notice(keys, notice));
                 if !notices.is_empty() {
                     settings.set_combiner_voters(context, keys);
                 }
-                Ok(!notices.is_empty())
+                Ok(has_changed)
             }
-            Role::Root(root) if are_blocks_empty && step >= root.last_join_step => {
+            // A combiner's last vote may have deferred requests.
+            Role::Root(root)
+                if are_blocks_empty && requests.is_empty() && step >= root.last_join_step =>
+            {
                 // No request can come any more, and the combiners would step without end.
                 context.set_voters([]);
                 Ok(false)
             }
             Role::Root(root) => {
-                requests
-                    .iter()
-                    .try_for_each(|request| root.add_request(settings, step, request))?;
+                let lookahead =
+                    context.numbering.progress.find_vote_delay(settings.groups.reducers);
+                let lookahead = lookahead.ok_or("the root of a reduction has no vote delay")?;
+                let known_leads = &mut self.extension.vote_leads;
+                let lead_count = known_leads.len();
+                for lead in vote_leads.into_iter().chain(requests.iter().map(|it| it.vote_lead)) {
+                    if !known_leads.contains(&lead) {
+                        root.add_vote_lead(step, known_leads, lead);
+                        known_leads.push(lead);
+                    }
+                }
+                for request in &requests {
+                    settings.get_rules().check_request(*request, step)?;
+                    root.add_request(settings, (step, lookahead), known_leads, *request);
+                }
                 let notices = root.due_notices.remove(&step).unwrap_or_default();
-                let has_changed = !requests.is_empty() || !notices.is_empty();
-                settings.send_root_votes(context, step, value, notices).map(|()| has_changed)
+                let has_changed =
+                    !requests.is_empty() || !notices.is_empty() || known_leads.len() > lead_count;
+                vote.extension.vote_leads.clone_from(known_leads);
+                settings.send_root_votes(context, step, vote, notices).map(|()| has_changed)
             }
             Role::Distributor { keys } => {
                 let (members, edges): (Vec<_>, _) =
                     notices.into_iter().partition(|it| it.kind == NoticeKind::ResultRecipient);
                 members.iter().for_each(|notice| apply_notice(keys, notice));
+                vote.extension =
+                    EnvelopeExtension { vote_leads, rules: Some(settings.get_rules()) };
                 settings
-                    .send_results(context, step, keys, value, edges)
+                    .send_results(context, step, keys, vote, edges)
                     .map(|()| !members.is_empty())
             }
         }
@@ -145,65 +211,98 @@ impl RewirableReducer {
 }
 
 impl Root {
+    /// The request must be valid. The root votes `lookahead` steps ahead for the combiners.
     fn add_request(
         &mut self,
-        settings: Settings,
-        own_step: u64,
-        &ChangeRequest { change, is_added, step, requester, vote_lead }: &ChangeRequest,
-    ) -> Result<(), String> {
-        let (Settings { groups, delay, key_limit, .. }, lookahead) =
-            (settings, settings.get_lookahead());
-        let describe = |cause| {
-            format!("actor {requester} has requested {change:?} in step {own_step}, {cause}")
+        Settings { groups, delay, .. }: Settings,
+        (own_step, lookahead): (u64, u64),
+        vote_leads: &[u64],
+        ChangeRequest { change, is_added, step, .. }: ChangeRequest,
+    ) {
+        let mut add_notice = |due_step, key, kind| {
+            self.due_notices.entry(due_step).or_default().push(Notice { key, kind, is_added });
         };
-        let first_step = own_step + lookahead + vote_lead.max(1);
-        if step < first_step {
-            return Err(describe(format!(
-                "from step {step}. The earliest is {first_step}: a change takes the reduction's delay, \
-                 or 1 if that is 0, plus the vote delay"
-            )));
-        }
-        let mut notices = Vec::new();
         match change {
             WiringChange::Member(ActorId { group, key }) => {
                 if group == groups.contributors {
-                    notices.push((step - 1 - lookahead, key, NoticeKind::Contributor));
+                    add_notice(step - 1 - lookahead, key, NoticeKind::Contributor);
                     self.last_join_step = self.last_join_step.max(step * u64::from(is_added));
                 }
                 if group == groups.recipients {
-                    notices.push((step - delay, key, NoticeKind::ResultRecipient));
+                    add_notice(step - delay, key, NoticeKind::ResultRecipient);
                 }
             }
-            WiringChange::Edge { voter_key, recipient_key }
-                if requester.group == groups.recipients =>
-            {
-                notices.push((
-                    step - vote_lead - delay,
-                    voter_key,
-                    NoticeKind::VoteRecipient(recipient_key),
-                ));
-                notices.push((step - 1 - delay, recipient_key, NoticeKind::Voter(voter_key)));
+            WiringChange::Edge { voter_key, recipient_key } => {
+                for &lead in vote_leads {
+                    let (due_step, kind) =
+                        schedule_voter(own_step, step - delay, lead, recipient_key);
+                    add_notice(due_step, voter_key, kind);
+                }
+                add_notice(step - 1 - delay, recipient_key, NoticeKind::Voter(voter_key));
             }
-            WiringChange::Edge { .. } => {}
         }
-        if notices.is_empty() {
-            return Err(describe("for which the reduction has the wrong types".into()));
-        }
-        for (due_step, key, kind) in notices {
-            if key >= key_limit {
-                return Err(describe(format!(
-                    "and key {key} is not below key_limit ({key_limit})"
-                )));
+    }
+
+    /// Gives each pending change of an edge a notice for voters with `new_lead`.
+    fn add_vote_lead(&mut self, own_step: u64, known_leads: &[u64], new_lead: u64) {
+        // A change's notice for that lead is its last.
+        let min_lead = known_leads.iter().copied().min();
+        let mut new_notices = Vec::new();
+        for (due_step, notices) in &self.due_notices {
+            for notice in notices {
+                if let NoticeKind::LeadRecipient { key, vote_lead, .. } = notice.kind
+                    && Some(vote_lead) == min_lead
+                {
+                    let (due_step, kind) =
+                        schedule_voter(own_step, due_step + vote_lead, new_lead, key);
+                    new_notices.push((due_step, Notice { kind, ..*notice }));
+                }
             }
-            self.due_notices.entry(due_step).or_default().push(Notice { key, kind, is_added });
         }
-        Ok(())
+        for (due_step, notice) in new_notices {
+            self.due_notices.entry(due_step).or_default().push(notice);
+        }
     }
 }
 
 impl Settings {
-    fn get_lookahead(self) -> u64 {
-        self.delay.max(1)
+    fn get_rules(self) -> RequestRules {
+        let Self {
+            groups: ReductionGroups { contributors, recipients, .. }, delay, key_limit, ..
+        } = self;
+        RequestRules { contributors, recipients, delay, key_limit }
+    }
+
+    /// Removes and returns the least urgent of `requests`, if not all fit in `vote`.
+    fn defer_requests(
+        self,
+        step: u64,
+        vote: &Envelope<'_>,
+        requests: &mut Vec<ChangeRequest>,
+    ) -> Result<Vec<ChangeRequest>, String> {
+        if requests.is_empty() {
+            return Ok(Vec::new());
+        }
+        let room_bytes = measure_room(vote);
+        if measure_encoding(requests) <= room_bytes {
+            return Ok(Vec::new());
+        }
+        let rules = self.get_rules();
+        requests.sort_by_key(|it| it.step.saturating_sub(it.vote_lead.max(1)));
+        let mut total_bytes = 0;
+        let count = requests.iter().position(|request| {
+            total_bytes += measure_encoding(request);
+            total_bytes > room_bytes
+        });
+        let deferred = requests.split_off(count.unwrap_or(requests.len()));
+        match deferred.first().filter(|it| it.step < rules.get_first_step(step + 1, it.vote_lead)) {
+            Some(ChangeRequest { requester, step, .. }) => Err(format!(
+                "actor {requester} has requested a change from step {step}, and its block of \
+                 {BLOCK_LENGTH} keys has more requests than can be sent by then, at {room_bytes} \
+                 bytes in each step. Request them earlier"
+            )),
+            None => Ok(deferred),
+        }
     }
 
     /// Iterates over the first key of each block.
@@ -222,18 +321,18 @@ impl Settings {
         self,
         context: &mut TurnContext,
         step: u64,
-        value: Option<&[u8]>,
+        result: Envelope<'_>,
         notices: Vec<Notice>,
     ) -> Result<(), String> {
         let (combiner_notices, others): (Vec<_>, _) =
             notices.into_iter().partition(|notice| notice.kind == NoticeKind::Contributor);
-        let mut send = |get_key: fn(u64) -> u64, step, value, notices| {
+        let mut send = |get_key: fn(u64) -> u64, step, vote, notices| {
             let (keys, notices) =
                 (self.iter_blocks().map(get_key), group_notices(notices, get_key));
-            send_with_notices(context, (self.groups.reducers, keys), step, value, notices)
+            send_with_notices(context, (self.groups.reducers, keys), step, vote, notices)
         };
-        send(get_combiner_key, None, None, combiner_notices)?;
-        send(get_distributor_key, Some(step), value, others)
+        send(get_combiner_key, None, Envelope::default(), combiner_notices)?;
+        send(get_distributor_key, Some(step), result, others)
     }
 
     fn send_results(
@@ -241,11 +340,18 @@ impl Settings {
         context: &mut TurnContext,
         step: u64,
         keys: &BTreeSet<u64>,
-        value: Option<&[u8]>,
+        result: Envelope<'_>,
         mut notices: Vec<Notice>,
     ) -> Result<(), String> {
-        // An actor that has left has no edges to remove.
-        notices.retain(|notice| notice.is_added || keys.contains(&notice.key));
+        // An actor that has left has no edges to remove. A voter must be a member for the longest lead.
+        let max_lead = result.extension.vote_leads.iter().copied().max();
+        let needs_member = |notice: &Notice| match notice.kind {
+            NoticeKind::LeadRecipient { vote_lead, is_late, .. } => {
+                !is_late && Some(vote_lead) == max_lead
+            }
+            _ => true,
+        };
+        notices.retain(|it| (it.is_added && needs_member(it)) || keys.contains(&it.key));
         if let Some(Notice { key, .. }) = notices.iter().find(|notice| !keys.contains(&notice.key))
         {
             return Err(format!(
@@ -261,10 +367,18 @@ impl Settings {
             context,
             recipients,
             Some(step).filter(|_| self.delay == 0),
-            value,
+            result,
             notices,
         )
     }
+}
+
+/// Returns the root's step for the notice of a voter with `vote_lead`, and its kind. The root's
+/// `result_step` gives the result that the change's own step gets.
+fn schedule_voter(own_step: u64, result_step: u64, vote_lead: u64, key: u64) -> (u64, NoticeKind) {
+    let due_step = result_step.checked_sub(vote_lead).filter(|step| *step >= own_step);
+    let kind = NoticeKind::LeadRecipient { key, vote_lead, is_late: due_step.is_none() };
+    (due_step.unwrap_or(own_step), kind)
 }
 
 fn apply_notice(keys: &mut BTreeSet<u64>, notice: &Notice) {
@@ -283,17 +397,42 @@ fn group_notices(notices: Vec<Notice>, get_key: fn(u64) -> u64) -> BTreeMap<u64,
     groups
 }
 
-/// The recipients without notices share one multicast.
+/// Adds their notices to the recipients' `vote`. Those without any share one multicast. The others
+/// share one for as many bytes of notices as the value has, so that neither the copies of the value
+/// nor the notices that a recipient skips cost more than the rest.
 fn send_with_notices(
     context: &mut TurnContext,
     (group, keys): (GroupId, impl Iterator<Item = u64>),
     step: Option<u64>,
-    value: Option<&[u8]>,
+    mut vote: Envelope<'_>,
     notices: BTreeMap<u64, Vec<Notice>>,
 ) -> Result<(), String> {
-    let keys = keys.filter(|key| !notices.contains_key(key));
-    send_vote(context, group, keys, step, &Envelope { value, ..Envelope::default() })?;
-    notices.into_iter().try_for_each(|(key, notices)| {
-        send_vote(context, group, [key], step, &Envelope { notices, value, ..Envelope::default() })
-    })
+    send_vote(context, group, keys.filter(|key| !notices.contains_key(key)), step, &vote)?;
+    if notices.is_empty() {
+        return Ok(());
+    }
+    let max_bytes = vote.value.map_or(0, <[u8]>::len).min(measure_room(&vote));
+    let (mut keys, mut total_bytes) = (Vec::new(), 0);
+    for (key, mut notices) in notices {
+        let length = measure_encoding(&notices);
+        if total_bytes + length > max_bytes && !keys.is_empty() {
+            send_vote(context, group, keys.drain(..), step, &vote)?;
+            vote.notices.clear();
+            total_bytes = 0;
+        }
+        keys.push(key);
+        vote.notices.append(&mut notices);
+        total_bytes += length;
+    }
+    send_vote(context, group, keys, step, &vote)
+}
+
+/// Returns how many bytes of requests or notices fit in `vote`.
+fn measure_room(vote: &Envelope<'_>) -> usize {
+    let used_bytes = vote.value.map_or(0, <[u8]>::len) + measure_encoding(&vote.extension);
+    MAX_MESSAGE_BYTES.saturating_sub(used_bytes + MAX_VOTE_HEADER_BYTES + LIST_OVERHEAD_BYTES)
+}
+
+fn measure_encoding(value: &impl Serialize) -> usize {
+    postcard::experimental::serialized_size(value).expect("the value can be encoded")
 }

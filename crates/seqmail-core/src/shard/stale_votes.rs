@@ -8,7 +8,7 @@ use super::ShardHost;
 use crate::config::Limits;
 use crate::format::message::Message;
 use crate::id::{SequenceNumber, Slot, StepNumber};
-use crate::image::{ActorImage, ShardLog};
+use crate::image::{ActorImage, EdgeChange, ShardLog};
 use crate::turn::{TurnContext, Vote, VoteStep};
 
 #[derive(Default)]
@@ -95,6 +95,9 @@ impl ShardHost {
             let Message { actor: voter, payload } = envelope.read_message(&self.inbox);
             if !state.is_voter_group(voter.group) {
                 continue;
+            } else if actor.is_removed() {
+                stale_indexes.push(index);
+                continue;
             }
             let vote = Vote::decode(payload)
                 .map_err(|error| format!("invalid vote from {voter}: {error}"))?;
@@ -106,11 +109,20 @@ impl ShardHost {
             let expected = next_step.add_count(pair.kept_count);
             let step =
                 vote.get_step(sequence, base_counts.get(&voter).copied()).unwrap_or(expected);
+            // A contributor without steps counts the steps in which it is no member with `None`.
+            let is_counted = is_reducer && vote.step == VoteStep::Counted;
+            let is_filler = is_counted && vote.value.is_none();
             // A later contribution may be from an actor that joins.
-            if is_reducer && !pair.is_voter && step <= next_step {
+            let is_stray = (is_reducer && !pair.is_voter && step <= next_step)
+                || (is_counted && step < next_step);
+            if is_filler && pair.kept_count == 0 && step < next_step {
+                pair.stale_count += 1;
+                stale_indexes.push(index);
+            } else if is_stray && !is_filler {
                 return Err(format!(
                     "actor {voter} has contributed, but is not a contributor in start_reduction, \
-                     and no `join` has made it one for step {step}"
+                     and no `join` has made it one for step {step}. An actor without steps \
+                     contributes `None` for each step in which it is no member"
                 ));
             } else if pair.kept_count == 0 && step < next_step {
                 if !vote.has_certain_step() {
@@ -176,6 +188,9 @@ impl ShardHost {
         let Some(state) = &mut runtime.step else { return };
         let old_period = log.image.get_actor(slot).get_step_period();
         let is_rewired = log.record_step_changes(slot, context, is_step);
+        if let Some(digest) = context.start.digest {
+            log.record_edge_change(slot, EdgeChange::SetStartDigest(digest));
+        }
         let mut actor = log.image.get_actor_mut(slot);
         if is_rewired {
             runtime.inputs.spill_planes(&mut actor);

@@ -187,6 +187,7 @@ impl ShardHost {
         turn.inputs.clear();
         turn.prefetch_addresses.clear();
         (turn.is_step, turn.error, turn.failed_batch_length) = (false, None, 0);
+        turn.is_repeated_start = false;
         // Also for a timer's turn, since `remove_excess` keeps the selection of any running turn.
         runtime.inputs.selection.clear();
         let is_isolating =
@@ -233,6 +234,11 @@ impl ShardHost {
         if self.runtimes[slot].step.is_some() {
             let actor = log.image.get_actor(slot);
             turn.context.rewiring.is_removed = actor.is_removed();
+            if !turn.is_step
+                && let Some(history) = actor.get_edge_history()
+            {
+                turn.isolate_repeated_start(history.start_digest, buffers);
+            }
             turn.context.numbering.start_turn(
                 actor.get_step_progress(),
                 actor.get_vote_history(),
@@ -428,13 +434,17 @@ impl ShardHost {
         }
         let fired = turn.timer.map(|timer| (timer.id, None));
         if fired.is_some() || !turn.context.timer_changes.is_empty() {
-            // The clock may have jumped since the handler read it.
+            // After a clock step, it is unknown which side of it the handler has read.
+            let has_clock_stepped = schedule.started_at <= self.clock_stepped_at;
             let started_at = schedule.started_at;
-            let max_start = if started_at <= self.clock_stepped_at { now } else { WallTime::MAX };
-            let correct_due = move |timer: Timer| {
-                let Some(delay) = timer.delay else { return timer };
-                let due = timer.due.min(max_start.saturating_add(delay));
-                Timer { due: due.max(started_at.saturating_add(delay)), ..timer }
+            let correct_due = move |timer: Timer| match timer.delay {
+                None => timer,
+                Some(delay) if has_clock_stepped => {
+                    Timer { due: now.saturating_add(delay), ..timer }
+                }
+                Some(delay) => {
+                    Timer { due: timer.due.max(started_at.saturating_add(delay)), ..timer }
+                }
             };
             let changes = (turn.context.timer_changes.iter())
                 .map(move |(id, timer)| (*id, timer.map(correct_due)));
@@ -491,25 +501,58 @@ mod tests {
     use crate::placement::ShardMap;
     use crate::turn::Application;
 
-    #[test]
-    fn save_only_turns_are_recorded_beyond_the_byte_budget_of_a_batch() {
+    fn build_host(log: &mut ShardLog) -> ShardHost {
         let application = Application { version: String::new(), groups: Default::default() };
-        let (log, batch) = (&mut ShardLog::default(), &mut TurnBatch::default());
-        let mut host = ShardHost::new(ShardId(0), Epoch(1), 0, application.into(), Instant(0), log);
+        ShardHost::new(ShardId(0), Epoch(1), 0, application.into(), Instant(0), log)
+    }
+
+    fn start_save<'a>(
+        host: &mut ShardHost,
+        now: WallTime,
+        slot: Slot,
+        log: &mut ShardLog,
+        batch: &'a mut TurnBatch,
+    ) -> &'a mut Turn {
         let shard_map = ShardMap { shard_count: 1, graphs: Default::default() };
         let (groups, run_limits, limits) = Default::default();
         let admission =
             Arc::new(Admission { version: 0, shard_map, groups, backlogs: None, run_limits });
+        host.runtimes[slot].schedule.is_save_due = true;
+        let (turn, buffers) = batch.add_turn();
+        turn.owner = TurnOwner { shard: host.shard, primary_epoch: host.primary_epoch, slot };
+        host.start_turn(now, &admission, &limits, log, turn, buffers);
+        turn
+    }
+
+    #[test]
+    fn save_only_turns_are_recorded_beyond_the_byte_budget_of_a_batch() {
+        let (log, batch) = (&mut ShardLog::default(), &mut TurnBatch::default());
+        let mut host = build_host(log);
         for (key, length) in [(0, batch_budget::MAX_RECORDED_BYTES + 1), (1, 1)] {
             let slot = host.find_or_create_actor(ActorId { group: 1, key }, log);
-            host.runtimes[slot].schedule.is_save_due = true;
-            let (turn, buffers) = batch.add_turn();
-            turn.owner = TurnOwner { shard: host.shard, primary_epoch: host.primary_epoch, slot };
-            host.start_turn(0, &admission, &limits, log, turn, buffers);
+            let turn = start_save(&mut host, 0, slot, log, batch);
             (turn.state, turn.save_format) = (vec![1; length], SaveFormat::Whole);
         }
-        host.finish_turns(Now::default(), &limits, log, batch, |_, _| {});
+        host.finish_turns(Now::default(), &Limits::default(), log, batch, |_, _| {});
         assert!(log.get_open_bytes() > batch_budget::MAX_RECORDED_BYTES);
         assert!(log.image.iter_actors().all(|actor| actor.state.is_some()));
+    }
+
+    #[test]
+    fn timer_is_not_early_after_a_clock_step_in_the_rest_of_its_turn() {
+        const SECOND: u64 = 1_000_000;
+        for step_micros in [10 * SECOND as i64, -10 * SECOND as i64] {
+            let (log, batch) = (&mut ShardLog::default(), &mut TurnBatch::default());
+            let mut host = build_host(log);
+            let slot = host.find_or_create_actor(ActorId { group: 1, key: 0 }, log);
+            let turn = start_save(&mut host, 100 * SECOND, slot, log, batch);
+            turn.context.set_relative_timer(0, 103 * SECOND, 5 * SECOND, Pacing::None);
+            let wall = (104 * SECOND).saturating_add_signed(step_micros);
+            host.follow_clock_step(step_micros, wall, log);
+            let now = Now { wall, ..Now::default() };
+            host.finish_turns(now, &Limits::default(), log, batch, |_, _| {});
+            let due = log.image.get_actor(slot).timers.find_next_due(0).unwrap();
+            assert!((wall + 4 * SECOND..=wall + 5 * SECOND).contains(&due), "{due}");
+        }
     }
 }

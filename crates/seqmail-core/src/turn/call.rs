@@ -31,6 +31,8 @@ pub struct Messages<'a> {
     prefetch_addresses: &'a [usize],
     taken_count: usize,
     should_yield: &'a AtomicBool,
+    /// Only a step actor's ordinary messages have it.
+    pub(super) has_ended: Option<&'a AtomicBool>,
 }
 
 /// How far a copy of [`Messages`] has been read.
@@ -59,7 +61,10 @@ impl Call<'_> {
             Input::Messages(Messages { taken_count: 0, .. }) => {
                 Err("the batch handler returned without taking a message".into())
             }
-            Input::Messages(messages) => Ok(messages.taken_count),
+            Input::Messages(messages) => {
+                self.context.start.find_message(&messages);
+                Ok(messages.taken_count)
+            }
             Input::Timer(_) => Ok(0),
             Input::Step(votes) => Ok(votes.inputs.len() + self.context.typed_votes.count),
         }
@@ -74,7 +79,19 @@ impl<'a> Messages<'a> {
         prefetch_addresses: &'a [usize],
         should_yield: &'a AtomicBool,
     ) -> Self {
-        Self { buffers, inputs, prefetch_addresses, taken_count: 0, should_yield }
+        Self { buffers, inputs, prefetch_addresses, taken_count: 0, should_yield, has_ended: None }
+    }
+
+    /// Whether the handler has removed or started the actor, which leaves the rest to its next turn.
+    #[inline(always)]
+    pub fn has_ended(&self) -> bool {
+        self.has_ended.is_some_and(|has_ended| has_ended.load(Ordering::Relaxed))
+    }
+
+    pub(super) fn iter_taken_payloads(&self) -> impl Iterator<Item = &'a [u8]> {
+        self.inputs[..self.taken_count]
+            .iter()
+            .map(|input| self.buffers.read_message(*input).payload)
     }
 
     #[inline]
@@ -98,7 +115,7 @@ impl<'a> Iterator for Messages<'a> {
     #[inline(always)]
     fn next(&mut self) -> Option<Message<'a>> {
         let &input = self.inputs.get(self.taken_count)?;
-        if self.taken_count > 0 && self.should_yield.load(Ordering::Relaxed) {
+        if self.taken_count > 0 && (self.should_yield.load(Ordering::Relaxed) || self.has_ended()) {
             return None;
         }
         if let Some(&address) = self.prefetch_addresses.get(self.taken_count) {

@@ -2,10 +2,12 @@
 
 use std::mem;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
+use super::repeated_start::TurnStart;
 use super::rewiring::TurnRewiring;
 use super::typed_votes::TypedVotes;
 use super::vote_numbering::VoteNumbering;
@@ -69,6 +71,8 @@ pub struct TurnContext {
     pub(crate) numbering: VoteNumbering,
     pub(crate) typed_votes: TypedVotes,
     pub(crate) rewiring: TurnRewiring,
+    pub(crate) start: TurnStart,
+    pub(super) has_batch_ended: Option<Arc<AtomicBool>>,
     /// The recipients of the latest send with refusals that a wait could prevent. The handler has
     /// continued after the earlier ones.
     pub(crate) backlogged_recipients: Vec<ActorId>,
@@ -206,12 +210,18 @@ impl TurnContext {
         self.numbering.reset();
         self.typed_votes.clear();
         self.rewiring.reset();
+        self.start = TurnStart::default();
         self.backlogged_recipients.clear();
         (self.is_paced, self.exempt_recipients) = (false, None);
         (self.has_outbox_reservation, self.is_dry_run) = (false, false);
         if admission.backlogs.is_some() {
             self.admitted_groups = [None; 2];
         }
+    }
+
+    /// Leaves the step actor's messages that the handler has not taken to its next turn.
+    pub(super) fn end_batch(&self) {
+        self.has_batch_ended.iter().for_each(|has_ended| has_ended.store(true, Ordering::Relaxed));
     }
 
     /// No backlog refuses the later sends of the turn, so the caller must bound them.

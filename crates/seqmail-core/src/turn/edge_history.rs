@@ -16,7 +16,10 @@ pub struct EdgeHistory {
     /// For each other recipient of votes, the number after which its pair started, unless that is 0.
     pub base_counts: BTreeMap<ActorId, u64>,
     /// Format version 3 has used them to mark a vote that may repeat one of a forgotten pair.
-    unused_fields: [u64; 3],
+    unused_fields: [u64; 2],
+    /// Of the message that has started the actor's steps. Format version 3 has written a step here,
+    /// which is below every digest.
+    pub start_digest: u64,
     /// The highest value that has been removed from `VoteHistory::voter_ends`.
     pub forgotten_voter_end: u64,
 }

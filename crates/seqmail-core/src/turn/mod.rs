@@ -11,6 +11,8 @@ mod call;
 mod context;
 mod edge_history;
 mod input_buffers;
+mod repeated_start;
+mod request_rules;
 mod rewiring;
 mod send_sources;
 mod typed_votes;
@@ -22,7 +24,7 @@ mod vote_numbering;
 use std::num::NonZeroU64;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 
@@ -34,8 +36,11 @@ pub(crate) use call::prefetch_message;
 pub use call::{Call, Input, MessageCursor, Messages};
 pub use context::{Timer, TimerId, TurnContext};
 pub use edge_history::EdgeHistory;
+pub(crate) use request_rules::RequestRules;
 pub use rewiring::WiringChange;
-pub(crate) use rewiring::{ChangeRequest, Envelope, Notice, NoticeKind};
+pub(crate) use rewiring::{
+    ChangeRequest, Envelope, EnvelopeExtension, Notice, NoticeKind, VoteLeads,
+};
 pub use send_sources::{SendSource, SendSources};
 pub use vote::{MAX_STEP, MAX_VOTE_DELAY, Vote};
 pub(crate) use vote::{MAX_VOTE_HEADER_BYTES, VoteStep};
@@ -59,6 +64,10 @@ pub(crate) struct Turn {
     pub timer: Option<Timer>,
     /// The inputs are one step's votes.
     pub is_step: bool,
+    /// The only input repeats the message that has started the actor, so no handler gets it.
+    pub is_repeated_start: bool,
+    /// Shared with the context of a step actor. See `TurnContext::end_batch`.
+    pub has_batch_ended: Option<Arc<AtomicBool>>,
     /// The actor's group has a batch handler.
     pub is_batched: bool,
     /// Present while a batched turn is in progress.
@@ -121,7 +130,7 @@ impl Turn {
     #[inline]
     pub fn get_kind(&self) -> Option<TurnKind> {
         match self.timer {
-            _ if self.context.rewiring.is_removed => None,
+            _ if self.context.rewiring.is_removed || self.is_repeated_start => None,
             Some(_) => Some(TurnKind::Timer),
             None if self.is_step => Some(TurnKind::Step),
             None => (!self.inputs.is_empty()).then_some(TurnKind::Messages),
@@ -182,7 +191,7 @@ impl Turn {
 
     #[inline(always)]
     fn load_behavior(&mut self, application: &Application) -> Result<(), String> {
-        self.handled_count = 0;
+        self.handled_count = self.is_repeated_start.into();
         if self.context.rewiring.is_removed {
             self.handled_count = self.inputs.len();
         } else if self.behavior.is_none() {
@@ -214,12 +223,17 @@ impl Turn {
                     &STEP_SHOULD_YIELD,
                 ))
             }
-            TurnKind::Messages => Input::Messages(Messages::new(
-                buffers,
-                &self.inputs,
-                &self.prefetch_addresses,
-                should_yield,
-            )),
+            TurnKind::Messages => {
+                let mut messages =
+                    Messages::new(buffers, &self.inputs, &self.prefetch_addresses, should_yield);
+                if self.context.numbering.voter_kind != VoterKind::Ordinary {
+                    let has_ended = self.has_batch_ended.get_or_insert_default();
+                    has_ended.store(false, Ordering::Relaxed);
+                    self.context.has_batch_ended = Some(has_ended.clone());
+                    messages.has_ended = Some(has_ended);
+                }
+                Input::Messages(messages)
+            }
         };
         let behavior = self.behavior.as_deref_mut().expect("the actor is loaded");
         Some(Call { behavior, context: &mut self.context, input, error: None })

@@ -386,7 +386,7 @@ impl TurnContext {
             self.numbering.error = Some("a step actor can contribute only in a step".into());
         }
         let keys = [get_combiner_key(self.get_actor().key)];
-        let vote = self.rewiring.encode_contribution(group, value);
+        let vote = self.encode_contribution(group, value);
         self.send_vote(group, keys, step, vote.as_deref(), |_, error| result = Err(error));
         result
     }
@@ -416,13 +416,15 @@ impl TurnContext {
     }
 
     /// Fails the turn if the actor has run a step, or has a vote delay or a first vote for its own type.
-    pub fn check_unstarted(&mut self) {
+    pub(super) fn check_unstarted(&mut self) {
         let (group, numbering) = (self.get_actor().group, &mut self.numbering);
         if numbering.progress.find_lead(group).is_some()
             || numbering.initial_votes.has_inferred_step(group)
             || !numbering.is_before_first_step()
         {
-            numbering.error = Some("the actor's steps have already been started".into());
+            numbering.error = Some(
+                "the actor's steps have already been started, and not by an equal message".into(),
+            );
         }
     }
 

@@ -8,6 +8,7 @@ mod voter_groups;
 
 pub use node_hello::NodeHello;
 pub use pacing::Pacing;
+pub(crate) use reducer_keys::is_combiner_key;
 pub use reducer_keys::{BLOCK_LENGTH, get_combiner_key, get_distributor_key};
 pub use send_error::SendError;
 pub use voter_groups::{VoterGroupMismatch, VoterGroups};

@@ -12,3 +12,7 @@ pub fn get_combiner_key(key: u64) -> u64 {
 pub fn get_distributor_key(key: u64) -> u64 {
     get_combiner_key(key) + 1
 }
+
+pub(crate) fn is_combiner_key(reducer_key: u64) -> bool {
+    reducer_key.is_multiple_of(2)
+}

@@ -142,9 +142,7 @@ impl Behavior for Actor {
             let vote = Vote::decode(vote.payload).map_err(|error| error.to_string())?;
             inputs.extend(vote.value.map(read_value));
         }
-        inputs.extend(
-            context.iter_typed_votes(REDUCTION_GROUP).map(|(_, sum)| sum.map_or(0, read_value)),
-        );
+        inputs.extend(context.get_result(REDUCTION_GROUP).map(|sum| sum.map_or(0, read_value)));
         let State { value, count } = self.state;
         let value = inputs.iter().copied().fold(value, mix_value);
         let mut workload = self.workload.lock();

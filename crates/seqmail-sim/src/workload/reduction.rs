@@ -69,7 +69,7 @@ impl Handler<'_> {
         };
         self.workload.history.record_reducer_input(self.turn, distributor);
         match self.context.iter_typed_votes(REDUCER_GROUP).collect::<Vec<_>>()[..] {
-            [(_, result)] => (result.map(decode_value).transpose())
+            [_] => (self.context.get_result(REDUCER_GROUP).flatten().map(decode_value).transpose())
                 .map_err(|error| violation!(Integrity, "a reduction's result has {error}")),
             ref results => Err(violation!(Step, "a step got the results {results:?}")),
         }

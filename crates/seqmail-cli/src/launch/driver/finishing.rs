@@ -232,10 +232,5 @@ fn describe_backlog(backlog: &Backlog, limits: &RunLimits, app: &App) -> String 
 }
 
 fn describe_stray_contribution(backlog: &Backlog, app: &App) -> Option<String> {
-    let Queue { sender, recipient, .. } = backlog.stray_contributions.first()?;
-    let [sender, recipient] = [*sender, *recipient].map(|id| app.format_address(id));
-    Some(format!(
-        "actor {sender} has contributed to {recipient}, but is not a contributor in \
-         `start_reduction`, so the results lack its values"
-    ))
+    backlog.stray_contributions.first().map(|queue| app.describe_stray_contribution(*queue))
 }

@@ -284,3 +284,18 @@ fn without_input_only_votes_for_steps_that_the_voter_has_not_run_may_stay() {
         assert_eq!(cut.measure_backlog().get_highest_steps(), [(CELL_GROUP, step_count)].into());
     }
 }
+
+#[test]
+fn layer_with_several_votes_in_each_step_may_leave_only_its_lead() {
+    // Cell 0 has voted ten times in each of its ten steps. Cell 1 lacks the next vote of cell 2.
+    for (step_count, lead, expected) in [(70, 0, 30), (100, 0, 0), (70, 10, 30), (100, 10, 0)] {
+        let mut cut = Cut::default();
+        for (cell, step, lead) in [(0, 10, lead), (1, step_count, 0), (2, step_count, 0)] {
+            cut.add_cell(cell, step, lead);
+        }
+        cut.add_voter(get_sensor(0), 0, 10, |_| VoteStep::Counted);
+        cut.add_voter(get_cell(0), 1, 100 + lead, VoteStep::Exact);
+        cut.add_voter(get_cell(2), 1, step_count, VoteStep::Exact);
+        assert_eq!(cut.count_required_votes(), expected);
+    }
+}
