@@ -20,8 +20,8 @@ from seqmail._environment import find_environment_files
 from seqmail._main_module import get_import_name
 from seqmail._process import get_own_command
 from seqmail._saved_code import SavedCodeFinder, SavedSourceLoader, run_saved_code
-from seqmail._startup_files import StartupFiles
-from seqmail._user_code import get_root, is_library_root
+from seqmail._startup_files import METADATA_KEY, StartupFiles
+from seqmail._user_code import get_root, is_library_file, is_library_root
 
 # Stands for an import whose module name is computed.
 _ANY_MODULE = "*"
@@ -45,9 +45,13 @@ def freeze_code(application_modules: Iterable[str], host_inputs: list[str]) -> d
     finder.is_refused = collector.is_late_user_module
     _pass_code_to_child_processes(finder, startup_files)
     # A module that did not come from the copy must equal it, or the launch refuses this process.
-    files = finder.files | collector.files
+    removed_keys = startup_files.find_removed_keys(finder.files) if startup_files else set()
+    files = {key: data for key, data in finder.files.items() if key not in removed_keys}
+    files |= collector.files
     # A saved variable has been restored, and the script may have changed it since.
-    return find_environment_files(files, host_inputs) | files
+    files.pop(METADATA_KEY, None)
+    files = find_environment_files(files, host_inputs) | files
+    return files | ({METADATA_KEY: startup_files.build_metadata()} if startup_files else {})
 
 
 def build_saved_code_command() -> tuple[str, list[str]] | None:
@@ -192,7 +196,10 @@ class _Collector:
             spec.has_location
             and str(spec.origin).endswith(_SUFFIXES)
             and package != "seqmail"
-            and (package in self._application_packages or not is_library_root(_get_root(spec)))
+            and (
+                package in self._application_packages
+                or not is_library_file(_get_root(spec), str(spec.origin))
+            )
             and Path(str(spec.origin)).is_file()
         )
 

@@ -8,6 +8,7 @@ NumPy, and can set its environment variables before that.
 import importlib.abc
 import importlib.machinery
 import importlib.util
+import io
 import json
 import os
 import runpy
@@ -55,8 +56,11 @@ class SavedCodeFinder(importlib.abc.MetaPathFinder):
 
     def find_content(self, key: str, original_path: str | None) -> str | None:
         """Returns the path of a file with the content of `key`."""
-        if original_path and Path(original_path).read_bytes() == self.files[key]:
-            return original_path
+        if original_path:
+            # `open` would record it as a startup file.
+            with io.FileIO(original_path) as original:
+                if original.readall() == self.files[key]:
+                    return original_path
         return str(self.directory / key) if self.directory else None
 
     def _build_spec(self, name: str, key: str, original_path: str | None) -> ModuleSpec | None:

@@ -5,19 +5,27 @@ This module imports only the standard library, because `_saved_code` loads it be
 """
 
 import builtins
+import fcntl
 import gc
 import hashlib
 import io
+import json
 import os
 import sys
+import threading
+import time
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable, Iterator
 from importlib.machinery import SourceFileLoader
 from pathlib import Path
 from types import CodeType, FrameType
 from typing import Any
 
 CONFIGURATION_SUFFIXES = (".cfg", ".conf", ".gin", ".ini", ".json", ".py", ".toml", ".yaml", ".yml")
+# Rust's `Code::METADATA_KEY`. The copy has this file, and the code's id does not cover it.
+METADATA_KEY = "launch-metadata.json"
+# Allows for the clock of a file server.
+_CLOCK_MARGIN_NANOSECONDS = 10**9
 # A larger file, and a directory with more startup files, is a data set. The run keeps its digest.
 _MAX_COPIED_BYTES = 16 << 20
 _MAX_COPIED_FILE_COUNT = 100
@@ -42,6 +50,10 @@ class StartupFiles:
         self.early_paths: list[Path] = []
         # Of the files that were not read from `saved_directory`
         self._stamps: dict[Path, tuple[int, int]] = {}
+        self._process_id = os.getpid()
+        # A memory file, to which forked processes append the files that they open
+        self._child_log: int | None = os.memfd_create("startup-files")
+        fcntl.fcntl(self._child_log, fcntl.F_SETFL, os.O_APPEND)
 
     def install(self) -> None:
         def open_file(file: Any, mode: str = "r", *arguments: Any, **options: Any) -> Any:
@@ -69,6 +81,12 @@ class StartupFiles:
     def uninstall(self) -> None:
         StartupFiles.installed = None
         _replace_functions(_open, _open_code, _get_code)
+        child_log, self._child_log = self._child_log, None
+        if child_log is not None:
+            entries = os.pread(child_log, os.fstat(child_log).st_size, 0).split(b"\0")[:-1]
+            os.close(child_log)
+            for entry in entries:
+                self._record_access(Path(os.fsdecode(entry[1:])), entry[:1] == b"w")
 
     def read_files(self, ignored_paths: Collection[Path]) -> dict[str, bytes]:
         """Returns the content or the digest of each file, by its key in the code."""
@@ -82,9 +100,8 @@ class StartupFiles:
                 f"the script reads {early_path} before `import seqmail`, so the run cannot keep "
                 "its content; import seqmail first, or add the file to host_inputs of the App"
             )
-        paths = sorted(
-            path for path in self._stamps if is_code(path) and not self._is_launcher_output(path)
-        )
+        live_paths = filter(is_code, sorted(self._stamps))
+        paths = [path for path in live_paths if not self._is_launcher_output(path)]
         file_counts = Counter(path.parent for path in paths)
         files: defaultdict[str, bytes] = defaultdict(bytes)
         for path in paths:
@@ -100,14 +117,55 @@ class StartupFiles:
                 raise ValueError(f"{path} has changed while the script was starting; start again")
         return dict(files)
 
+    def find_removed_keys(self, saved_keys: Iterable[str]) -> set[str]:
+        """Returns the saved files that this process has not read, and whose originals are gone.
+
+        A listing of their directory has missed them. An unread file that still exists is no
+        difference, since the launcher may have read it to build a cache.
+        """
+        removed_keys = set()
+        for key in saved_keys:
+            prefix, _, name = key.partition("/")
+            if prefix.removesuffix("-absolute") not in ("startup-files", "startup-data"):
+                continue
+            path = Path("/" if prefix.endswith("-absolute") else self.script_directory, name)
+            if path.name == "*":
+                is_present = len(list(path.parent.glob("*"))) > _MAX_COPIED_FILE_COUNT
+            else:
+                is_present = path in self.read_paths or path.is_file()
+            if not is_present:
+                removed_keys.add(key)
+        return removed_keys
+
+    def build_metadata(self) -> bytes:
+        """Describes what this process has written as it started, for `_is_launcher_output`."""
+        written_keys = sorted(map(self._get_key, list(self.written_paths)))
+        times = {"start_time": _get_process_start_time(), "end_time": time.time_ns()}
+        return json.dumps({"written_keys": written_keys, **times}).encode()
+
     def _is_saved(self, key: str) -> bool:
         return self.saved_directory is not None and (self.saved_directory / key).is_file()
 
     def _is_launcher_output(self, path: Path) -> bool:
-        """Whether the copy lacks an older file, such as a cache that the script has built."""
+        """Whether the launcher has written the file: a cache, or a record of the launch."""
         if self.saved_directory is None or any(map(self._is_saved, self._get_digest_keys(path))):
             return False
-        return self._stamps[path][1] <= self.saved_directory.stat().st_mtime_ns
+        run_directory = self.saved_directory.parent.parent
+        if path.is_relative_to(self.saved_directory) or any(
+            parent.parent == run_directory and parent.match("launch-*") for parent in path.parents
+        ):
+            return True
+        copy_time = self.saved_directory.stat().st_mtime_ns
+        if self._stamps[path][1] > copy_time:
+            return False
+        if not self._is_saved(METADATA_KEY):
+            # The copy is of an earlier release.
+            return True
+        metadata = json.loads((self.saved_directory / METADATA_KEY).read_bytes())
+        # A rename and native code bypass `open`. `mv` and `cp -p` cannot keep the change time.
+        end_time = min(copy_time, metadata["end_time"] + _CLOCK_MARGIN_NANOSECONDS)
+        is_from_start = metadata["start_time"] <= path.stat().st_ctime_ns <= end_time
+        return is_from_start or self._get_key(path) in metadata["written_keys"]
 
     def _get_digest_keys(self, path: Path) -> tuple[str, str]:
         file_key, parent_key = (
@@ -122,7 +180,14 @@ class StartupFiles:
         path = Path(os.path.abspath(os.fsdecode(file)))  # noqa: PTH100
         if not _is_user_path(path) or self._is_tool_file(path) or not _is_user_import():
             return None
-        if not set(mode) <= set("rbt"):
+        is_write = not set(mode) <= set("rbt")
+        if self._child_log is not None and os.getpid() != self._process_id:
+            os.write(self._child_log, (b"w" if is_write else b"r") + os.fsencode(path) + b"\0")
+        return self._record_access(path, is_write)
+
+    def _record_access(self, path: Path, is_write: bool) -> Path | None:
+        """Returns the saved copy to read in place of `path`."""
+        if is_write:
             self.written_paths.add(path)
         if path in self.written_paths:
             return None
@@ -169,6 +234,13 @@ def _replace_functions(*functions: Callable[..., Any]) -> None:
     io.open_code, SourceFileLoader.get_code = open_code, get_code  # type: ignore[method-assign]
 
 
+def _get_process_start_time() -> int:
+    """Returns Unix nanoseconds."""
+    start_ticks = int(Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()[19])
+    boot_time = time.time_ns() - time.clock_gettime_ns(time.CLOCK_BOOTTIME)
+    return boot_time + start_ticks * 10**9 // os.sysconf("SC_CLK_TCK")
+
+
 def _get_stamp(path: Path) -> tuple[int, int]:
     status = path.stat()
     return status.st_size, status.st_mtime_ns
@@ -191,8 +263,18 @@ def _is_user_path(path: Path) -> bool:
 
 
 def _is_user_import() -> bool:
-    """Whether the innermost module whose top level is running is the user's, not a library."""
-    frame: FrameType | None = sys._getframe(1)
-    while frame and (frame.f_code.co_name != "<module>" or frame.f_code.co_filename[:1] == "<"):
+    """Whether the innermost module whose top level is running is the user's, not a library.
+
+    A thread without one works for the main thread, which may have gone on to import a library.
+    """
+    if path := next(_iter_running_modules(sys._getframe(1)), None):
+        return _is_user_path(path)
+    main_frame = sys._current_frames().get(threading.main_thread().ident or 0)
+    return any(map(_is_user_path, _iter_running_modules(main_frame)))
+
+
+def _iter_running_modules(frame: FrameType | None) -> Iterator[Path]:
+    while frame:
+        if frame.f_code.co_name == "<module>" and frame.f_code.co_filename[:1] != "<":
+            yield Path(frame.f_code.co_filename).absolute()
         frame = frame.f_back
-    return frame is not None and _is_user_path(Path(frame.f_code.co_filename).absolute())

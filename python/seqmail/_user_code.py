@@ -1,5 +1,6 @@
 """Tells the user's modules and classes from those of libraries."""
 
+import csv
 import functools
 import sys
 import sysconfig
@@ -23,7 +24,7 @@ def is_user_module(name: object) -> bool:
     for candidate in (package, name):
         namespace = get_namespace(sys.modules.get(candidate)) or {}
         if isinstance(path := namespace.get("__file__"), str):
-            return not is_library_root(get_root(candidate, path, "__path__" in namespace))
+            return not is_library_file(get_root(candidate, path, "__path__" in namespace), path)
     return False
 
 
@@ -35,7 +36,7 @@ def is_user_spec(spec: ModuleSpec) -> bool:
         return is_user_module(package)
     is_package = spec.submodule_search_locations is not None
     path = spec.origin if spec.has_location else None
-    return path is not None and not is_library_root(get_root(spec.name, path, is_package))
+    return path is not None and not is_library_file(get_root(spec.name, path, is_package), path)
 
 
 def is_user_class(value_type: type) -> bool:
@@ -55,10 +56,26 @@ def get_root(module_name: str, path: str, is_package: bool) -> Path:
 
 
 @functools.cache
+def is_library_file(root: Path, path: str) -> bool:
+    """`pip install --target` can put libraries in `root` beside the user's modules."""
+    if is_library_root(root):
+        return True
+    file = Path(path).absolute()
+    package_files = (parent / "__init__.py" for parent in file.parents)
+    return not _list_installed_files(root).isdisjoint([file, *package_files])
+
+
+@functools.cache
+def _list_installed_files(root: Path) -> frozenset[Path]:
+    records = (path.read_text("utf-8", "replace") for path in root.glob("*.dist-info/RECORD"))
+    rows = (row for record in records for row in csv.reader(record.splitlines()))
+    return frozenset(root / row[0] for row in rows if row)
+
+
+@functools.cache
 def is_library_root(directory: Path) -> bool:
-    """Whether the directory belongs to the interpreter, or an installer has filled it."""
-    return (
-        directory.resolve().is_relative_to(Path(sysconfig.get_path("stdlib")).resolve())
-        or not {"site-packages", "dist-packages"}.isdisjoint(directory.parts)
-        or any(directory.glob("*.dist-info"))
-    )
+    """Whether every module in the directory belongs to the interpreter or to a library."""
+    return directory.resolve().is_relative_to(Path(sysconfig.get_path("stdlib")).resolve()) or not {
+        "site-packages",
+        "dist-packages",
+    }.isdisjoint(directory.parts)

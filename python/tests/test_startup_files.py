@@ -103,6 +103,54 @@ def test_interrupted_run_takes_a_changed_file_only_on_request(tmp_path: Path) ->
     assert read_values(directory) == [[1, 2, 1, 1, 1]] * ROW_COUNT
 
 
+POOL_SCRIPT = SCRIPT.replace(
+    "@app.actor(1)",
+    """
+from concurrent.futures import ThreadPoolExecutor
+with ThreadPoolExecutor(1) as threads:
+    VALUES.append(int(threads.submit(pathlib.Path("thread.txt").read_text).result()))
+del threads
+if __name__ == "__main__":
+    with multiprocessing.get_context("fork").Pool(1) as processes:
+        VALUES.append(int(processes.apply(pathlib.Path("process.txt").read_text)))
+    del processes
+else:
+    VALUES.append(1)
+
+@app.actor(1)""",
+)
+
+
+def test_files_that_threads_and_forked_processes_read_are_kept(tmp_path: Path) -> None:
+    directory, names = tmp_path / "project", ["thread.txt", "process.txt"]
+    files = FILES | {"model.py": POOL_SCRIPT} | dict.fromkeys(names, "1")
+    with start_held_launch(directory, "model.py", files=files) as launcher:
+        write_files(directory, dict.fromkeys(names, "1000"))
+        kill_children(launcher)
+        (directory / "hold").unlink()
+        assert launcher.wait(120) == 0
+    assert read_values(directory) == [[1] * 7] * ROW_COUNT
+
+
+def test_module_beside_an_installed_library_is_kept(tmp_path: Path) -> None:
+    script = SCRIPT.replace(
+        "@app.actor(1)", "import helper, library\nVALUES.append(helper.VALUE)\n@app.actor(1)"
+    )
+    files = FILES | {
+        "model.py": script,
+        "helper.py": "VALUE = 1",
+        "library/__init__.py": "",
+        "library-1.dist-info/RECORD": "library/__init__.py,,\n",
+    }
+    with start_held_launch(directory := tmp_path / "project", "model.py", files=files) as launcher:
+        write_files(directory, {"helper.py": "VALUE = 1000"})
+        kill_children(launcher)
+        (directory / "hold").unlink()
+        assert launcher.wait(120) == 0
+    assert read_values(directory) == [[1] * 6] * ROW_COUNT
+    assert not list(directory.glob("run/code/*/library"))
+
+
 def test_file_that_is_read_before_the_import_of_seqmail_is_refused(tmp_path: Path) -> None:
     script = "import pathlib; pathlib.Path('early.json').read_text()" + SCRIPT
     write_files(directory := tmp_path / "project", {"model.py": script, "early.json": "1"} | FILES)

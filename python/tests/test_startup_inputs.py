@@ -74,9 +74,9 @@ def set_variables(monkeypatch: pytest.MonkeyPatch) -> None:
 
 
 @contextmanager
-def start_held_launch(directory: Path) -> Iterator[subprocess.Popen[bytes]]:
+def start_held_launch(directory: Path, script: str = SCRIPT) -> Iterator[subprocess.Popen[bytes]]:
     names = ["rate.txt", "host.txt", "first.term", *(f"samples/{index}" for index in range(101))]
-    write_files(directory, {"model.py": SCRIPT, "hold": ""} | dict.fromkeys(names, "1"))
+    write_files(directory, {"model.py": script, "hold": ""} | dict.fromkeys(names, "1"))
     np.save(directory / "weights.npy", [1])
     np.save(directory / "large.npy", np.ones(LARGE_BYTE_COUNT, np.uint8))
     with subprocess.Popen([sys.executable, "model.py", *LAUNCH], cwd=directory) as launcher:
@@ -132,3 +132,28 @@ def test_change_of_what_the_run_cannot_keep_stops_its_nodes(
     assert result.returncode == 1
     names = "environment-variables/MODEL_BIAS, startup-data/large.npy, startup-data/samples/*"
     assert f"differs in {names}, startup-files/second.term from code" in result.stderr
+
+
+def test_removed_and_moved_files_stop_the_nodes(tmp_path: Path) -> None:
+    write_files(tmp_path, {"spare/old.txt": "1000", "other.term": "0"})
+    interrupt_launch(tmp_path)
+    (tmp_path / "other.term").unlink()
+    (tmp_path / "spare/old.txt").rename(tmp_path / "moved.term")
+    result = run_python(tmp_path, "model.py", *LAUNCH, "--keep-code")
+    assert result.returncode == 1
+    assert "differs in startup-files/moved.term, startup-files/other.term from" in result.stderr
+
+
+def test_nodes_read_a_cache_in_place_of_its_source(tmp_path: Path) -> None:
+    cache_code = """
+if not os.path.exists("renamed.txt"):
+    pathlib.Path("partial.txt").write_text(pathlib.Path("source.txt").read_text())
+    os.replace("partial.txt", "renamed.txt")
+else:
+    pathlib.Path("renamed.txt").read_text()
+UNUSED ="""
+    write_files(tmp_path, {"source.txt": "1"})
+    with start_held_launch(tmp_path, SCRIPT.replace("UNUSED =", cache_code)) as launcher:
+        (tmp_path / "hold").unlink()
+        assert launcher.wait(120) == 0
+    assert read_values(tmp_path) == EXPECTED_VALUES

@@ -44,11 +44,16 @@ impl Code {
     /// The running executable, also after a build has replaced its file.
     pub const EXECUTABLE_PATH: &str = "/proc/self/exe";
 
+    /// A key of [`Code::Files`] that a launch copies with the code, and that is not part of its id.
+    #[doc(hidden)]
+    pub const METADATA_KEY: &str = "launch-metadata.json";
+
     pub fn compute_version(&self) -> io::Result<CodeVersion> {
         let parts = match self {
             Self::Executable => [("the executable".to_owned(), get_executable_digest()?)].into(),
             Self::Files(files) => {
-                files.iter().map(|(name, bytes)| (name.clone(), compute_digest(bytes))).collect()
+                let files = files.iter().filter(|(name, _)| *name != Self::METADATA_KEY);
+                files.map(|(name, bytes)| (name.clone(), compute_digest(bytes))).collect()
             }
             Self::Declared(name) => [("the declared code version".to_owned(), name.clone())].into(),
         };
