@@ -312,6 +312,7 @@ impl Cluster {
                     expected_node_id: None,
                     last_join_version: 0,
                     seed_addresses: Vec::new(),
+                    formats: Default::default(),
                 };
                 let hello = own_hello.accept_peer(&frame);
                 let traffic = match &hello {

@@ -41,5 +41,20 @@ class Array:
             return array
         return clear_padding(np.asarray(array, order="C"))
 
+    def _get_stored_name(self) -> str:
+        """Clusters and checkpoints compare it, so it must never change."""
+        return f"Array({_format_dtype(self.dtype)}, {self.shape})"
+
     def _get_row_shape(self) -> tuple[int, ...]:
         return tuple(length for length in self.shape if length is not None)
+
+
+def _format_dtype(dtype: np.dtype[Any]) -> str:
+    """Unlike `str`, it does not depend on NumPy's version or on how `dtype` was built."""
+    if dtype.subdtype:
+        return f"{_format_dtype(dtype.base)}{dtype.shape}"
+    if dtype.names is None or dtype.fields is None:
+        return dtype.name if dtype.kind in "biufc" and dtype.isnative else dtype.str
+    fields = [(name, *dtype.fields[name][:2]) for name in dtype.names]
+    entries = (f"{name}: {_format_dtype(field)} at {offset}" for name, field, offset in fields)
+    return f"{{{', '.join(entries)}}} in {dtype.itemsize} bytes"

@@ -113,11 +113,14 @@ impl NodeArguments {
 }
 
 fn is_program_refused(error: &NodeError) -> bool {
-    use DataDirectoryError::{OtherApplication, OtherPlacement, OtherVoterGroups};
+    use DataDirectoryError::{OtherApplication, OtherFormat, OtherPlacement, OtherVoterGroups};
     matches!(
         error,
         NodeError::DataDirectory(
-            OtherApplication { .. } | OtherPlacement { .. } | OtherVoterGroups { .. }
+            OtherApplication { .. }
+                | OtherFormat { .. }
+                | OtherPlacement { .. }
+                | OtherVoterGroups { .. }
         )
     )
 }

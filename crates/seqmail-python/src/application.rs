@@ -9,7 +9,7 @@ use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::PyType;
-use seqmail::{App, Code, GroupInfo, Placement};
+use seqmail::{App, Code, FormatKey, GroupInfo, Placement};
 use seqmail_cli::{CommandLine, Program};
 use seqmail_core::id::{CLIENT_GROUP, GroupId};
 
@@ -159,6 +159,7 @@ impl Registry {
                     .register_dynamic_voter(*group, actor_type.info.id)
                     .map_err(convert_error)?;
             }
+            app = actor_type.add_formats(app);
         }
         self.register_reductions(app)
     }
@@ -223,6 +224,21 @@ impl ActorType {
             has_request_handler: class.hasattr("handle_request")?,
             class: class.unbind(),
         })
+    }
+
+    /// A state is a pickle, which names its types.
+    fn add_formats(&self, mut app: App) -> App {
+        let GroupInfo { id: group, ref name, ref voter_groups, .. } = self.info;
+        for &voter_group in voter_groups.iter().chain(self.typed_vote_formats.keys()) {
+            let format = self.typed_vote_formats.get(&voter_group).unwrap_or(&self.vote_format);
+            let schema = format.build_schema(format!("the vote of {name}"));
+            app = app.set_format([FormatKey::Vote { voter_group, group }], schema);
+        }
+        if self.has_message_handler {
+            let schema = self.message_format.build_schema(format!("the message of {name}"));
+            app = app.set_format([FormatKey::Message(group)], schema);
+        }
+        app
     }
 
     pub fn get_typed_vote_format(&self, group: GroupId) -> PyResult<&Format> {

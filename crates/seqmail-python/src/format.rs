@@ -5,6 +5,7 @@ use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
+use seqmail::Schema;
 use smallvec::SmallVec;
 
 use crate::address::Address;
@@ -25,6 +26,8 @@ pub enum Format {
 pub struct ArrayFormat {
     /// The `seqmail.Array`, which converts values of other types.
     declaration: Py<PyAny>,
+    /// With the dtype and the shape. Clusters and checkpoints store it.
+    name: String,
     dtype: Py<PyArrayDescr>,
     /// Whether a value has any number of rows, and not exactly one without that axis.
     is_variable: bool,
@@ -62,12 +65,23 @@ impl Format {
         let row_shape: Vec<_> = shape.iter().flatten().copied().collect();
         Ok(Self::Array(ArrayFormat {
             declaration: declaration.clone().unbind(),
+            name: declaration.call_method0("_get_stored_name")?.extract()?,
             is_variable: row_shape.len() < shape.len(),
             row_bytes: row_shape.iter().product::<usize>() * dtype.itemsize(),
             number_type: NumberType::of_dtype(&dtype).filter(|_| shape.is_empty()),
             dtype: dtype.unbind(),
             row_shape,
         }))
+    }
+
+    /// `label` names the declaration in an error.
+    pub fn build_schema(&self, label: String) -> Schema {
+        let name = match self {
+            Self::Pickle => "pickle",
+            Self::Bytes => "bytes",
+            Self::Array(format) => &format.name,
+        };
+        Schema::from_scalar(label, name.to_owned())
     }
 
     #[inline]

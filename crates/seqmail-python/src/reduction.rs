@@ -72,7 +72,9 @@ impl Registry {
     }
 
     pub fn register_reductions(self: &Arc<Self>, mut app: App) -> PyResult<App> {
-        for (index, ReductionType { name, groups, .. }) in self.reductions.iter().enumerate() {
+        for (index, ReductionType { name, groups, format, .. }) in
+            self.reductions.iter().enumerate()
+        {
             let registry = self.clone();
             let combine = move |values: &[&[u8]]| {
                 let reduction = &registry.reductions[index];
@@ -91,7 +93,8 @@ impl Registry {
                 })
             };
             app = (app.register_dynamic_reduction(name.clone(), *groups, Arc::new(combine)))
-                .map_err(convert_error)?;
+                .map_err(convert_error)?
+                .set_reduction_format(*groups, format.build_schema(format!("the value of {name}")));
         }
         Ok(app)
     }

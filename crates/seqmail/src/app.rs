@@ -8,7 +8,7 @@ use seqmail_core::id::{CLIENT_GROUP, GroupId};
 use seqmail_core::reduction::{
     CombineFunction, ReducerState, ReductionGroups, build_reducer_group,
 };
-use seqmail_core::turn::{Application, BatchHandler, Group};
+use seqmail_core::turn::{Application, BatchHandler, FormatKey, Group, Schema, TypeFormats};
 
 use crate::actor::{Role, load_behavior};
 use crate::dynamic::{DynamicRole, build_batch_handler, load_dynamic_behavior};
@@ -18,11 +18,12 @@ use crate::recorder::RecorderEntry;
 use crate::reduction::{combine_values, get_groups};
 use crate::render::convert_to_plain_json;
 use crate::render::render_value;
+use crate::schema::expect_schema;
 use crate::state::{ReplayChecks, load_state};
 use crate::step::StepFunctions;
 use crate::{
-    Actor, ActorId, ActorLoader, Code, CodecError, GroupInfo, Placement, Reduction, StepActor,
-    TurnCheck, Voter,
+    Actor, ActorId, ActorLoader, Code, CodecError, GroupInfo, Payload, Placement, Reduction,
+    StepActor, TurnCheck, Voter,
 };
 
 /// An application: a name, a version and its actor types.
@@ -35,6 +36,7 @@ pub struct App {
     /// For each group of step actors, the voter groups whose votes have a format of their own.
     typed_voter_groups: BTreeMap<GroupId, BTreeSet<GroupId>>,
     reduction_groups: BTreeSet<GroupId>,
+    pub(crate) formats: TypeFormats,
     pub(crate) query_handler: QueryHandlers,
     pub(crate) output_types: OutputTypes,
     pub(crate) recorders: Vec<RecorderEntry>,
@@ -69,6 +71,7 @@ impl App {
             groups: BTreeMap::new(),
             typed_voter_groups: BTreeMap::new(),
             reduction_groups: BTreeSet::new(),
+            formats: TypeFormats::default(),
             query_handler: QueryHandlers::default(),
             output_types: OutputTypes::default(),
             recorders: Vec::new(),
@@ -82,7 +85,8 @@ impl App {
     ///
     /// # Panics
     ///
-    /// If a type with the same `GROUP` is registered.
+    /// If a type with the same `GROUP` is registered, or if its state or message has an enum in which a
+    /// variant with `#[serde(skip)]` precedes another.
     #[must_use]
     #[track_caller]
     pub fn register<A: Actor>(self) -> Self {
@@ -93,7 +97,7 @@ impl App {
     ///
     /// # Panics
     ///
-    /// If a type with the same `GROUP` is registered.
+    /// Like [`App::register`], also for its vote.
     #[must_use]
     #[track_caller]
     pub fn register_step_actor<A: StepActor>(self) -> Self {
@@ -105,7 +109,9 @@ impl App {
                 groups = rest;
             }
         };
+        let build_key = |&voter_group| FormatKey::Vote { voter_group, group: A::GROUP };
         self.add_static_group::<A>(Some(StepFunctions::new), A::VOTER_GROUPS)
+            .add_payload_format::<A::Vote>(A::VOTER_GROUPS.iter().map(build_key))
     }
 
     /// Adds an actor type that is defined at run time, as a language binding does.
@@ -147,7 +153,9 @@ impl App {
     #[must_use]
     #[track_caller]
     pub fn register_voter<V: Voter<A>, A: StepActor>(self) -> Self {
+        let key = FormatKey::Vote { voter_group: V::GROUP, group: A::GROUP };
         expect_registered(self.register_dynamic_voter(V::GROUP, A::GROUP))
+            .add_payload_format::<<V as Voter<A>>::Vote>([key])
     }
 
     /// Like [`App::register_voter`], for types that are defined at run time.
@@ -184,6 +192,7 @@ impl App {
             get_groups::<R>(),
             Arc::new(combine),
         ))
+        .set_reduction_format(get_groups::<R>(), expect_schema(R::Value::trace_payload_schema()))
     }
 
     /// Like [`App::register_reduction`], for a reduction that is defined at run time.
@@ -203,6 +212,34 @@ impl App {
         })?;
         app.reduction_groups.insert(id);
         app.register_dynamic_voter(groups.reducers, groups.recipients)
+    }
+
+    /// Records the format of `keys` for types that are defined at run time.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn set_format(mut self, keys: impl IntoIterator<Item = FormatKey>, schema: Schema) -> Self {
+        keys.into_iter().for_each(|key| self.formats.set_schema(key, schema.clone()));
+        self
+    }
+
+    /// Like [`App::set_format`], for the values and results of a reduction.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn set_reduction_format(self, groups: ReductionGroups, schema: Schema) -> Self {
+        let ReductionGroups { reducers, contributors, recipients } = groups;
+        let pairs = [(contributors, reducers), (reducers, reducers), (reducers, recipients)];
+        self.set_format(
+            pairs.map(|(voter_group, group)| FormatKey::Vote { voter_group, group }),
+            schema,
+        )
+    }
+
+    #[track_caller]
+    pub(crate) fn add_payload_format<T: Payload + ?Sized>(
+        self,
+        keys: impl IntoIterator<Item = FormatKey>,
+    ) -> Self {
+        self.set_format(keys, expect_schema(T::trace_payload_schema()))
     }
 
     /// Declares that handlers share one lock while they compute, such as Python's. A node then runs
@@ -357,6 +394,8 @@ impl App {
             }),
         };
         expect_registered(self.add_group(entry))
+            .set_format([FormatKey::State(A::GROUP)], expect_schema(A::trace_state_schema()))
+            .add_payload_format::<A::Message>([FormatKey::Message(A::GROUP)])
     }
 
     fn add_group(mut self, entry: Registration) -> Result<Self, RegistrationError> {

@@ -5,8 +5,11 @@ use std::borrow::Borrow;
 use std::cell::Cell;
 
 use seqmail_core::format::try_append_value;
+use seqmail_core::turn::Schema;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+use crate::schema::trace_schema;
 
 /// A message type: any `serde` type, encoded with `postcard`, or `[u8]`, passed without a copy.
 ///
@@ -20,6 +23,12 @@ pub trait Payload {
 
     /// Decodes a message that fills `bytes`.
     fn decode(bytes: &[u8]) -> Result<Self::Decoded<'_>, CodecError>;
+
+    /// An implementation by hand is trusted to read the stored messages.
+    #[doc(hidden)]
+    fn trace_payload_schema() -> Result<Schema, CodecError> {
+        Ok(Schema::default())
+    }
 }
 
 /// An actor's durable state. Every `serde` type has it, encoded with `postcard`.
@@ -43,6 +52,12 @@ pub trait State: Sized {
     #[doc(hidden)]
     fn render_packed(&self) -> Result<serde_json::Value, CodecError> {
         self.render()
+    }
+
+    /// An implementation by hand is trusted to read the stored states.
+    #[doc(hidden)]
+    fn trace_state_schema() -> Result<Schema, CodecError> {
+        Ok(Schema::default())
     }
 }
 
@@ -69,6 +84,10 @@ impl Payload for [u8] {
     fn decode(bytes: &[u8]) -> Result<&[u8], CodecError> {
         Ok(bytes)
     }
+
+    fn trace_payload_schema() -> Result<Schema, CodecError> {
+        Ok(Schema::from_scalar("the payload".to_owned(), "[u8]".to_owned()))
+    }
 }
 
 impl<T: Serialize + DeserializeOwned> Payload for T {
@@ -89,6 +108,10 @@ impl<T: Serialize + DeserializeOwned> Payload for T {
     fn decode(bytes: &[u8]) -> Result<T, CodecError> {
         decode_value(bytes)
     }
+
+    fn trace_payload_schema() -> Result<Schema, CodecError> {
+        trace_schema::<T>()
+    }
 }
 
 impl<T: Serialize + DeserializeOwned> State for T {
@@ -108,6 +131,10 @@ impl<T: Serialize + DeserializeOwned> State for T {
 
     fn render_packed(&self) -> Result<serde_json::Value, CodecError> {
         crate::packed_array::allow_packing(|| self.render())
+    }
+
+    fn trace_state_schema() -> Result<Schema, CodecError> {
+        trace_schema::<T>()
     }
 }
 

@@ -215,11 +215,12 @@ impl Context<'_> {
     ///
     /// If `client_name` does not have 1 to 255 bytes.
     #[inline]
-    pub fn emit(
+    pub fn emit<T: Payload + ?Sized>(
         &mut self,
         client_name: &str,
-        output: &(impl Payload + ?Sized),
+        output: &T,
     ) -> Result<(), SendError> {
+        crate::schema::check_unregistered_type::<T>();
         if let Err(error) = crate::Client::check_name(client_name) {
             panic!("cannot emit: {error}");
         }

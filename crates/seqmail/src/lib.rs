@@ -30,6 +30,7 @@ mod reduction;
 mod render;
 mod reply;
 mod rewiring;
+mod schema;
 mod start;
 mod state;
 mod step;
@@ -60,7 +61,11 @@ pub use seqmail_core::reduction::{
     BLOCK_LENGTH as REDUCTION_BLOCK_LENGTH, CombineFunction, ReductionError, ReductionGroups,
 };
 pub use seqmail_core::status::{ActorFault, LinkTraffic, NodeStatus, ShardStatus, summarize_error};
-pub use seqmail_core::turn::{MAX_VOTE_DELAY, Pacing, Placement, SaveFormat, SendError, TimerId};
+#[doc(hidden)]
+pub use seqmail_core::turn::Schema;
+pub use seqmail_core::turn::{
+    FormatChange, FormatKey, MAX_VOTE_DELAY, Pacing, Placement, SaveFormat, SendError, TimerId,
+};
 
 pub use actor::{Actor, Batch};
 pub use address::Address;

@@ -31,6 +31,7 @@ impl Context<'_> {
         reply_to: ReplyTo<R>,
         reply: &R,
     ) -> Result<(), SendError> {
+        crate::schema::check_unregistered_type::<R>();
         let id = reply_to.request_id.0;
         let payload = reply.encode_with(|body| [&REPLY_MARKER, &id, body].concat());
         self.send_to(reply_to.get_client(), &*expect_encoded(payload))

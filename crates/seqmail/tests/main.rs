@@ -34,6 +34,7 @@ mod step_actors;
 mod step_adoption;
 mod step_clients;
 mod step_control;
+mod type_formats;
 mod unused_votes;
 mod vote_numbering;
 mod vote_steps;

@@ -57,7 +57,8 @@ fn inspect_actor(client: &Client, app: &App, address: &str) -> Result<(ActorRepo
             let converted =
                 inspection.state.as_ref().and_then(|it| client.convert_saved_state(actor, it));
             inspection.state = converted.or(inspection.state);
-            report.details = Some(Details::build(actor, inspection, &app));
+            let format_check = client.check_format(&app, seqmail::FormatKey::State(actor.group));
+            report.details = Some(Details::build(actor, inspection, &app, format_check));
             Ok(())
         });
     Ok((report, result))

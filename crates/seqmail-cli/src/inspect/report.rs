@@ -96,7 +96,12 @@ impl ActorReport {
 }
 
 impl Details {
-    pub fn build(actor: ActorId, inspection: ActorInspection, app: &App) -> Self {
+    pub fn build(
+        actor: ActorId,
+        inspection: ActorInspection,
+        app: &App,
+        format_check: Result<(), seqmail::FormatChange>,
+    ) -> Self {
         let (activity, running_time) = match inspection.activity {
             Activity::Idle => ("idle", None),
             Activity::Queued => ("queued", None),
@@ -109,7 +114,10 @@ impl Details {
             Pair { actor, sequence, mailbox_count }
         };
         let state = inspection.state.as_ref().map(|bytes| match app.get_group(actor.group) {
-            Some(_) => app.render_state(actor, bytes).map_err(|error| error.to_string()),
+            Some(_) => match format_check {
+                Ok(()) => app.render_state(actor, bytes).map_err(|error| error.to_string()),
+                Err(change) => Err(format!("this program has {change}")),
+            },
             None => Err("only the program and version that runs this actor can show it".to_owned()),
         });
         let faults = inspection.faults.iter();

@@ -43,6 +43,7 @@ pub struct Manifest {
     pub description: RunDescription,
     pub shard_map: ShardMap,
     /// `None` unless the steps were paused.
+    #[serde(with = "crate::encoding::arc::option")]
     pub held_senders: Option<Arc<HeldSenders>>,
 }
 

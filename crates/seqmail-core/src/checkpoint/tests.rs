@@ -254,7 +254,9 @@ fn replace_version(mut file: Vec<u8>, version: u32) -> Vec<u8> {
         // The manifest's last field is the held senders.
         let end = manifest_length_offset + 4 + usize::from(file[manifest_length_offset]);
         assert_eq!(file.remove(end - 1), 0);
-        file[manifest_length_offset] -= 1;
+        // The formats follow the voter groups.
+        assert_eq!(file.remove(voter_groups_offset + 1), 0);
+        file[manifest_length_offset] -= 2;
     }
     if version < 4 {
         assert_eq!(file.remove(voter_groups_offset), 0);

@@ -7,7 +7,7 @@ use rustc_hash::FxHashSet;
 use super::Record;
 use crate::id::{ActorId, CLIENT_GROUP, GroupId, ShardId};
 use crate::placement::{GraphMap, ShardMap};
-use crate::turn::{Application, Placement};
+use crate::turn::{Application, FormatChange, Placement};
 
 /// The actors and groups of a checkpoint.
 #[derive(Default)]
@@ -32,6 +32,8 @@ pub enum ValidationError {
         sender.group, recipient.group
     )]
     QueuedMessages { sender: ActorId, recipient: ActorId, pair_count: u64 },
+    #[error("this program has {0}. {remedy}", remedy = .0.key.get_remedy())]
+    OtherFormat(FormatChange),
 }
 
 impl Inventory {

@@ -13,7 +13,7 @@ use crate::id::{ConnectionId, NodeId};
 use crate::placement::{CopyCount, RunPhase, ShardMap, Table, build_genesis_table_with_copies};
 use crate::status::NodeStatus;
 use crate::time::Instant;
-use crate::turn::VoterGroups;
+use crate::turn::{TypeFormats, VoterGroups};
 
 /// Longer than the probe interval, so that a node which got the table from a peer has shown it.
 const REPEAT_DELAY: Duration = Duration::from_millis(400);
@@ -42,6 +42,7 @@ pub(super) struct Restore {
     pub checkpoint_id: u64,
     pub shard_map: ShardMap,
     pub voter_groups: VoterGroups,
+    pub inherited_formats: TypeFormats,
 }
 
 /// A seed node that has completed its handshake.
@@ -235,6 +236,7 @@ fn choose_genesis(
             if let Some(restore) = restore {
                 table.run.phase = RunPhase::Restoring { checkpoint_id: restore.checkpoint_id };
                 table.shard_map.graphs.clone_from(&restore.shard_map.graphs);
+                table.inherited_formats.clone_from(&restore.inherited_formats);
             }
             table.voter_groups = voter_groups;
             table.assign_creation_id();

@@ -12,6 +12,7 @@ use crate::format::{DecodeError, encode_value};
 use crate::id::{ConnectionId, CreationId};
 use crate::io::{Frame, NetworkCommand};
 use crate::time::Instant;
+use crate::types::TypeFormats;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(320);
@@ -31,6 +32,8 @@ const MISMATCH_GRACE: Duration = Duration::from_millis(200);
 pub(super) struct Links {
     pub now: Instant,
     hello: Hello,
+    /// Those of the node with the latest handshake.
+    pub node_formats: TypeFormats,
     /// The answers so far, if the creation in `hello` is from the first of them and not recorded.
     creation_check: Option<CreationCheck>,
     /// The creation in `hello` is recorded, or the listed addresses have agreed on it.
@@ -79,6 +82,7 @@ impl Links {
         Self {
             now,
             hello,
+            node_formats: TypeFormats::default(),
             creation_check: None,
             is_creation_confirmed: false,
             links: BTreeMap::new(),
@@ -88,6 +92,10 @@ impl Links {
             next_connection_id: 0,
             next_request_id: 0,
         }
+    }
+
+    pub fn set_formats(&mut self, formats: TypeFormats) {
+        self.hello.formats = formats;
     }
 
     /// Returns the shared connection to `address`, or `None` while a redial has to wait.
@@ -260,7 +268,8 @@ impl Links {
                 check.record_answer(&link.address, creation_id);
             }
         }
-        let Hello { node, code, .. } = result?;
+        let Hello { node, code, formats, .. } = result?;
+        self.node_formats = formats;
         (link.code, link.round_trip) = (code, wait_time);
         link.node = Some(node.ok_or(DecodeError("the peer is not a node"))?);
         peer.failure = None;

@@ -49,7 +49,7 @@ use crate::id::{ActorId, ConnectionId, CreationId, ShardId};
 use crate::io::{CloseReason, NetworkEvent};
 use crate::placement::{CopyCount, ShardMap, Table};
 use crate::time::Instant;
-use crate::turn::VoterGroups;
+use crate::turn::{TypeFormats, VoterGroups};
 
 /// The resolution of retries and timeouts while an operation is outstanding.
 const BUSY_TICK: Duration = Duration::from_millis(10);
@@ -106,6 +106,7 @@ impl ClientCore {
                     expected_node_id: None,
                     last_join_version: 0,
                     seed_addresses: Vec::new(),
+                    formats: Default::default(),
                 },
                 now,
             ),
@@ -127,6 +128,16 @@ impl ClientCore {
     /// Makes the client accept no other creation. Call it before the first `flush`.
     pub fn set_recorded_creation(&mut self, creation_id: CreationId) {
         self.links.set_recorded_creation(creation_id);
+    }
+
+    /// Makes the client reject nodes with conflicting formats. Call it before the first `flush`.
+    pub fn set_formats(&mut self, formats: TypeFormats) {
+        self.links.set_formats(formats);
+    }
+
+    /// Returns those of the node that the client has last connected to.
+    pub fn get_node_formats(&self) -> &TypeFormats {
+        &self.links.node_formats
     }
 
     /// Queues a message. Without `has_send_capacity`, it is refused with `OutboxFull`.
@@ -235,8 +246,10 @@ impl ClientCore {
         checkpoint_id: u64,
         shard_map: ShardMap,
         voter_groups: VoterGroups,
+        inherited_formats: TypeFormats,
     ) -> OperationId {
-        self.start_creation(copy_count, Some(Restore { checkpoint_id, shard_map, voter_groups }))
+        let restore = Restore { checkpoint_id, shard_map, voter_groups, inherited_formats };
+        self.start_creation(copy_count, Some(restore))
     }
 
     /// Completes with `Reply::Done` once all `batches` have committed. Each shard takes its batches

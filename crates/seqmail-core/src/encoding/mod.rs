@@ -1,5 +1,6 @@
 //! The value encodings that every stored and wire format is built from.
 
+pub(crate) mod arc;
 pub mod codec;
 mod value_writer;
 

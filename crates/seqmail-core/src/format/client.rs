@@ -14,7 +14,7 @@ use crate::id::{ActorId, GroupId, Incarnation, NodeId, Position, ShardId};
 pub use crate::placement::ConflictReport;
 use crate::placement::{GraphMap, RunPhase, RunState, Table, TableDelta, VersionedRunLimits};
 use crate::status::NodeStatus;
-use crate::types::{SendError, VoterGroups};
+use crate::types::{SendError, TypeFormats, VoterGroups};
 
 /// Chosen by the client, and echoed in the response.
 pub type RequestId = u64;
@@ -187,6 +187,8 @@ pub struct RunDescription {
     pub configuration: String,
     /// Of every type that any node knew. Empty in format versions 1 to 3.
     pub voter_groups: VoterGroups,
+    /// Of every type that the node knew. Empty before format version 5.
+    pub formats: TypeFormats,
 }
 
 /// Consecutive records of one shard.

@@ -34,7 +34,7 @@ use crate::metrics::{
 };
 use crate::placement::*;
 use crate::status::{ActorFault, LinkTraffic, NodeStatus, ShardStatus};
-use crate::turn::{Pacing, SendError, Timer, VoterGroups};
+use crate::turn::{FormatKey, Pacing, Schema, SendError, Timer, TypeFormats, VoterGroups};
 
 const ACTOR: ActorId = ActorId { group: 3, key: 300 };
 const PEER: ActorId = ActorId { group: 4, key: 5 };
@@ -438,6 +438,7 @@ impl Listing {
             application_name: "a".into(),
             application_version: "1".into(),
             configuration: "{}".into(),
+            formats: build_formats(),
             voter_groups: VoterGroups::default(),
         };
         self.add_enum(&[
@@ -507,6 +508,13 @@ impl Listing {
     }
 }
 
+fn build_formats() -> TypeFormats {
+    let mut formats = TypeFormats::default();
+    let key = FormatKey::Vote { voter_group: 4, group: 3 };
+    formats.set_schema(key, Schema::from_scalar("t".into(), "u8".into()));
+    formats
+}
+
 fn build_hello() -> Hello {
     let (address, machine) = ("h:1".into(), "m".into());
     let node = NodeHello {
@@ -536,6 +544,7 @@ fn build_hello() -> Hello {
         expected_node_id: Some(OTHER_NODE),
         last_join_version: 9,
         seed_addresses: vec!["h:1".into()],
+        formats: build_formats(),
     }
 }
 
@@ -635,6 +644,7 @@ fn build_table() -> Table {
         },
         creation_id: CreationId(16),
         voter_groups: build_voter_groups(),
+        inherited_formats: build_formats(),
     }
 }
 

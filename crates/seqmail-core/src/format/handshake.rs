@@ -6,7 +6,7 @@ use super::code::{CodeMismatch, NodeCode, check_code};
 use super::{DecodeError, WIRE_VERSION, append_value, decode_value};
 use crate::id::{CreationId, GroupId, NodeId};
 pub use crate::types::NodeHello;
-use crate::types::VoterGroupMismatch;
+use crate::types::{FormatChange, TypeFormats, VoterGroupMismatch};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hello {
@@ -29,6 +29,8 @@ pub struct Hello {
     pub last_join_version: u64,
     /// The addresses of the sender's cluster file, from a process that has not been admitted yet.
     pub seed_addresses: Vec<String>,
+    /// Empty from a tool that works with any application.
+    pub formats: TypeFormats,
 }
 
 /// Why a peer is rejected. Retrying does not help.
@@ -56,6 +58,10 @@ pub enum HandshakeError {
         .0.group, .0.found, .0.expected
     )]
     VoterGroups(Box<VoterGroupMismatch>),
+    #[error(
+        "the peer has {0}; use the cluster's types, which only the restore of a checkpoint can change"
+    )]
+    Format(Box<FormatChange>),
     #[error(transparent)]
     Malformed(#[from] DecodeError),
 }
@@ -105,7 +111,10 @@ impl Hello {
                     (local.voter_groups.check_agreement(&peer.voter_groups))
                         .map_err(|mismatch| HandshakeError::VoterGroups(mismatch.into()))?;
                 }
-                Ok(peer)
+                match self.formats.find_conflict(&peer.formats) {
+                    Some(change) => Err(HandshakeError::Format(change.into())),
+                    None => Ok(peer),
+                }
             }
         }
     }

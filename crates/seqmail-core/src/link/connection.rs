@@ -155,6 +155,10 @@ impl Links {
             }
         };
         let hello = self.hello.accept_peer(frame);
+        // A node on a new disk learns the formats of removed types, which its checkpoints need.
+        if let Ok(Hello { node: Some(_), formats, .. }) = &hello {
+            self.hello.formats.add_missing_keys(formats);
+        }
         if let Ok(Hello { node: Some(node), seed_addresses, .. }) = &hello
             && table.is_some()
             && !seed_addresses.is_empty()

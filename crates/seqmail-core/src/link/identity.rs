@@ -2,11 +2,20 @@
 
 use super::Links;
 use crate::format::code::NodeCode;
-use crate::types::{NodeHello, VoterGroups};
+use crate::types::{NodeHello, TypeFormats, VoterGroups};
 
 impl Links {
     pub fn set_code(&mut self, code: NodeCode) {
         self.hello.code = Some(code);
+    }
+
+    /// Makes the node reject peers that conflict with `formats`, for the keys that it lacked.
+    pub fn add_formats(&mut self, formats: &TypeFormats) {
+        self.hello.formats.add_missing_keys(formats);
+    }
+
+    pub fn get_formats(&self) -> &TypeFormats {
+        &self.hello.formats
     }
 
     pub fn get_own_code(&self) -> Option<&NodeCode> {

@@ -48,6 +48,7 @@ pub(crate) fn build_hello(node_id: NodeId, expected_node_id: Option<NodeId>) -> 
         expected_node_id,
         last_join_version: 0,
         seed_addresses: Vec::new(),
+        formats: Default::default(),
     }
 }
 

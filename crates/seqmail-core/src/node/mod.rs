@@ -212,6 +212,7 @@ impl Node {
             expected_node_id: None,
             last_join_version: 0,
             seed_addresses: config.seed_addresses.clone(),
+            formats: Default::default(),
         };
         let config = Arc::new(config);
         let evidence = Evidence::recover(&recovered, &storage)?;

@@ -82,6 +82,7 @@ impl PrimarySnapshot {
 impl Node {
     /// Sets what checkpoints say about the run.
     pub fn set_description(&mut self, description: RunDescription) {
+        self.links.add_formats(&description.formats);
         self.description = description;
     }
 
@@ -263,7 +264,10 @@ impl Node {
         let count = snapshot.copy_actors(shard, MAX_PASS_ACTOR_COUNT, &mut self.shards, filter)?;
         client.snapshots.insert((snapshot_id, shard), snapshot);
         self.count_copied_bytes(connection, count * ACTOR_RECORD_BYTES);
-        let description = (shard == ShardId(0)).then(|| Box::new(self.description.clone()));
+        let description = (shard == ShardId(0)).then(|| {
+            let formats = self.links.get_formats().clone();
+            Box::new(RunDescription { formats, ..self.description.clone() })
+        });
         let (table_version, voter_groups) =
             (self.tables.get_version(), self.collect_voter_groups());
         Some(SnapshotReply::Taken { table_version, description, voter_groups })

@@ -58,6 +58,7 @@ impl Node {
             .set_join_version(member.filter(|_| is_joined).map_or(0, |member| member.join_version));
         self.links.get_node_hello().table_version = table.version;
         self.links.add_voter_groups(&table.voter_groups);
+        self.links.add_formats(&table.inherited_formats);
         self.links.set_creation_id(table.creation_id);
         // Until then, the table of a peer may list another disk at this address.
         if is_joined {

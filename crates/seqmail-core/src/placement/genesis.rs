@@ -69,6 +69,7 @@ pub fn build_genesis_table_with_copies(
         creation_id,
         voter_groups: Default::default(),
         copy_count,
+        inherited_formats: Default::default(),
     };
     let ring = Ring::new(&table);
     let controllers = ring.choose_controllers(&[], true);

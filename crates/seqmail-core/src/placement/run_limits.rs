@@ -60,6 +60,7 @@ pub struct VersionedRunLimits {
     pub version: u64,
     pub step_limits: BTreeMap<LimitOwner, StepCounts>,
     pub timer_holders: BTreeSet<LimitOwner>,
+    #[serde(with = "crate::encoding::arc::map")]
     pub held_senders: BTreeMap<LimitOwner, Arc<HeldSenders>>,
     /// By a random id, the lease of each client that holds all steps while it checks a new limit.
     pub freezes: BTreeMap<u64, Duration>,

@@ -11,7 +11,7 @@ use super::{
 use crate::encoding::DecodeError;
 use crate::id::{ActorId, CreationId, Epoch, GroupId, Incarnation, NodeId, Position, ShardId};
 use crate::metrics::SlowResource;
-use crate::types::{NodeHello, VoterGroups};
+use crate::types::{NodeHello, TypeFormats, VoterGroups};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Table {
@@ -32,6 +32,8 @@ pub struct Table {
     pub voter_groups: VoterGroups,
     /// The size of every shard's `complete`. It never changes.
     pub copy_count: CopyCount,
+    /// Those of the restored checkpoint that the restoring program lacked. They never change.
+    pub inherited_formats: TypeFormats,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -52,7 +52,10 @@ pub(crate) use self::input_buffers::InputBuffers;
 use crate::config::MAX_STATE_BYTES;
 use crate::id::{ActorId, Epoch, ShardId, Slot};
 pub use crate::prefetch::{prefetch, prefetch_range};
-pub use crate::types::{Pacing, SendError, VoterGroupMismatch, VoterGroups};
+pub use crate::types::{
+    FormatChange, FormatKey, Pacing, Schema, SchemaKind, SchemaMember, SchemaNode, SendError,
+    TypeFormats, VoterGroupMismatch, VoterGroups,
+};
 
 /// One actor's input and, after the run, its effects.
 #[derive(Default)]

@@ -98,9 +98,13 @@ impl World {
     pub(super) fn request_creation(&mut self) {
         let (restore, copy_count) = (self.find_restore(), self.get_config().copy_count);
         self.administrator.start_operation(&mut self.environment, |core| match restore {
-            Some((checkpoint_id, shard_map, voter_groups)) => {
-                core.create_cluster_for_restore(copy_count, checkpoint_id, shard_map, voter_groups)
-            }
+            Some((checkpoint_id, shard_map, voter_groups)) => core.create_cluster_for_restore(
+                copy_count,
+                checkpoint_id,
+                shard_map,
+                voter_groups,
+                Default::default(),
+            ),
             None => ClientCore::create_cluster(core, copy_count),
         });
     }

@@ -7,7 +7,7 @@ use seqmail_core::checkpoint::{FileError, Mismatch, ValidationError};
 use seqmail_core::format::DecodeError;
 use seqmail_core::placement::Divergence;
 
-use crate::ClientError;
+use crate::{ClientError, FormatChange};
 
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
@@ -42,6 +42,8 @@ pub enum CheckpointError {
     Unbalanced { path: PathBuf, mismatch_count: u64, first_mismatch: Box<Mismatch> },
     #[error("the run belongs to application {found:?}, not {expected:?}")]
     OtherApplication { found: String, expected: String },
+    #[error("this program has {0}; read the run with the program that has written it")]
+    OtherFormat(#[from] FormatChange),
     #[error(
         "cannot restore checkpoint {0}: the nodes already hold a run, and must be empty. If an \
          interrupted restore has created that run, it is complete"

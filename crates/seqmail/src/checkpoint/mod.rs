@@ -11,11 +11,11 @@ use std::path::{self, Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use seqmail_core::checkpoint::{
-    CheckpointReader, Conversion, ConversionBuilder, Entry, Extent, FileError, Inventory, Manifest,
-    Record, RunDescription, SharedFile,
+    CheckpointReader, Conversion, ConversionBuilder, Entry, Extent, FileError, FormatChanges,
+    Inventory, Manifest, Record, RunDescription, SharedFile, ValidationError,
 };
 use seqmail_core::format::client::SnapshotContent;
-use seqmail_core::turn::{Application, VoterGroups};
+use seqmail_core::turn::{Application, TypeFormats, VoterGroups};
 use serde_json::{Value, json};
 
 pub use self::directory::accept_own_link;
@@ -97,7 +97,7 @@ impl Checkpoint {
     }
 
     /// Reads the whole file, and checks that `app` can resume it. Any version of `app` can,
-    /// unless it changes a voter group whose messages are queued.
+    /// unless it changes a voter group whose messages are queued, or the format of a stored value.
     pub fn validate(&self, app: &App) -> Result<(), CheckpointError> {
         let (_, _, extents) = self.prepare_restore(app, &app.build_application(), |_| {})?;
         self.open_entries()?.check_extents(&extents)
@@ -115,8 +115,13 @@ impl Checkpoint {
         let describe = |error| CheckpointError::Invalid { path: self.path.clone(), error };
         let mut inventory = Inventory::default();
         let mut builder = ConversionBuilder::new(application, &self.manifest);
+        let changes = FormatChanges::new(&self.get_description().formats, &app.formats);
+        let describe_change = |change| describe(ValidationError::OtherFormat(change));
+        let mut format_check = changes.start_queue_check(application);
         let extents = self.visit_entries(SnapshotContent::Counters, |record| {
             visit(&record);
+            changes.check_record(&record).map_err(describe_change)?;
+            format_check.iter_mut().for_each(|check| check.add_record(&record));
             builder.add_record(&record);
             inventory.add_record(&record).map_err(describe)
         })?;
@@ -130,6 +135,7 @@ impl Checkpoint {
             })?;
             queue_check.finish().map_err(describe)?;
         }
+        format_check.map_or(Ok(()), |check| check.finish()).map_err(describe_change)?;
         for group in unknown_groups {
             tracing::warn!(
                 "the application does not register group {group} of {}. Its actors are kept, and \
@@ -195,7 +201,12 @@ pub(crate) fn check_application_name(
 }
 
 /// Returns what a node's checkpoints say about its run.
-pub(crate) fn describe_run(app: &App, options: &NodeOptions, code: &[CodeEntry]) -> RunDescription {
+pub(crate) fn describe_run(
+    app: &App,
+    options: &NodeOptions,
+    code: &[CodeEntry],
+    formats: TypeFormats,
+) -> RunDescription {
     let mut timeouts = json!(options.timeouts);
     for timeout in timeouts.as_object_mut().into_iter().flat_map(|fields| fields.values_mut()) {
         if let Ok(duration) = serde_json::from_value::<Duration>(timeout.clone()) {
@@ -210,6 +221,7 @@ pub(crate) fn describe_run(app: &App, options: &NodeOptions, code: &[CodeEntry])
         configuration: configuration.to_string(),
         // Each snapshot adds those that its node then knows.
         voter_groups: VoterGroups::default(),
+        formats,
     }
 }
 

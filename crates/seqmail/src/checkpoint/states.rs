@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use seqmail_core::checkpoint::Record;
+use seqmail_core::checkpoint::{FormatChanges, Record};
 use seqmail_core::format::client::SnapshotContent;
 
 use super::{Checkpoint, CheckpointError, check_application_name};
 use crate::state::load_state;
-use crate::{Actor, ActorId, App, ClientError};
+use crate::{Actor, ActorId, App, ClientError, FormatKey};
 
 /// The last client that had a name before a checkpoint's cut.
 #[doc(hidden)]
@@ -55,11 +55,13 @@ impl Checkpoint {
         is_selected: impl Fn(ActorId) -> bool,
     ) -> Result<BTreeMap<ActorId, Bytes>, CheckpointError> {
         check_application_name(app, self.get_description())?;
+        let changes = FormatChanges::new(&self.get_description().formats, &app.formats);
         let mut states = BTreeMap::new();
         self.visit_records(|record| {
             if let Record::Actor(actor) = record
                 && let Some(state) = actor.state.filter(|_| is_selected(actor.id))
             {
+                changes.check_key(FormatKey::State(actor.id.group))?;
                 // The state may share the buffer of its whole extent.
                 states.insert(actor.id, Bytes::copy_from_slice(&state));
             }

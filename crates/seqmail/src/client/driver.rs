@@ -26,7 +26,7 @@ use super::{Client, ClientError, interrupt};
 use crate::memory_cluster::Simulator;
 use crate::reply::RequestId;
 use crate::transport::Transport;
-use crate::{ActorId, ClusterFile, clock};
+use crate::{ActorId, App, ClusterFile, clock};
 
 pub(super) struct Shared {
     pub seed_addresses: Vec<String>,
@@ -93,7 +93,7 @@ pub(super) struct Operation<'a> {
 
 pub(super) fn start_driver(
     cluster: &ClusterFile,
-    application: Option<&str>,
+    application: Option<&App>,
     name: Option<&str>,
 ) -> Result<(Arc<Shared>, Option<JoinHandle<()>>), ClientError> {
     let convert_error = |error: io::Error| ClientError::Driver(error.to_string());
@@ -119,14 +119,14 @@ pub(super) fn start_driver(
 
 fn create_shared(
     cluster: &ClusterFile,
-    application: Option<&str>,
+    application: Option<&App>,
     name: Option<&str>,
     event_loop: EventLoop,
 ) -> io::Result<Arc<Shared>> {
     let (seed_addresses, instance) = (cluster.get_addresses().to_vec(), getrandom::u64()?);
     let config = ClientConfig {
         cluster_id: cluster.get_cluster_id(),
-        application: application.map(str::to_owned),
+        application: application.map(|app| app.get_identity().to_owned()),
         name: name.map(str::to_owned),
         instance,
         seed_addresses: seed_addresses.clone(),
@@ -135,6 +135,9 @@ fn create_shared(
         (ClientCore::new(config, time::Instant::default()), find_fence(cluster));
     if let Some(creation_id) = cluster.get_creation_record().get_id() {
         core.set_recorded_creation(creation_id);
+    }
+    if let Some(app) = application {
+        core.set_formats(app.formats.clone());
     }
     if fence.is_some() {
         core.require_takeover_approval();

@@ -90,7 +90,7 @@ impl Client {
         timeout: Duration,
     ) -> Result<Self, ClientError> {
         Self::check_name(name)?;
-        let client = Self::start(cluster, Some(app.get_identity()), Some(name))?;
+        let client = Self::start(cluster, Some(app), Some(name))?;
         fence::check_fence(client.shared.fence.as_ref(), Some((name, client.shared.instance)))?;
         client.set_timeout(timeout);
         client.wait_for_session(client.shared.start_deadline("connect"))?;
@@ -183,6 +183,19 @@ impl Client {
         self.read_values(actors.into_iter().collect(), ReadKind::State)
     }
 
+    /// Fails if `app` would misread the values of `key` that this client has read. Only an anonymous
+    /// client needs it.
+    #[doc(hidden)]
+    pub fn check_format(
+        &self,
+        app: &App,
+        key: crate::FormatKey,
+    ) -> Result<(), crate::FormatChange> {
+        let state = self.shared.lock();
+        let mut changes = state.core.get_node_formats().iter_changes(&app.formats);
+        changes.find(|change| change.key == key).map_or(Ok(()), Err)
+    }
+
     /// Returns how many messages `actor` has had accepted and has handled: in total, and for each
     /// pair with a client.
     pub fn get_pair_counts(&self, actor: impl Into<ActorId>) -> Result<PairCounts, ClientError> {
@@ -226,7 +239,7 @@ impl Client {
 
     fn start(
         cluster: &ClusterFile,
-        application: Option<&str>,
+        application: Option<&App>,
         name: Option<&str>,
     ) -> Result<Self, ClientError> {
         let (shared, driver) = driver::start_driver(cluster, application, name)?;

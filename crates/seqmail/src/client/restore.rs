@@ -82,7 +82,7 @@ impl Client {
             DIGEST_ENTRY_COUNT,
         );
         let audit = auditor.finish();
-        let client = Self::start(cluster, Some(app.get_identity()), None)?;
+        let client = Self::start(cluster, Some(app), None)?;
         client.set_timeout(timeout);
         let file = build_shared_file(checkpoint.get_path(), manifest)?;
         let is_shared = client.check_extents(checkpoint, &file, &extents)?;
@@ -92,6 +92,7 @@ impl Client {
                 manifest.checkpoint_id,
                 shard_map,
                 conversion.voter_groups.clone(),
+                manifest.description.formats.select_missing_keys(&app.formats),
             )
         });
         let deadline = client.shared.start_deadline("restore_cluster");

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use seqmail_core::id::GroupId;
 use seqmail_core::node::Node as Core;
-use seqmail_core::turn::{VoterGroupMismatch, VoterGroups};
+use seqmail_core::turn::{TypeFormats, VoterGroupMismatch, VoterGroups};
 use serde::{Deserialize, Serialize};
 
 use super::DataDirectoryError;
@@ -22,6 +22,16 @@ pub(super) struct ApplicationRecord {
     pub voter_groups: VoterGroups,
     /// In a directory of an earlier release, the table version at this release's first start. Until
     /// every shard has run since then, the other nodes may still refuse `voter_groups`.
+    upgrade_version: Option<u64>,
+    /// Each is that of the last version that had it, which reads those of the earlier ones.
+    pub formats: TypeFormats,
+}
+
+#[derive(Deserialize)]
+pub(super) struct ApplicationRecordVersion4 {
+    name: String,
+    is_graph_placed: BTreeMap<GroupId, bool>,
+    voter_groups: VoterGroups,
     upgrade_version: Option<u64>,
 }
 
@@ -42,6 +52,7 @@ impl ApplicationRecord {
             is_graph_placed: placements.collect(),
             voter_groups: application.list_voter_groups(),
             upgrade_version: None,
+            formats: app.formats.clone(),
         }
     }
 
@@ -58,6 +69,10 @@ impl ApplicationRecord {
                 return Err(DataDirectoryError::OtherPlacement { path: path.into(), group, found });
             }
         }
+        if let Some(change) = self.formats.iter_changes(&next.formats).next() {
+            return Err(DataDirectoryError::OtherFormat { path: path.into(), change });
+        }
+        next.formats.add_missing_keys(&self.formats);
         Ok(next)
     }
 
@@ -94,6 +109,20 @@ impl From<ApplicationRecordVersion3> for ApplicationRecord {
         ApplicationRecordVersion3 { name, is_graph_placed }: ApplicationRecordVersion3,
     ) -> Self {
         let (voter_groups, upgrade_version) = (VoterGroups::default(), Some(u64::MAX));
-        Self { name, is_graph_placed, voter_groups, upgrade_version }
+        ApplicationRecordVersion4 { name, is_graph_placed, voter_groups, upgrade_version }.into()
+    }
+}
+
+impl From<ApplicationRecordVersion4> for ApplicationRecord {
+    fn from(record: ApplicationRecordVersion4) -> Self {
+        let ApplicationRecordVersion4 { name, is_graph_placed, voter_groups, upgrade_version } =
+            record;
+        Self {
+            name,
+            is_graph_placed,
+            voter_groups,
+            upgrade_version,
+            formats: TypeFormats::default(),
+        }
     }
 }

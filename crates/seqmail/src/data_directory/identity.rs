@@ -10,10 +10,11 @@ use seqmail_core::format::{
     DecodeError, FORMAT_VERSION, READABLE_FORMAT_VERSIONS, append_value, decode_value,
 };
 use seqmail_core::id::NodeId;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::DataDirectoryError;
-use super::application::{ApplicationRecord, ApplicationRecordVersion3};
+use super::application::{ApplicationRecord, ApplicationRecordVersion3, ApplicationRecordVersion4};
 use super::files::{PathContext, write_atomically};
 
 pub(super) const IDENTITY_FILE: &str = "identity";
@@ -59,19 +60,19 @@ impl Identity {
             return Err(DataDirectoryError::UnsupportedVersion { path: directory.into(), version });
         }
         let identity = match version {
-            ..=3 => Self::decode_version_3(reader.get_remainder()),
+            ..=3 => {
+                Self::decode_earlier_version::<ApplicationRecordVersion3>(reader.get_remainder())
+            }
+            4 => Self::decode_earlier_version::<ApplicationRecordVersion4>(reader.get_remainder()),
             _ => decode_value(reader.get_remainder()),
         };
         identity.map(Some).map_err(|_| corruption())
     }
 
-    fn decode_version_3(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let (cluster_id, node_id, segment_count, application): (
-            _,
-            _,
-            _,
-            ApplicationRecordVersion3,
-        ) = decode_value(bytes)?;
+    fn decode_earlier_version<R: DeserializeOwned + Into<ApplicationRecord>>(
+        bytes: &[u8],
+    ) -> Result<Self, DecodeError> {
+        let (cluster_id, node_id, segment_count, application): (_, _, _, R) = decode_value(bytes)?;
         Ok(Self { cluster_id, node_id, segment_count, application: application.into() })
     }
 

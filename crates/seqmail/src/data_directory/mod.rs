@@ -19,7 +19,7 @@ use seqmail_core::format::FORMAT_VERSION;
 use seqmail_core::id::{GroupId, NodeId};
 use seqmail_core::journal::{JournalError, JournalSummary, summarize_journal};
 use seqmail_core::node::Node as Core;
-use seqmail_core::turn::VoterGroups;
+use seqmail_core::turn::{FormatChange, TypeFormats, VoterGroups};
 
 use self::application::ApplicationRecord;
 pub(crate) use self::code::CodeEntry;
@@ -68,6 +68,12 @@ pub enum DataDirectoryError {
          it with this one"
     )]
     OtherVoterGroups { path: PathBuf, group: u16, found: Vec<u16>, expected: Vec<u16> },
+    #[error(
+        "compared with data directory {path}, this program has {change}. {}. If the run stores no \
+         such value, write a checkpoint with the earlier program and restore it with this one",
+        change.key.get_remedy()
+    )]
+    OtherFormat { path: PathBuf, change: FormatChange },
     #[error(
         "this program (code {expected}) differs in {differences} from code {found}, which has run \
          on data directory {path}; start that program, or upgrade with `--upgrade-from {found}` \
@@ -144,7 +150,10 @@ impl DataDirectory {
     pub fn bind_application(&mut self, app: &App, core: &Core) -> Result<(), DataDirectoryError> {
         let mut application = ApplicationRecord::new(app);
         if self.identity.segment_count > 0 {
-            let recorded = &self.identity.application;
+            let mut recorded = self.identity.application.clone();
+            if let Some(table) = core.get_table() {
+                recorded.formats.add_missing_keys(&table.inherited_formats);
+            }
             application = recorded.merge(application, &self.path)?;
             application = recorded.merge_voter_groups(application, core, &self.path)?;
         }
@@ -159,6 +168,10 @@ impl DataDirectory {
 
     pub fn get_voter_groups(&self) -> VoterGroups {
         self.identity.application.voter_groups.clone()
+    }
+
+    pub fn get_formats(&self) -> TypeFormats {
+        self.identity.application.formats.clone()
     }
 
     pub fn get_node_id(&self) -> NodeId {

@@ -16,7 +16,7 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use seqmail_core::checkpoint::{Manifest, Record};
+use seqmail_core::checkpoint::{FormatChanges, Manifest, Record};
 use seqmail_core::format::client::SnapshotContent;
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -84,6 +84,7 @@ struct PendingExport<'a> {
     /// What every file says about the run.
     attributes: Value,
     collector: Collector<'a>,
+    format_changes: FormatChanges,
 }
 
 impl Client {
@@ -171,10 +172,12 @@ impl<'a> PendingExport<'a> {
             "unix_time": manifest.created_at as f64 / 1e6,
         });
         let collector = collector.with_path("write to directory", output_directory)?;
-        Ok(Self { output_directory, staging_directory, attributes, collector })
+        let format_changes = FormatChanges::new(&description.formats, &app.formats);
+        Ok(Self { output_directory, staging_directory, attributes, collector, format_changes })
     }
 
     fn add_record(&mut self, record: &Record) -> Result<(), CheckpointError> {
+        self.format_changes.check_record(record)?;
         Ok(self
             .collector
             .add_record(record)
@@ -182,7 +185,7 @@ impl<'a> PendingExport<'a> {
     }
 
     fn publish(self, stored_outputs: Vec<StoredOutputs>) -> io::Result<Vec<ExportedTable>> {
-        let Self { output_directory, staging_directory, mut attributes, collector } = self;
+        let Self { output_directory, staging_directory, mut attributes, collector, .. } = self;
         let staging = staging_directory.path();
         let tables = collector.finish(stored_outputs)?;
         let has_recording = tables.iter().any(|(builder, _)| builder.is_recording());

@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 use crate::render::render_value;
-use crate::{ActorId, App, CodecError, Payload};
+use crate::{ActorId, App, CodecError, FormatKey, Payload};
 
 type RenderFunction = dyn Fn(&[u8]) -> Result<Value, CodecError> + Send + Sync;
 
@@ -26,8 +26,9 @@ impl App {
     pub fn register_output<T: Serialize + DeserializeOwned>(mut self, client_name: &str) -> Self {
         let render = Arc::new(|payload: &[u8]| render_value(&T::decode(payload)?));
         let entry = (client_name.to_owned(), render as _);
-        self.output_types.by_client.insert(ActorId::for_client(client_name), entry);
-        self
+        let client = ActorId::for_client(client_name);
+        self.output_types.by_client.insert(client, entry);
+        self.add_payload_format::<T>([FormatKey::Output(client)])
     }
 
     /// Sets how an export renders the outputs of undeclared types, as a language binding does.

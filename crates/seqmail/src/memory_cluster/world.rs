@@ -72,7 +72,7 @@ impl World {
             };
             let node = Node::recover(config, application.clone(), Vec::new(), now);
             let mut node = node.expect("an empty journal is valid");
-            node.set_description(describe_run(app, options, &[]));
+            node.set_description(describe_run(app, options, &[], app.formats.clone()));
             node
         };
         Self {

@@ -161,7 +161,7 @@ impl Node {
         let creation_record = cluster.get_creation_record().clone();
         apply_creation_record(&mut core, &creation_record, &options.data_directory)?;
         let code_history = directory.record_program(app, &core, &code, code_history)?;
-        core.set_description(describe_run(app, &options, &code_history));
+        core.set_description(describe_run(app, &options, &code_history, directory.get_formats()));
         tracing::info!(node_id = %directory.get_node_id(), address, machine, code = code.id, "node started");
         let replaced_id = match options.code_upgrade {
             CodeUpgrade::From(id) => Some(id),

@@ -15,6 +15,7 @@ use super::elements::Elements;
 use super::source;
 use crate::CodecError;
 use crate::packed_array::serialize_elements;
+use crate::schema::{TracedBuffer, is_tracing};
 
 /// A smaller buffer is part of its owner's encoding, where comparison finds its changes.
 pub(super) const MIN_TRACKED_BYTES: usize = 1024;
@@ -256,7 +257,9 @@ impl<T: Pod + Serialize> Serialize for TrackedBuffer<T> {
 
 impl<'de, T: Pod + Deserialize<'de>> Deserialize<'de> for TrackedBuffer<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        if !source::is_loading() {
+        if is_tracing() {
+            return TracedBuffer::deserialize(deserializer).map(|it| it.tracked_elements.into());
+        } else if !source::is_loading() {
             return Vec::deserialize(deserializer).map(Self::from);
         }
         let (header, inline_bytes) = <(u64, InlineBytes<'de>)>::deserialize(deserializer)?;

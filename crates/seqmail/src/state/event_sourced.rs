@@ -17,6 +17,7 @@ use super::elements::Elements;
 use super::event_log::{EventLog, SavedValue};
 use super::{collector, source};
 use crate::packed_array::serialize_elements;
+use crate::schema::{TracedEventSourced, is_tracing};
 use crate::{CodecError, Payload};
 
 /// How an event changes the elements of an [`EventSourced`] value.
@@ -159,7 +160,10 @@ impl<F: EventFunction<Element: Serialize>> Serialize for EventSourced<F> {
 
 impl<'de, F: EventFunction<Element: Deserialize<'de>>> Deserialize<'de> for EventSourced<F> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        if !source::is_loading() {
+        if is_tracing() {
+            let traced = TracedEventSourced::deserialize(deserializer)?;
+            return Ok(Self::new(traced.event_sourced_elements));
+        } else if !source::is_loading() {
             return Vec::deserialize(deserializer).map(Self::new);
         }
         let result = Self::replay_events(&SavedValue::deserialize(deserializer)?);

@@ -38,6 +38,7 @@ impl From<ManifestVersion4> for Manifest {
                 application_version: manifest.application_version,
                 configuration: manifest.configuration,
                 voter_groups: manifest.voter_groups,
+                formats: Default::default(),
             },
             shard_map: manifest.shard_map,
             held_senders: None,

@@ -206,6 +206,7 @@ impl Script {
                     expected_node_id: None,
                     last_join_version: 0,
                     seed_addresses: Vec::new(),
+                    formats: Default::default(),
                     cluster_id: CLUSTER_ID,
                     creation_id: node.table.as_ref().map(|table| table.creation_id),
                     application: Some(node.application.clone()),

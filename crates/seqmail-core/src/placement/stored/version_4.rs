@@ -64,6 +64,7 @@ impl From<TableVersion4> for Table {
             creation_id: table.creation_id,
             voter_groups: table.voter_groups,
             copy_count: table.copy_count,
+            inherited_formats: Default::default(),
         }
     }
 }

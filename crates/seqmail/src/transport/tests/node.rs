@@ -46,6 +46,7 @@ fn rejects_missing_key_oversized_frame_and_malformed_frame() {
                 expected_node_id: None,
                 last_join_version: 0,
                 seed_addresses: Vec::new(),
+                formats: Default::default(),
             }
             .encode(),
         )
