@@ -15,7 +15,7 @@ use seqmail_core::turn::{Pacing, Timer};
 use crate::edit::{Edit, apply_edits};
 use crate::parse_input;
 
-const HEADER: &[u8] = b"SEQMAILC\x04\0\0\0";
+const HEADER: &[u8] = b"SEQMAILC\x05\0\0\0";
 
 /// Edits a valid file: its bytes, then its manifest and its records under valid checksums.
 pub fn fuzz_checkpoint_file(input: &[u8]) {
