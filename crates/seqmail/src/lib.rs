@@ -97,6 +97,8 @@ pub use reduction::{Reduction, ReductionPlan};
 pub use reply::ReplyTo;
 #[doc(hidden)]
 pub use rewiring::apply_recipient_changes;
+#[doc(hidden)]
+pub use schema::check_unregistered_type;
 pub use start::{Start, StartError, StartFailure, StartPlan, StartSends};
 pub use state::{EventFunction, EventSourced, StateSaver, TrackedBuffer, load_state};
 #[doc(hidden)]

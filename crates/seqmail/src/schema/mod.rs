@@ -62,10 +62,10 @@ pub(crate) fn trace_schema<T: Serialize + DeserializeOwned>() -> Result<Schema, 
     variant_check::check_variants(&schema, encode_again).map(|()| schema)
 }
 
-/// Like the check of a registration, for the type of a reply or an output. It panics.
+/// Like the check of a registration, for the type of a reply, an output or a recorded value. It panics.
 #[inline]
 #[track_caller]
-pub(crate) fn check_unregistered_type<T: Payload + ?Sized>() {
+pub fn check_unregistered_type<T: Payload + ?Sized>() {
     if !CHECKED_TYPE_NAMES.with_borrow(|names| names.contains(type_name::<T>())) {
         expect_schema(T::trace_payload_schema());
         CHECKED_TYPE_NAMES.with_borrow_mut(|names| names.insert(type_name::<T>()));
