@@ -8,7 +8,7 @@ All now use `GroupTolerance`: the failures that one shard's replicas, or the con
 | Question | Options | Choice |
 |-|-|-|
 | What must the call wait for? | Every rack survived, which two racks never reach. What was survived before the fault, which needs a memory and is wrong after a permanent loss. The planned placement. | The planned placement, from the planner's own functions. The call cannot wait for something that no plan reaches. |
-| What does the line list? | Whatever holds at that moment, or only what the planner keeps | Only what it keeps: at most a fifth by name, no adjacent machines where labels separate the copies, and a rack with ignored labels only if it fits in that fifth. The rest was a coincidence that any move could end. |
+| What does the line list? | Whatever holds at that moment, or only what the planner keeps | Only what it keeps: at most a fifth by name, and only on five or more machines, no adjacent machines where labels separate the copies, and a rack with ignored labels only if it fits in that fifth. The rest was a coincidence that any move could end. |
 | A new primary lies between the two replicas by name, within a fifth of both | Move anyway, never move, or move in two steps | Two steps: a distant node first replaces one replica. It costs one more fill and pause for such shards. |
 | Every distant backup is slow | A near, fast one, as before, or a slow one | A slow one. Standbys and witnesses still prefer speed: a near witness costs only [a wait](../bugs/recovery/adjacent-witness-trusted.md). |
 | A slow controller member | Replace it, or keep it if that would lower the tolerance | Keep it |

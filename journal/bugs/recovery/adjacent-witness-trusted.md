@@ -13,7 +13,9 @@ unconfirmable, and waits for its peer. `survives` counts any witness that is nea
 
 **Cost.** A shard without a distant witness needs `declare-lost` if power is lost everywhere and one of its replicas never returns. That takes a machine that was already down, drained or
 slow, or a displaced pair, in a small cluster. No rule can avoid it: two damaged disks beside a late peer look the same as two intact ones beside a destroyed peer.
-The earlier attempt was reverted for this cost.
+The same shard waits if its replica restarts while the other is away. The earlier attempt was reverted for this cost.
+
+**Wrong first version.** It also distrusted witnesses on four remaining machines of six, where `survives` lists only one machine. One of 400 rack seeds then waited for nothing.
 
 **Tests.** `old_disks_of_a_replica_and_an_adjacent_witness_are_not_confirmed`, `witness_that_is_adjacent_to_the_replica_by_name_is_no_evidence`,
 `witness_is_distrusted_exactly_if_no_machine_is_a_fifth_from_the_replicas`.

@@ -165,6 +165,17 @@ mod tests {
     }
 
     #[test]
+    fn four_remaining_machines_of_six_trust_an_adjacent_witness() {
+        let mut table = build_table(6, None);
+        [1, 4].iter().for_each(|id| table.members.get_mut(&NodeId(*id)).unwrap().is_up = false);
+        let previous =
+            Assignment { complete: [2, 6].map(NodeId).into(), ..table.assignments[0].clone() };
+        let mut entry = Assignment { complete_epoch: previous.epoch, ..previous.clone() };
+        update_witnesses(&previous, &mut entry, &Ring::new(&table), &BTreeSet::new(), 2);
+        assert!(entry.witnesses.has_current() && entry.witnesses.unconfirmable_replicas.is_empty());
+    }
+
+    #[test]
     fn small_clusters_have_as_many_witnesses_as_further_machines() {
         for (machine_count, expected_count) in [(2, 0), (3, 1), (4, 2)] {
             let witnesses = choose_all(machine_count, None);

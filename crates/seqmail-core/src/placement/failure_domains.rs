@@ -47,6 +47,7 @@ pub struct FailureDomains {
     rack_capacity: usize,
     /// Indexed by `Location::rack_index`.
     labels: Vec<String>,
+    eligible_machine_count: usize,
 }
 
 impl Table {
@@ -85,6 +86,7 @@ impl FailureDomains {
         let mut is_counted = vec![false; labels.len()];
         eligible_locations.iter().for_each(|location| is_counted[location.machine_index] = true);
         let absent_count = is_counted.iter().filter(|is_counted| !**is_counted).count();
+        let eligible_machine_count = labels.len() - absent_count;
         if absent_count <= labels.len().div_ceil(UNLABELED_DOMAIN_COUNT) {
             is_counted.fill(true);
         }
@@ -95,7 +97,7 @@ impl FailureDomains {
         let min_distance = ranks[labels.len()].div_ceil(UNLABELED_DOMAIN_COUNT).max(1);
         let mut labels = vec![String::new(); rack_indexes.len()];
         rack_indexes.into_iter().for_each(|(label, index)| label.clone_into(&mut labels[index]));
-        Self { locations, ranks, min_distance, rack_capacity, labels }
+        Self { locations, ranks, min_distance, rack_capacity, labels, eligible_machine_count }
     }
 
     /// Whether labels separate a shard's two replicas.
@@ -127,9 +129,11 @@ impl FailureDomains {
         self.labels.len() < 2 || !self.has_separate_racks()
     }
 
-    /// Returns how many machines that are adjacent by name form a failure domain.
+    /// Returns how many machines that are adjacent by name form a failure domain. With fewer than five,
+    /// the controller cannot lose two, and a distrusted witness would only cost availability.
     pub(super) fn get_adjacent_count(&self) -> usize {
-        if self.separates_names() { self.min_distance } else { 1 }
+        let is_large = self.eligible_machine_count >= UNLABELED_DOMAIN_COUNT;
+        if is_large && self.separates_names() { self.min_distance } else { 1 }
     }
 
     /// The same while every machine is eligible.

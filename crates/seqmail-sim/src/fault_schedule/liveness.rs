@@ -46,7 +46,7 @@ impl FaultSchedule<'_> {
             true => self.count_tolerated_losses() == 2,
             false => initial_voter_count > 3 || has_shrunk,
         };
-        if self.rng.bool() && can_restart {
+        if self.rng.bool() && can_restart && !self.is_needed_after_restarts(machine) {
             let restarted = Fault::PowerLoss(self.world.get_machine(peer));
             self.world.inject(restarted.clone())?;
             self.world.run_for(load_time / 4)?;
@@ -55,6 +55,16 @@ impl FaultSchedule<'_> {
         self.world.wait_until_delivered()?;
         self.world.set_load(true);
         self.world.lift_all()
+    }
+
+    /// Whether `machine` has a replica whose peer had no witness outside its failure domain.
+    fn is_needed_after_restarts(&self, machine: usize) -> bool {
+        let is_local =
+            |id| self.world.find_node(id).map(|it| self.world.get_machine(it)) == Some(machine);
+        self.world.get_table().assignments.iter().any(|entry| {
+            entry.complete.into_iter().any(is_local)
+                && entry.witnesses.unconfirmable_replicas.iter().any(|id| !is_local(*id))
+        })
     }
 
     /// Checks that four or more machines recover by themselves, however late each one boots.
@@ -82,14 +92,7 @@ impl FaultSchedule<'_> {
         racks.remove(&None);
         let has_surviving_pair =
             racks.values().any(|rack| rack.len() == 2 && !rack.contains(&Some(lost_machine)));
-        // So may a replica and a witness in its failure domain, where the machines allow no other.
-        let is_lost = |id| {
-            self.world.find_node(id).map(|it| self.world.get_machine(it)) == Some(lost_machine)
-        };
-        let is_unconfirmable = self.world.get_table().assignments.iter().any(|entry| {
-            entry.complete.into_iter().any(is_lost)
-                && entry.witnesses.unconfirmable_replicas.iter().any(|id| !is_lost(*id))
-        });
+        let is_unconfirmable = self.is_needed_after_restarts(lost_machine);
         // With three copies, any two restarted disks may be old.
         self.world.set_operator(
             has_surviving_pair

@@ -232,7 +232,9 @@ fn old_disks_of_a_replica_and_an_adjacent_witness_are_not_confirmed() {
         world.send_and_wait(client, &[actor])?;
         world.inject_all((0..6).map(Fault::PowerLoss))?;
         adjacent.into_iter().zip(copies).for_each(|(node, copy)| world.restore_disk(node, copy));
-        for node in others {
+        // An election would otherwise wait for one of the two absent machines.
+        world.lift(&Fault::Kill(5))?;
+        for node in others.chain([5]) {
             world.lift(&Fault::Pause(node))?;
             world.lift(&Fault::PowerLoss(node))?;
         }
