@@ -16,7 +16,7 @@ Request = Callable[[Context, Reduction], None]
 class Model:
     """A ring whose members call `request` in each step. Key 0 broadcasts `value`."""
 
-    def __init__(self, request: Request, value: Any = None) -> None:
+    def __init__(self, request: Request, value: Any = None, first_contributor: int = 0) -> None:
         self.app = seqmail.App("rewiring-limits")
 
         @self.app.actor(1)
@@ -37,7 +37,8 @@ class Model:
             def handle_step(self, context: Context, votes: Batch) -> None:
                 self.voters.append(votes.keys.tolist())
                 request(context, wiring)
-                context.contribute(wiring, None if context.key else value)
+                if context.key >= first_contributor:
+                    context.contribute(wiring, None if context.key else value)
                 self.recipients = context.update_edges(wiring, self.recipients)
                 if len(self.recipients):
                     context.send_vote(Node, self.recipients, 0)
@@ -92,6 +93,32 @@ def test_change_uses_the_vote_delay_of_its_voter() -> None:
         simulation.run_to_step(16)
         expected = [[1]] * 10 + [[0, 1]] * 2 + [[0]] * 2 + [[0, 4]] * 2
         assert model.read_voters(simulation, 2) == expected
+
+
+@pytest.mark.parametrize(
+    "requester_delay",
+    [
+        3,
+        pytest.param(
+            0,
+            marks=pytest.mark.xfail(
+                strict=True, raises=seqmail.SeqmailError, reason="a known issue"
+            ),
+        ),
+    ],
+)
+def test_change_reaches_a_voter_that_does_not_contribute(requester_delay: int) -> None:
+    def request(context: Context, wiring: Reduction) -> None:
+        if (context.key, context.step) == (3, 1):
+            context.connect(wiring, 0, 2, step=10)
+
+    model = Model(request, first_contributor=3)
+    with Simulation(model.app) as simulation:
+        simulation.client.start_reduction(model.wiring, [3], range(4), delay=2, key_limit=4)
+        model.start_ring(simulation, 3, vote_delay=3)
+        simulation.send(Address(model.node_class, 3), (0, requester_delay))
+        simulation.run_to_step(12)
+        assert model.read_voters(simulation, 2) == [[1]] * 10 + [[0, 1]] * 2
 
 
 @pytest.mark.parametrize(

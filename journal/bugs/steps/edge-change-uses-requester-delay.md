@@ -16,6 +16,9 @@ the voter applies its own. A voter that no notice fits fails with an error that 
 | The root keeps each member's delay | 300,000 entries in a state that is saved whole |
 | The voter stores early notices | It also covers members that never contribute, but needs a queue in every actor's durable image |
 
-**Cost.** One more notice for each further delay. A voter that does not contribute still needs a delay that some contributor has.
+**Cost.** One more notice for each further delay.
+
+**Open.** A voter that does not contribute cannot report its delay, and fails unless some contributor has the same one. The last option would fix that.
+`test_change_reaches_a_voter_that_does_not_contribute` has the expected failure.
 
 **Test.** `test_change_uses_the_vote_delay_of_its_voter` in `python/tests/test_rewiring_limits.py`.
