@@ -172,8 +172,16 @@ fn uncertain_cycle_stops_at_an_equal_share_until_the_limits_are_raised() {
         assert_ne!(remaining_count, Some(0), "the clock has sent every vote");
         (progress.1.elapsed() >= STALL_TIMEOUT).then_some(())
     });
+    wait_for_delay(&client, |cause| cause == DelayCause::Cycle { actor: model.into() });
     let (_cluster, client) = raise_limits(&client);
     wait_for_step(&client, model);
+}
+
+fn wait_for_delay(client: &Client, is_expected: impl Fn(DelayCause) -> bool) {
+    wait_until("a node reports that its queues have reached their bound", || {
+        let nodes = client.get_status().unwrap().nodes.into_iter().flat_map(|node| node.status);
+        nodes.flat_map(|node| node.metrics.delays).find(|delay| is_expected(delay.cause))
+    });
 }
 
 fn wait_for_parked_bytes(client: &Client, min_bytes: usize) {
@@ -202,11 +210,7 @@ fn multicast_beside_the_messages_of_other_actors_stops_until_the_limits_are_rais
     wait_for_parked_bytes(&client, GROWTH_BYTES);
     models.iter().for_each(|model| client.send(*model, &vec![]).unwrap());
     client.send(CLOCK, &Source { models, vote_bytes: 50_000, remaining_count: 60 }).unwrap();
-    wait_until("the actors without voters have reached their bound", || {
-        let nodes = client.get_status().unwrap().nodes.into_iter().flat_map(|node| node.status);
-        let mut delays = nodes.flat_map(|node| node.metrics.delays);
-        delays.find(|delay| matches!(delay.cause, DelayCause::Voterless { .. }))
-    });
+    wait_for_delay(&client, |cause| matches!(cause, DelayCause::Voterless { .. }));
     let (_cluster, client) = raise_limits(&client);
     wait_until("the clock has sent every vote", || {
         client.read(CLOCK).unwrap().filter(|clock| clock.remaining_count == 0)

@@ -16,6 +16,7 @@ mod event_sourced;
 mod export;
 mod flow_control;
 mod growth_bounds;
+mod held_messages;
 mod large_data;
 mod many_timers;
 mod node;

@@ -15,6 +15,7 @@ pub struct StallMonitor {
     backlogs: BTreeMap<ShardId, Gauge>,
     turn_count: Gauge,
     has_voterless_stall: bool,
+    has_cycle_stall: bool,
 }
 
 impl StallMonitor {
@@ -26,6 +27,7 @@ impl StallMonitor {
             backlogs,
             turn_count,
             has_voterless_stall,
+            has_cycle_stall: false,
         }
     }
 
@@ -48,13 +50,25 @@ impl StallMonitor {
                 );
             }
         }
+        let find_stalled_actor = |is_cause: fn(DelayCause) -> bool| {
+            let mut delays = nodes.clone().flat_map(|node| &node.metrics.delays);
+            delays
+                .find(|delay| is_cause(delay.cause) && delay.duration >= timeout)?
+                .cause
+                .get_actor()
+        };
+        let cycle_actor = find_stalled_actor(|cause| matches!(cause, DelayCause::Cycle { .. }));
+        if let Some(actor) = cycle_actor.filter(|_| !self.has_cycle_stall) {
+            tracing::warn!(
+                "actor {} has no room for more messages, and may be waiting for their senders. Unless \
+                 other input ends that, stop the launch and resume it with a larger \
+                 limits.shard_inbox_bytes",
+                app.format_address(actor)
+            );
+        }
+        self.has_cycle_stall = cycle_actor.is_some();
         let voterless_actor =
-            nodes.clone().flat_map(|node| &node.metrics.delays).find_map(|delay| {
-                match delay.cause {
-                    DelayCause::Voterless { actor } if delay.duration >= timeout => Some(actor),
-                    _ => None,
-                }
-            });
+            find_stalled_actor(|cause| matches!(cause, DelayCause::Voterless { .. }));
         if let Some(actor) = voterless_actor.filter(|_| !self.has_voterless_stall) {
             tracing::warn!(
                 "actor {} has no voters and no room for more votes, so their senders wait. If it \

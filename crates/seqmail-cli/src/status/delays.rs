@@ -74,6 +74,11 @@ pub(super) fn describe_delay(delay: &Delay, machine: Option<&str>, app: &App) ->
              set_voters or skip_to_step",
             locate(actor)
         ),
+        DelayCause::Cycle { actor } => format!(
+            "no room for {time} at {}, which may be waiting for its own senders; unless other input \
+             ends that, raise limits.shard_inbox_bytes",
+            locate(actor)
+        ),
         DelayCause::Room { actor } => {
             format!("no room for the sends of {} for {time}", locate(actor))
         }

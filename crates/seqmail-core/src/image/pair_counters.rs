@@ -204,14 +204,16 @@ impl<T: ReceivedCount> PairCounters<T> {
 
     /// Sets the volatile flag that `increment` clears, and returns its previous value. Setting it a
     /// second time makes the pair dormant.
-    pub fn replace_idle_flag(&mut self, index: usize, is_idle: bool) -> bool {
+    pub fn set_idle_flag(&mut self, index: usize) -> bool {
         self.apply_increments();
         let entry = &mut self.entries[index];
         let was_idle = entry.count_and_group & IDLE_FLAG != 0;
-        let flags = if was_idle { IDLE_FLAG | DORMANT_FLAG } else { IDLE_FLAG };
-        entry.count_and_group =
-            entry.count_and_group & !(IDLE_FLAG | DORMANT_FLAG) | if is_idle { flags } else { 0 };
+        entry.count_and_group |= if was_idle { DORMANT_FLAG } else { IDLE_FLAG };
         was_idle
+    }
+
+    pub fn is_idle(&self, index: usize) -> bool {
+        self.entries[index].count_and_group & IDLE_FLAG != 0 && self.get_increment_count(index) == 0
     }
 
     #[inline]
@@ -577,7 +579,7 @@ mod tests {
                         prop_assert_eq!(table.increment(index).0, expected[index].0);
                     }
                     Change::Sweep => for (index, (_, sweep_count)) in expected.iter_mut().enumerate() {
-                        prop_assert_eq!(table.replace_idle_flag(index, true), *sweep_count > 0);
+                        prop_assert_eq!(table.set_idle_flag(index), *sweep_count > 0);
                         *sweep_count += 1;
                     },
                     Change::Restart(index) => {

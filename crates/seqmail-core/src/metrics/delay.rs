@@ -42,6 +42,8 @@ pub enum DelayCause {
     Rate { actor: ActorId, turn_duration: Duration },
     /// A step actor without voters restricts its senders, and its queues cannot grow any further.
     Voterless { actor: ActorId },
+    /// An actor in a possible cycle of waits has handled nothing, and its queues cannot grow any further.
+    Cycle { actor: ActorId },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -81,11 +83,12 @@ impl Delay {
 
 impl DelayCause {
     /// A stall with an earlier cause leads to stalls with later ones.
-    pub const NAMES: [&str; 10] = [
+    pub const NAMES: [&str; 11] = [
         "commit",
         "turn",
         "client",
         "voterless",
+        "cycle",
         "outbox",
         "vote",
         "room",
@@ -101,12 +104,13 @@ impl DelayCause {
             Self::Turn { .. } => 1,
             Self::Client { .. } => 2,
             Self::Voterless { .. } => 3,
-            Self::Outbox { .. } => 4,
-            Self::Vote { .. } => 5,
-            Self::Room { .. } => 6,
-            Self::Mailbox { .. } => 7,
-            Self::Timer { .. } => 8,
-            Self::Rate { .. } => 9,
+            Self::Cycle { .. } => 4,
+            Self::Outbox { .. } => 5,
+            Self::Vote { .. } => 6,
+            Self::Room { .. } => 7,
+            Self::Mailbox { .. } => 8,
+            Self::Timer { .. } => 9,
+            Self::Rate { .. } => 10,
         }
     }
 
@@ -122,6 +126,7 @@ impl DelayCause {
             Self::Turn { actor }
             | Self::Client { client: actor }
             | Self::Voterless { actor }
+            | Self::Cycle { actor }
             | Self::Room { actor }
             | Self::Outbox { recipient: actor }
             | Self::Vote { voter: actor, .. }

@@ -23,14 +23,16 @@ impl Outbox {
     pub fn get_backlogs(&self) -> Backlogs {
         let holds = self.holds.queues.keys().map(|(_, hold)| hold);
         let held_pairs = holds.clone().filter_map(|hold| Some((hold.sender?, hold.recipient)));
-        let held_pairs = held_pairs.chain(self.holds.iter_heavy_pairs());
+        let heavy_pairs = self.paused_pairs.keys().copied().chain(self.holds.iter_heavy_pairs());
+        let pairs =
+            held_pairs.map(|pair| (pair, false)).chain(heavy_pairs.map(|pair| (pair, true)));
         Backlogs {
             shards: self.backlogged_shards.clone(),
             recipients: holds
                 .filter(|hold| hold.sender.is_none())
                 .map(|hold| hold.recipient)
                 .collect(),
-            pairs: self.paused_pairs.keys().copied().chain(held_pairs).collect(),
+            pairs: pairs.collect(),
             held_bytes: self.holds.exempt_bytes.clone(),
         }
     }

@@ -40,17 +40,33 @@ impl Holds {
             let count = self.pair_counts.entry(recipient).or_default().entry(sender).or_default();
             *count = count.saturating_add(1);
             self.has_new_heavy_pair |= *count == PAIR_ALLOWANCE + 1;
+        } else {
+            self.has_new_heavy_pair |= queue.len() == PAIR_ALLOWANCE as usize + 1;
         }
         true
     }
 
-    /// Iterates over the (sender, recipient) pairs that a held recipient would have paused, had it
-    /// taken their messages. They pace their senders however long ago these sent.
+    /// Iterates over the (sender, recipient) pairs that their recipient would have paused, had it
+    /// taken their held messages. They pace their senders however long ago these sent.
     pub fn iter_heavy_pairs(&self) -> impl Iterator<Item = (ActorId, ActorId)> {
-        self.pair_counts.iter().flat_map(|(recipient, counts)| {
+        let queues = self.queues.iter().filter(|(_, queue)| queue.len() > PAIR_ALLOWANCE as usize);
+        let single_pairs = queues.filter_map(|((_, hold), _)| Some((hold.sender?, hold.recipient)));
+        single_pairs.chain(self.pair_counts.iter().flat_map(|(recipient, counts)| {
             let heavy = counts.iter().filter(|(_, count)| **count > PAIR_ALLOWANCE);
             heavy.map(|(sender, _)| (*sender, *recipient))
-        })
+        }))
+    }
+
+    /// Forgets the deliveries of `source`. The holds stay.
+    pub fn remove_source(&mut self, source: ShardId, chunks: &ChunkSet) {
+        for ((_, hold), queue) in &mut self.queues {
+            let mut counts = self.pair_counts.get_mut(&hold.recipient);
+            for delivery in queue.extract_if(.., |it| chunks.get_source(it.chunk) == source) {
+                counts
+                    .iter_mut()
+                    .for_each(|counts| _ = counts.remove(&chunks.get_sender(&delivery)));
+            }
+        }
     }
 
     #[inline(always)]

@@ -193,9 +193,7 @@ impl Outbox {
     pub fn remove_source(&mut self, source: ShardId) {
         self.expand_chunks(|chunks, chunk| chunks.get_source(chunk) == source);
         let is_kept = |chunks: &ChunkSet, chunk| chunks.get_source(chunk) != source;
-        for held in self.holds.queues.values_mut() {
-            held.retain(|delivery| is_kept(&self.chunks, delivery.chunk));
-        }
+        self.holds.remove_source(source, &self.chunks);
         let has_source = |lane: &&Lane| {
             lane.get_queue().is_some_and(|it| !it.iter().all(|it| is_kept(&self.chunks, it.chunk)))
         };
@@ -209,7 +207,8 @@ impl Outbox {
         }
         self.chunks.remove_source(source);
         self.rounds.remove_route(source);
-        self.is_admission_changed |= self.holds.exempt_bytes.remove(&source).is_some();
+        self.is_admission_changed |=
+            self.holds.exempt_bytes.remove(&source).is_some() || !self.holds.queues.is_empty();
     }
 
     /// Forgets an obsolete route, and rewrites old chunks that a few stuck deliveries keep alive.

@@ -46,6 +46,14 @@ impl ShardHost {
                 (self.runtimes[*slot].schedule.id, context.now.monotonic - *since);
             visit(DelayCause::Client { client }, idle_time, idle_time, None);
         }
+        let bounded_actors = self.flow.bounded_actors.iter();
+        for (slot, since) in
+            bounded_actors.filter(|(slot, _)| self.flow.is_restricting_actor(**slot))
+        {
+            let (actor, idle_time) =
+                (self.runtimes[*slot].schedule.id, context.now.monotonic - *since);
+            visit(DelayCause::Cycle { actor }, idle_time, idle_time, None);
+        }
         if let Some((actor, since)) = self.find_full_voterless_actor() {
             let idle_time = context.now.monotonic - since;
             visit(DelayCause::Voterless { actor }, idle_time, idle_time, None);

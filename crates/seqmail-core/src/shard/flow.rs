@@ -50,6 +50,8 @@ pub(super) struct FlowControl {
     returned_lanes: BTreeMap<NodeId, BTreeSet<Hold>>,
     /// The clients with paused or holding senders, and since when each has acknowledged nothing.
     pub idle_clients: BTreeMap<Slot, Instant>,
+    /// The actors whose queue could not grow for a possible cycle, and since when each has had no receipt.
+    pub bounded_actors: BTreeMap<Slot, Instant>,
     allowances: Allowances,
     probe_schedule: ProbeSchedule,
     messages: Vec<(NodeId, LaneMessage)>,
@@ -228,6 +230,7 @@ impl ShardHost {
         let runtime = &self.runtimes[slot];
         let handled_pairs = mem::take(&mut self.flow.handled_pairs);
         self.flow.idle_clients.remove(&slot);
+        self.flow.bounded_actors.remove(&slot);
         let FlowControl { paused, holders, messages, allowances, .. } = &mut self.flow;
         if let Some(senders) = paused.get_mut(&slot) {
             let mut resume = |(sender, peer)| {

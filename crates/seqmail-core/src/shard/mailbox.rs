@@ -203,6 +203,10 @@ impl Mailbox {
         self.get_taken_count() > 0 || self.duplicates.is_some()
     }
 
+    pub fn has_duplicates(&self) -> bool {
+        self.duplicates.is_some()
+    }
+
     /// Removes every hold. The caller releases the sections.
     pub fn take_duplicates(&mut self) -> Vec<SectionKey> {
         self.duplicates.take().into_iter().flat_map(|it| *it).map(|(section, _)| section).collect()

@@ -200,15 +200,10 @@ impl<'a> SendCredit<'a> {
 
     /// Iterates over the recipients that the actor has recently sent to, or that have paused it.
     fn iter_recipients(self, actor: &ActorImage) -> impl Iterator<Item = ActorId> {
-        let is_paused = move |recipient| {
-            self.admission
-                .backlogs
-                .as_ref()
-                .is_some_and(|it| it.pairs.contains(&(actor.id, recipient)))
-        };
         (0..actor.outbound.get_length()).filter_map(move |index| {
             let recipient = actor.outbound.get_peer(index);
-            (!actor.outbound.is_dormant(index) || is_paused(recipient)).then_some(recipient)
+            (!actor.outbound.is_dormant(index) || self.admission.is_paused(actor.id, recipient))
+                .then_some(recipient)
         })
     }
 

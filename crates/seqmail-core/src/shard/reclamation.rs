@@ -12,7 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::ShardHost;
 use super::inbox::Origin;
@@ -47,6 +47,8 @@ pub(super) struct Reclamation {
     shifts: BTreeMap<Slot, FxHashMap<ActorId, u64>>,
     /// The descending indexes of idle outbound pairs that wait for a later tick.
     postponed: BTreeMap<Slot, Vec<usize>>,
+    /// The idle (sender, recipient) pairs that had a delivery in the outbox when this sweep started.
+    unacknowledged_pairs: FxHashSet<(ActorId, ActorId)>,
 }
 
 #[derive(Clone, Copy)]
@@ -103,6 +105,7 @@ impl Reclamation {
             deferred: BTreeMap::new(),
             shifts: BTreeMap::new(),
             postponed: BTreeMap::new(),
+            unacknowledged_pairs: FxHashSet::default(),
         }
     }
 
@@ -141,7 +144,8 @@ impl ShardHost {
             // A paused pair stays, because a paced timer waits only for the pairs that exist.
             let is_closable = |index: &usize| {
                 let recipient = actor.outbound.get_peer(*index);
-                actor.get_outbound_mut().replace_idle_flag(*index, true)
+                actor.get_outbound_mut().set_idle_flag(*index)
+                    && !self.reclamation.unacknowledged_pairs.contains(&(sender, recipient))
                     && self.is_reclaimable(&actor, recipient)
                     && admission.check_room(sender, recipient).is_ok()
             };
@@ -351,25 +355,27 @@ impl ShardHost {
         }
     }
 
-    /// A pair with a delivery in the outbox counts as used. Any later send marks its pair itself.
+    /// A pair with a delivery in the outbox must stay, but becomes dormant, so that it paces no turn.
+    /// Any later send marks its pair as used.
     fn start_sweep(&mut self, now: Instant, log: &mut ShardLog) {
         (self.reclamation.sweep_started_at, self.reclamation.next_slot) = (now, 0);
         self.inbox.remove_unused_routes();
-        let mut next_index = 0;
+        let (mut next_index, mut unacknowledged_pairs) = (0, FxHashSet::default());
         let find_slot = |sender| self.slots.get(&sender).copied();
-        log.visit_outbox(find_slot, |mut sender, recipient| {
-            let outbound = sender.get_outbound_mut();
+        log.visit_outbox(find_slot, |sender, recipient| {
+            let outbound = &sender.outbound;
             // A multicast's recipients are usually consecutive pairs, and a search of a large table is slow.
             let is_next = outbound.has_peer_at(next_index, recipient);
             if let Some(index) =
                 is_next.then_some(next_index).or_else(|| outbound.find_index(recipient))
             {
                 next_index = index + 1;
-                if !planted_bug!(ReclaimUnacknowledgedPair) {
-                    outbound.replace_idle_flag(index, false);
+                if outbound.is_idle(index) && !planted_bug!(ReclaimUnacknowledgedPair) {
+                    unacknowledged_pairs.insert((sender.id, recipient));
                 }
             }
         });
+        self.reclamation.unacknowledged_pairs = unacknowledged_pairs;
         let deferred: Vec<_> = mem::take(&mut self.reclamation.deferred).into_values().collect();
         for closes in deferred.chunk_by(|(left, _), (right, _)| left.slot == right.slot) {
             let (slot, mut moves) = (closes[0].0.slot, PairMoves::default());

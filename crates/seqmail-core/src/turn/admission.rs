@@ -31,8 +31,8 @@ pub(crate) struct GroupRule {
 pub(crate) struct Backlogs {
     pub shards: FxHashSet<ShardId>,
     pub recipients: FxHashSet<ActorId>,
-    /// By (sender, recipient).
-    pub pairs: FxHashSet<(ActorId, ActorId)>,
+    /// By (sender, recipient), whether the pair is known to have more than its allowance waiting.
+    pub pairs: FxHashMap<(ActorId, ActorId), bool>,
     /// By source shard, the part of its outbox that only waits for holds to end.
     pub held_bytes: FxHashMap<ShardId, usize>,
 }
@@ -50,7 +50,8 @@ impl Admission {
     #[inline]
     pub fn check_room(&self, sender: ActorId, recipient: ActorId) -> Result<(), SendError> {
         let Some(backlogs) = &self.backlogs else { return Ok(()) };
-        if backlogs.pairs.contains(&(sender, recipient)) || backlogs.recipients.contains(&recipient)
+        if backlogs.pairs.contains_key(&(sender, recipient))
+            || backlogs.recipients.contains(&recipient)
         {
             return Err(SendError::RecipientBacklogged);
         }
@@ -60,6 +61,16 @@ impl Admission {
         } else {
             Ok(())
         }
+    }
+
+    /// Whether the pair paces `sender` even if it has long been unused. A step actor holds a voter
+    /// only beyond its allowance, and any other sender from its first message.
+    pub fn is_paused(&self, sender: ActorId, recipient: ActorId) -> bool {
+        let is_heavy = self.backlogs.as_ref().and_then(|it| it.pairs.get(&(sender, recipient)));
+        let is_voter = |rule: &GroupRule| rule.voter_groups.contains(&sender.group);
+        is_heavy.is_some_and(|&is_heavy| {
+            is_heavy || self.find_rule(recipient.group).is_some_and(is_voter)
+        })
     }
 
     pub fn is_awaiting_graph(&self, group: GroupId) -> bool {

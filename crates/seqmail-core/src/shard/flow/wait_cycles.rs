@@ -86,7 +86,9 @@ impl ShardHost {
             WaitMessage::Probe(probe) => self.advance_probe(probe, now, credit, log),
             WaitMessage::Grow { queue, is_certain } => {
                 let slot = *self.slots.get(&queue.recipient)?;
-                self.grow_queue(slot, queue, is_certain, &config.limits, log);
+                if !self.grow_queue(slot, queue, is_certain, &config.limits, log) {
+                    self.flow.bounded_actors.entry(slot).or_insert(now.monotonic);
+                }
                 None
             }
         }
@@ -223,7 +225,8 @@ impl ShardHost {
         runtime.schedule.state == TurnState::Idle && !has_input
     }
 
-    /// Doubles the queue's allowance, unless the inbox has reached its bound for cycles.
+    /// Doubles the queue's allowance, unless the inbox has reached its bound for cycles. Returns false
+    /// if the sender of an uncertain cycle keeps waiting for that reason.
     fn grow_queue(
         &mut self,
         slot: Slot,
@@ -231,11 +234,11 @@ impl ShardHost {
         is_certain: bool,
         limits: &Limits,
         log: &ShardLog,
-    ) {
+    ) -> bool {
         let FullQueue { length, sender, .. } = queue;
         // Several probes can report one cycle.
         if self.find_full_queue(slot, sender, log).is_none_or(|current| current.length > length) {
-            return;
+            return true;
         }
         let max_bytes = get_growth_limit(limits, is_certain);
         if self.flow.allowances.cycle_bytes < max_bytes
@@ -244,7 +247,9 @@ impl ShardHost {
             tracing::debug!(?queue, is_certain, "doubled an allowance to end a cycle of waits");
             self.flow.allowances.has_uncertain_growth |= !is_certain;
             self.raise_allowance(slot, queue, length.saturating_mul(2), is_certain, limits, log);
-        } else if is_certain && self.runtimes[slot].schedule.state == TurnState::Idle {
+        } else if !is_certain {
+            return false;
+        } else if self.runtimes[slot].schedule.state == TurnState::Idle {
             let error = format!(
                 "it is in a cycle of actors that wait for each other's room, with {length} messages \
                  from {sender} waiting, and such cycles hold over {max_bytes} bytes of its shard's \
@@ -253,6 +258,7 @@ impl ShardHost {
             );
             self.suspend_actor(slot, error);
         }
+        true
     }
 }
 

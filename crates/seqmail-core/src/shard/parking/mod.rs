@@ -127,6 +127,10 @@ impl ShardHost {
             }
         }
         if overdue.len() > MAX_PASS_MAILBOX_COUNT {
+            // A held actor keeps one unparked message, and would stay among the oldest for good.
+            overdue.retain(|(_, slot, _)| self.is_delaying_ack(*slot));
+        }
+        if overdue.len() > MAX_PASS_MAILBOX_COUNT {
             overdue.select_nth_unstable(MAX_PASS_MAILBOX_COUNT);
             overdue.truncate(MAX_PASS_MAILBOX_COUNT);
         } else if overdue.iter().any(|(_, slot, _)| self.runtimes[*slot].step.is_some()) {
@@ -134,6 +138,20 @@ impl ShardHost {
         }
         let slots = overdue.into_iter().map(|(_, slot, min_age)| (slot, min_age));
         self.park_or_return(now, slots, config, log);
+    }
+
+    /// Whether an open lane may be waiting for the actor to park or return a message.
+    fn is_delaying_ack(&mut self, slot: Slot) -> bool {
+        let inputs = &mut self.runtimes[slot].inputs;
+        let has_plane_votes = inputs.get_planes().get_vote_count() > 0;
+        let mailbox = inputs.open_mailbox();
+        let is_awaiting_ack = |envelope: &Envelope| {
+            let origin = self.inbox.sections[envelope.section as usize].origin;
+            matches!(origin, Origin::Lane(section) if self.inbox.is_awaiting_ack(section))
+        };
+        has_plane_votes
+            || mailbox.has_duplicates()
+            || mailbox.iter_envelopes(mailbox.get_parked_count()..).rev().any(is_awaiting_ack)
     }
 
     /// A client's messages are always parked first, which gives them a durable order.
