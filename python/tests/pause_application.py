@@ -22,6 +22,8 @@ from seqmail import Address, Batch, Context, ReplyTo, Run, Timer
 app = seqmail.App("pauses")
 KEYS, MODULUS, FRAME_BYTES = range(3), 2**61 - 1, 4000
 Call = list[Any]
+# In the driver. Its parent changes once a fault has killed the launcher.
+LAUNCHER_ID = os.getppid()
 
 
 @dataclasses.dataclass
@@ -144,17 +146,19 @@ def inject_fault(point: str) -> None:
 
 
 def send_signals(action: str) -> None:
-    launcher_id, paths = os.getppid(), Path(f"/proc/{os.getppid()}/task").glob("*/children")
+    paths = Path(f"/proc/{LAUNCHER_ID}/task").glob("*/children")
     ids = [int(word) for path in paths for word in path.read_text().split()]
-    Path("children.json").write_text(json.dumps(ids))
+    # Another fault may end this process at any time.
+    with Path("process-ids").open("a") as file:
+        file.write("".join(f"{id}\n" for id in ids))
     node_ids = [id for id in ids if id != os.getpid()]
     if action == "terminate":
-        os.kill(launcher_id, signal.SIGTERM)
+        os.kill(LAUNCHER_ID, signal.SIGTERM)
     for process_id in {
         "terminate": [],
         "node": random.sample(node_ids, min(1, len(node_ids))),
         "driver": [os.getpid()],
-        "launcher": [launcher_id, *node_ids, os.getpid()],
+        "launcher": [LAUNCHER_ID, *node_ids, os.getpid()],
     }[action]:
         with contextlib.suppress(ProcessLookupError):
             os.kill(process_id, signal.SIGKILL)
@@ -225,8 +229,8 @@ def send_marks(run: Run, label: int) -> None:
 
 def start_waiter(run: Run, step_count: int) -> threading.Thread:
     def has_steps() -> bool:
-        cell = run.client.read(Address(Cell, 0))
-        return cell is not None and cell.step_count >= step_count
+        cells = run.client.read_many(Cell, KEYS)
+        return all(cell and cell.step_count >= step_count for cell in cells)
 
     thread = threading.Thread(target=lambda: run.wait_until(has_steps, key=step_count), daemon=True)
     thread.start()

@@ -38,7 +38,9 @@ class PauseWorkspace:
         (self.directory / "run-name").write_text(name)
         result = subprocess.run(command, cwd=self.directory, capture_output=True, timeout=300)
         if result.returncode == -signal.SIGKILL:
-            ids = json.loads((self.directory / "children.json").read_text())
+            path = self.directory / "process-ids"
+            ids = path.read_text().split()
+            path.unlink()
             wait_until(lambda: not any(Path(f"/proc/{id}/cwd").exists() for id in ids))
         return result.returncode, (result.stdout + result.stderr).decode()
 

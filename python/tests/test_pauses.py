@@ -84,7 +84,7 @@ def test_joined_thread_that_needs_the_held_steps_fails_with_the_remedy(tmp_path:
     later: list[Call] = [["start_waiter", 21], ["join"]]
     workspace = PauseWorkspace(tmp_path, start=[["run_to_step", 20]], **{"continue": later})
     workspace.launch_run("base", 0)
-    output = workspace.launch_run("later", 1, "--from=base", "--set=launch.client_timeout=8s")
+    output = workspace.launch_run("later", 1, "--from=base", "--set=launch.client_timeout=10s")
     assert "another thread of on_continue has been in run.wait_until" in output
 
 

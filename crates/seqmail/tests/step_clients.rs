@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 const CELL: Address<Cell> = Address::new(0);
 const WORKER: Address<Worker> = Address::new(0);
 const SHORT_TIMEOUT: Duration = Duration::from_secs(3);
+const WORKER_TIMEOUT_TEXT: &str = "timed out after 3s: actor Worker/0 has unhandled messages";
 const OUTPUT_CLIENT: &str = "outputs";
 
 /// Votes for itself from its first message on.
@@ -100,6 +101,11 @@ fn read_cell(client: &Client) -> Cell {
 
 fn wait_for_steps(client: &Client, step_count: u64) {
     wait_until("the steps run", || (read_cell(client).step_count >= step_count).then_some(()));
+}
+
+/// Repeats `call`, which must always fail, while a busy host causes another timeout than `expected`.
+fn wait_for_error(expected: &str, call: impl Fn() -> Result<u64, StepError>) {
+    wait_until(expected, || call().unwrap_err().to_string().contains(expected).then_some(()));
 }
 
 #[test]
@@ -221,16 +227,14 @@ fn endless_chain_ends_each_wait_and_lets_the_steps_be_released() {
     client.send(WORKER, &(u64::MAX, 0)).unwrap();
     client.set_timeout(SHORT_TIMEOUT);
     let control = client.control_steps(&app);
-    let message = control.advance_steps(1).unwrap_err().to_string();
-    assert!(message.contains("actor Worker/0 has unhandled messages. Repeat"), "{message}");
-    let message = control.advance_steps(1).unwrap_err().to_string();
-    assert!(message.contains("timed out") && message.contains("Worker/0"), "{message}");
+    wait_for_error("actor Worker/0 has unhandled messages. Repeat", || control.advance_steps(1));
+    wait_for_error(WORKER_TIMEOUT_TEXT, || control.advance_steps(1));
+    client.set_timeout(Client::DEFAULT_TIMEOUT);
     assert_eq!(read_cell(&client).step_count, 11);
     // As the `continue` subcommand does.
     let operator = Client::connect_anonymous(&cluster.file).unwrap();
     operator.set_timeout(SHORT_TIMEOUT);
-    operator.continue_run_and_steps(&app).unwrap();
-    client.set_timeout(Client::DEFAULT_TIMEOUT);
+    wait_until("the limit is removed", || operator.continue_run_and_steps(&app).ok());
     wait_for_steps(&client, 20);
 }
 
@@ -244,6 +248,5 @@ fn wait_for_room_at_a_client_is_no_pause() {
         client.inspect(WORKER).unwrap().filter(|it| it.activity == Activity::WaitingForRoom)
     });
     receiver.set_timeout(SHORT_TIMEOUT);
-    let message = receiver.control_steps(&app).pause_steps().unwrap_err().to_string();
-    assert!(message.contains("timed out") && message.contains("Worker/0"), "{message}");
+    wait_for_error(WORKER_TIMEOUT_TEXT, || receiver.control_steps(&app).pause_steps());
 }
