@@ -125,6 +125,21 @@ def test_interrupt_loses_no_output(client: Client) -> None:
     assert client.receive().value == 0
 
 
+def test_interrupt_between_a_call_and_its_assignment_loses_no_output(client: Client) -> None:
+    fill_inbox(client, 2)
+    calls: list[Callable[[], object]] = [client.poll, _thread.interrupt_main]
+    previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        with pytest.raises(KeyboardInterrupt):
+            # The handler runs once `list` has returned, while only the stack has its result.
+            _ = list(map(operator.call, calls))
+    finally:
+        signal.signal(signal.SIGINT, previous_handler)
+    assert client.receive().value == 0
+    client.receive()
+    assert client.poll() is None
+
+
 def test_interrupt_loses_no_output_of_a_run(
     cluster: LocalCluster, client: Client, tmp_path: Path
 ) -> None:

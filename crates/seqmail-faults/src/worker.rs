@@ -47,7 +47,7 @@ pub struct Worker {
     pub timers: BTreeMap<TimerId, u64>,
     pub handled_count: u64,
     pub worker_send_count: u64,
-    /// By the key of the client's address.
+    /// By the key of the client's address. Replies to `request` are not in its stream.
     pub client_send_counts: BTreeMap<u64, u64>,
     chain: u64,
     /// Each event changes one word, so that a lost or misapplied state change stays visible.
@@ -160,7 +160,8 @@ impl Actor for Worker {
                 Some(reply_to) => context.reply(reply_to, &reply).is_err(),
                 None => context.send_to(sender, &reply).is_err(),
             };
-            *self.client_send_counts.entry(sender.key).or_default() += u64::from(!is_refused);
+            let is_output = !is_refused && message.reply_to.is_none();
+            *self.client_send_counts.entry(sender.key).or_default() += u64::from(is_output);
             event.effects.push(Effect::Send { recipient: sender, is_refused });
         }
         if let Some(hop_count) = message.hop_count.checked_sub(1) {

@@ -468,7 +468,7 @@ impl Client {
             }
             py.check_signals()?;
             if let Some(message) = client.try_receive() {
-                return Ok(Ok(Received(message)));
+                return Ok(Ok(Received::new(message, Some(&client))));
             }
         }
     }

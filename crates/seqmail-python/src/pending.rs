@@ -1,5 +1,7 @@
 //! The results of client calls that complete later.
 
+use std::sync::{Arc, Mutex, PoisonError, Weak};
+
 use pyo3::prelude::*;
 use seqmail::{ActorId, ClientError, RequestError, SendFailure};
 
@@ -65,25 +67,57 @@ impl PendingRequest {
 
 /// A message to a client's name.
 #[pyclass(module = "seqmail", frozen)]
-pub struct Received(pub seqmail::Received);
+pub struct Received {
+    message: seqmail::Received,
+    /// The client that has returned it, until the caller has used it.
+    origin: Mutex<Option<ProcessLocal<Weak<seqmail::Client>>>>,
+}
+
+impl Received {
+    pub fn new(message: seqmail::Received, client: Option<&Arc<seqmail::Client>>) -> Self {
+        Self { message, origin: Mutex::new(client.map(|it| ProcessLocal::new(Arc::downgrade(it)))) }
+    }
+
+    fn use_message(&self) -> &seqmail::Received {
+        self.take_origin();
+        &self.message
+    }
+
+    fn take_origin(&self) -> Option<ProcessLocal<Weak<seqmail::Client>>> {
+        self.origin.lock().unwrap_or_else(PoisonError::into_inner).take()
+    }
+}
+
+/// The interpreter runs signal handlers between a call and the assignment of its result. If one
+/// raises, the result is dropped while that exception is set, and the client returns it again.
+impl Drop for Received {
+    fn drop(&mut self) {
+        if let Some(origin) = self.take_origin()
+            && Python::try_attach(PyErr::occurred) == Some(true)
+            && let Some(client) = origin.get().ok().and_then(Weak::upgrade)
+        {
+            client.restore_message(self.message.clone());
+        }
+    }
+}
 
 #[pymethods]
 impl Received {
     /// Counts the name's incoming messages from 1. A redelivered message keeps its number.
     #[getter]
     fn number(&self) -> u64 {
-        self.0.number
+        self.use_message().number
     }
 
     #[getter]
     fn sender(&self) -> Address {
-        Address(self.0.sender)
+        Address(self.use_message().sender)
     }
 
     /// Unpickled on each access, so that a message that does not load can still be acknowledged.
     #[getter]
     fn value<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
-        Format::Pickle.decode(py, &self.0.payload)
+        Format::Pickle.decode(py, &self.use_message().payload)
     }
 }
 

@@ -339,7 +339,7 @@ impl Run {
         let output = run_blocking(py, || output.map_or_else(|| self.run.receive(), Ok))?;
         let output = output.map_err(convert_error)?;
         py.check_signals().inspect_err(|_| *lock_output() = Some(output.clone()))?;
-        Ok(Received(output))
+        Ok(Received::new(output, None))
     }
 
     /// For the start hook: like `Client.read`, but a hook that runs again gets the same state.

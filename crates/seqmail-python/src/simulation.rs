@@ -84,7 +84,7 @@ impl Simulation {
 
     fn list_outputs(&self, py: Python<'_>) -> PyResult<Vec<Received>> {
         let outputs = self.call(py, seqmail_cli::Simulation::list_outputs)?;
-        Ok(outputs.into_iter().map(Received).collect())
+        Ok(outputs.into_iter().map(|output| Received::new(output, None)).collect())
     }
 
     fn export_results(&self, py: Python<'_>, directory: PathBuf) -> PyResult<Vec<PathBuf>> {

@@ -372,7 +372,10 @@ impl ClientProcess {
                 self.get_run().received_count = Some(consumed_count);
             }
             Event::SessionFailed(error) => return Err(violation!(ClientStream, "{error}")),
-            Event::TableChanged | Event::SnapshotAdvanced => {}
+            Event::TableChanged
+            | Event::SnapshotAdvanced
+            | Event::Reply(_)
+            | Event::RepliesConsumed => {}
         }
         Ok(())
     }

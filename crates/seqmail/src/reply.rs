@@ -4,6 +4,7 @@
 use std::fmt;
 use std::marker::PhantomData;
 
+use seqmail_core::format::reply::{self, REPLY_MARKER, build_request_id, get_reply_recipient};
 use seqmail_core::id::{ActorId, CLIENT_GROUP};
 use serde::{Deserialize, Serialize};
 
@@ -34,7 +35,7 @@ impl Context<'_> {
         crate::schema::check_unregistered_type::<R>();
         let id = reply_to.request_id.0;
         let payload = reply.encode_with(|body| [&REPLY_MARKER, &id, body].concat());
-        self.send_to(reply_to.get_client(), &*expect_encoded(payload))
+        self.send_to(get_reply_recipient(reply_to.get_client(), id), &*expect_encoded(payload))
     }
 }
 
@@ -55,35 +56,25 @@ impl<R: ?Sized> ReplyTo<R> {
     }
 }
 
-/// 128 random bits for each client object, plus the number of its earlier requests. Ids below 2^64
-/// are those of `ReplyTo::with_number`.
+/// The key of the reply mailbox, and a number that starts at random for each client object. Ids
+/// below 2^64 are those of `ReplyTo::with_number`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct RequestId([u8; 16]);
 
 impl RequestId {
-    pub fn generate() -> Result<Self, getrandom::Error> {
-        let mut bytes = [0; 16];
-        getrandom::fill(&mut bytes).map(|()| Self(bytes))
+    pub fn new(mailbox: ActorId, number: u64) -> Self {
+        Self(build_request_id(mailbox, number))
     }
 
     pub fn get_number(self) -> Option<u64> {
         u128::from_le_bytes(self.0).try_into().ok()
     }
-
-    pub fn get_successor(self) -> Self {
-        Self(u128::from_le_bytes(self.0).wrapping_add(1).to_le_bytes())
-    }
 }
 
 /// Returns the request id and the body if `payload` is a reply.
 pub(crate) fn split_reply(payload: &[u8]) -> Option<(RequestId, &[u8])> {
-    let (id, body) = payload.strip_prefix(&REPLY_MARKER)?.split_first_chunk()?;
-    Some((RequestId(*id), body))
+    reply::split_reply(payload).map(|(id, body)| (RequestId(id), body))
 }
-
-/// Random, and part of the stored format. It marks a reply also for a later client of the name,
-/// which does not know the request id.
-const REPLY_MARKER: [u8; 16] = 0x9f3c_71d8_e45a_4b06_a2c9_5e17_d06b_83f4_u128.to_be_bytes();
 
 // Derived implementations would require the same traits of `R`.
 

@@ -231,7 +231,7 @@ fn a_refusal_that_another_thread_sees_opens_no_gap_in_a_pipeline() {
     drop(start_refused_send(&client));
     thread::scope(|scope| {
         scope.spawn(|| {
-            assert_refused(start_append(0).wait());
+            assert_refused(start_refused_send(&client).wait());
             start_append(0).wait().unwrap();
         });
     });
@@ -313,7 +313,7 @@ fn concurrent_requests_get_their_own_replies_beside_other_messages() {
 
     let client = cluster.connect(NAME);
     client.send(LOG, &Command::Emit(8)).unwrap();
-    assert_eq!(receive_value(&client), (102, 8));
+    assert_eq!(receive_value(&client), (2, 8));
 }
 
 #[test]

@@ -85,7 +85,7 @@ fn live_cluster_and_checkpoint_export_the_same_exact_rows() {
     client.send(first, &Command::Emit("undeclared".into(), 2.0)).unwrap();
     wait_until("every command is handled", || {
         let report = client.audit().unwrap();
-        (report.queued_count == 4 && report.queued_output_count == 4).then_some(())
+        (report.queued_count == 3 && report.queued_output_count == 3).then_some(())
     });
     (0..2).for_each(|_| drop(client.receive().unwrap()));
 
@@ -101,10 +101,10 @@ fn live_cluster_and_checkpoint_export_the_same_exact_rows() {
             r#"evidence: [[0.5, inf], []], label: "NaN", pose.angle: NaN}"#
         ),
     ];
-    // Output 1 is acknowledged, and output 3 is the reply.
+    // Output 1 is acknowledged, and the reply takes no number.
     let expected_outputs = [
         r#"{output_number: 2, sender_type: "../Module", sender_key: 1, angle: 2.0}"#,
-        r#"{output_number: 4, sender_type: "../Module", sender_key: 1, angle: 3.0}"#,
+        r#"{output_number: 3, sender_type: "../Module", sender_key: 1, angle: 3.0}"#,
     ];
     for root in [&live, &stored] {
         assert_eq!(read_rows(&root.join("states/---Module.parquet")), expected_states);

@@ -6,6 +6,7 @@ mod bursts;
 mod busy_recipients;
 mod checkpoints;
 mod client;
+mod client_isolation;
 mod code_versions;
 #[path = "compatibility/main.rs"]
 mod compatibility;

@@ -506,6 +506,40 @@ fn generation_is_not_discarded_while_a_node_may_have_missed_the_conflict() {
     client.discard_generation(generation, &[]).unwrap();
 }
 
+#[test]
+fn client_that_has_only_read_a_discarded_generation_fails() {
+    for is_earlier_discarded in [true, false] {
+        let (mut cluster, halves) = fork_cluster();
+        let readers = halves.map(|half| {
+            run_half(&mut cluster, half, |cluster| {
+                assert_eq!(increment_counter(cluster), 2);
+                let readers =
+                    [cluster.connect(&format!("reader {}", half[0])), connect_anonymously(cluster)];
+                readers.iter().for_each(|it| assert_eq!(it.read(COUNTER).unwrap().unwrap().0, 2));
+                readers
+            })
+        });
+        cluster.start_all();
+        let (generations, index) =
+            (wait_for_conflict(&cluster), usize::from(!is_earlier_discarded));
+        connect_anonymously(&cluster).discard_generation(generations[index], &[]).unwrap();
+        assert_eq!(wait_for_merge(&cluster), halves[index]);
+        halves[index].into_iter().for_each(|node| cluster.stop_node(node));
+        assert!(readers[index][0].send(EMITTER, &NAME.to_owned()).is_err());
+        for reader in &readers[index] {
+            let error = reader.read(COUNTER).err().expect("the read fails");
+            assert!(
+                matches!(error, ClientError::Session(SessionError::HistoryDiverged { .. })),
+                "{error}"
+            );
+        }
+        readers[1 - index][0].send(EMITTER, &NAME.to_owned()).unwrap();
+        for reader in &readers[1 - index] {
+            wait_until("a reader of the kept generation continues", || reader.read(COUNTER).ok());
+        }
+    }
+}
+
 /// Both histories give the client's message 1 the same sender and payload.
 #[test]
 fn client_that_has_received_from_a_discarded_generation_fails() {
@@ -527,7 +561,7 @@ fn client_that_has_received_from_a_discarded_generation_fails() {
     client.discard_generation(generation, &[]).unwrap();
     let result = receiver.receive_timeout(TIMEOUT);
     assert!(
-        matches!(result, Err(ClientError::Session(SessionError::MessageDiverged { .. }))),
+        matches!(result, Err(ClientError::Session(SessionError::HistoryDiverged { .. }))),
         "{result:?}"
     );
     assert_eq!(cluster.connect(RECEIVER).receive().unwrap().number, 1);

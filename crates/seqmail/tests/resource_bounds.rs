@@ -215,11 +215,9 @@ fn turns_that_block_and_then_compute_get_one_thread_for_each_core() {
 }
 
 #[test]
-#[should_panic(expected = "the reply waits behind the outputs")]
 fn reply_arrives_beside_unacknowledged_outputs() {
     let ((_cluster, client), worker) = (start_cluster(), Address::<Worker>::new(0));
     client.send(worker, &Command::EmitBurst).unwrap();
     client.receive().unwrap();
-    client.set_timeout(Duration::from_secs(3));
     client.request(worker, Command::Get).expect("the reply waits behind the outputs");
 }

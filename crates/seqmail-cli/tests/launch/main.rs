@@ -10,6 +10,7 @@ mod harness;
 mod recorded_reads;
 mod refusals;
 mod slurm;
+mod thread_pools;
 #[path = "../trials/mod.rs"]
 mod trials;
 mod tutorial;
@@ -21,6 +22,9 @@ fn main() -> ExitCode {
         Ok("diffusion") => return diffusion::main(),
         Ok(recorded_reads::APPLICATION_NAME) => {
             return seqmail_cli::run(recorded_reads::build_program());
+        }
+        Ok(thread_pools::APPLICATION_NAME) => {
+            return seqmail_cli::run(thread_pools::build_program());
         }
         Ok(_) => return seqmail_cli::run(application::build_program()),
         Err(_) => {}
@@ -52,6 +56,9 @@ fn main() -> ExitCode {
         slurm::hosts_come_from_the_step,
         slurm::racks_come_from_the_host_list_or_else_the_topology,
         recorded_reads::recorded_reads_keep_their_values_beside_timed_reports,
+        thread_pools::rayon_tasks_resume_in_another_order,
+        thread_pools::task_that_rayon_runs_within_a_record_has_its_own_record,
+        thread_pools::recorded_error_is_equal_in_every_driver,
         tutorial::commands_of_the_tutorial_give_its_results,
     ]
 }

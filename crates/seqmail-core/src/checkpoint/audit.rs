@@ -22,6 +22,8 @@ pub struct Auditor {
     parked: Vec<(Pair, (u64, DeliveryKind))>,
     sent: Vec<(Pair, (u64, DeliveryKind))>,
     report: AuditReport,
+    /// The upper halves of the clients' keys, which a name shares with its reply mailboxes.
+    client_prefixes: std::collections::BTreeSet<u64>,
 }
 
 /// The indexes of a sender and a recipient.
@@ -169,7 +171,9 @@ impl Auditor {
             self.inbound.push((pair, count));
         }
         let (report, is_client) = (&mut self.report, actor.id.group == CLIENT_GROUP);
-        *(if is_client { &mut report.client_count } else { &mut report.actor_count }) += 1;
+        report.actor_count += u64::from(!is_client);
+        report.client_count +=
+            u64::from(is_client && self.client_prefixes.insert(actor.id.key >> 32));
         report.accepted_count = report.accepted_count.wrapping_add(actor.accepted_total);
         report.handled_count = report.handled_count.wrapping_add(actor.handled_total);
         // A counter counts messages only if no pair on that side can have been reclaimed.

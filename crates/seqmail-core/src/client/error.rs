@@ -3,7 +3,7 @@
 use crate::format::DecodeError;
 use crate::format::code::CodeMismatch;
 use crate::format::handshake::HandshakeError;
-use crate::id::CreationId;
+use crate::id::{CreationId, ShardId};
 use crate::placement::{CopyCount, GenesisError};
 use crate::turn::VoterGroupMismatch;
 
@@ -29,6 +29,15 @@ impl NodeFailure {
     pub fn is_mismatch(&self) -> bool {
         matches!(self, Self::Unauthenticated(_) | Self::Handshake(_))
     }
+
+    /// Whether the peer belongs to another cluster, as it may after a machine has left this one.
+    pub(super) fn is_other_cluster(&self) -> bool {
+        use HandshakeError::{ClusterId, Creation};
+        matches!(
+            self,
+            Self::Unauthenticated(_) | Self::Handshake(ClusterId { .. } | Creation { .. })
+        )
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -37,6 +46,8 @@ pub enum OperationError {
     Node { address: String, failure: NodeFailure },
     #[error(transparent)]
     Creation(#[from] CreationError),
+    #[error(transparent)]
+    Session(#[from] SessionError),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -83,9 +94,15 @@ pub enum SessionError {
          which has had {confirmed} confirmed"
     )]
     InboxDiverged { name: String, reported: u64, confirmed: u64 },
-    /// Follows the discard of a generation. A new client of the name receives the kept history's messages.
+    /// Likewise. The cluster has repeated a number with another message.
     #[error(
         "client {name:?} has received message {number} from a history that the cluster does not continue"
     )]
     MessageDiverged { name: String, number: u64 },
+    /// Follows the discard of a generation, and fails reads too, also those of an anonymous client.
+    #[error(
+        "this client has seen shard {shard} in a history that the cluster does not continue; \
+         connect again"
+    )]
+    HistoryDiverged { shard: ShardId },
 }

@@ -40,7 +40,8 @@ pub(super) struct Links {
     is_creation_confirmed: bool,
     links: BTreeMap<ConnectionId, Link>,
     peers: BTreeMap<String, Peer>,
-    /// The first mismatch since the last successful handshake.
+    has_been_accepted: bool,
+    /// The first mismatch since the last successful handshake, preferring one of a node of this cluster.
     mismatch: Option<(Instant, String, NodeFailure)>,
     commands: VecDeque<NetworkCommand>,
     next_connection_id: u64,
@@ -87,6 +88,7 @@ impl Links {
             is_creation_confirmed: false,
             links: BTreeMap::new(),
             peers: BTreeMap::new(),
+            has_been_accepted: false,
             mismatch: None,
             commands: VecDeque::new(),
             next_connection_id: 0,
@@ -228,16 +230,31 @@ impl Links {
         peer.failure.clone().or((is_dialing || is_late).then_some(NodeFailure::Silent))
     }
 
-    pub fn get_mismatch(&self) -> Option<(&str, &NodeFailure)> {
+    pub fn get_mismatch(&self, addresses: &[String]) -> Option<(&str, &NodeFailure)> {
         let (time, address, failure) = self.mismatch.as_ref()?;
         let is_final = self.now - *time >= MISMATCH_GRACE
-            && self.links.values().all(|link| link.node.is_none());
+            && self.links.values().all(|link| link.node.is_none())
+            && self.is_rejected(failure, addresses);
         is_final.then_some((address, failure))
     }
 
+    /// A node of another cluster may have taken the address of a lost machine. So its rejection
+    /// counts only at most of `addresses`, or at all of them once the client has been accepted.
+    pub fn is_rejected(&self, failure: &NodeFailure, addresses: &[String]) -> bool {
+        if !failure.is_other_cluster() {
+            return failure.is_mismatch();
+        }
+        let failures = addresses.iter().filter_map(|it| self.peers.get(it)?.failure.as_ref());
+        let rejection_count = failures.filter(|failure| failure.is_mismatch()).count();
+        match self.has_been_accepted {
+            true => rejection_count == addresses.len(),
+            false => rejection_count > addresses.len() / 2,
+        }
+    }
+
     /// Lets a new operation find out for itself, because the nodes may have been replaced since.
-    pub fn forget_reported_mismatch(&mut self) {
-        if self.get_mismatch().is_some() {
+    pub fn forget_reported_mismatch(&mut self, addresses: &[String]) {
+        if self.get_mismatch(addresses).is_some() {
             self.mismatch = None;
         }
     }
@@ -274,7 +291,7 @@ impl Links {
         link.node = Some(node.ok_or(DecodeError("the peer is not a node"))?);
         peer.failure = None;
         peer.handshake_timeout = (wait_time * 2).clamp(MIN_SILENCE_TIMEOUT, MAX_HANDSHAKE_TIMEOUT);
-        self.mismatch = None;
+        (self.has_been_accepted, self.mismatch) = (true, None);
         Ok(false)
     }
 
@@ -294,7 +311,10 @@ impl Links {
             Response::TableDeltas { version, .. } => node.table_version = *version,
             Response::Receiving => link.transfer_time = Some(self.now),
             Response::Status { status, .. } => node.table_version = status.table_version,
-            Response::Read { .. } | Response::Messages { .. } | Response::Query { .. } => {
+            Response::Read { .. }
+            | Response::Messages { .. }
+            | Response::Replies { .. }
+            | Response::Query { .. } => {
                 peer.silence_timeout = MIN_SILENCE_TIMEOUT;
             }
             _ => {}
@@ -335,7 +355,10 @@ impl Links {
     pub fn handle_failure(&mut self, connection: ConnectionId, failure: NodeFailure) {
         let Some(link) = self.links.remove(&connection) else { return };
         let now = self.now;
-        if failure.is_mismatch() && self.mismatch.is_none() {
+        let is_preferred = |(_, _, first): &(_, _, NodeFailure)| {
+            first.is_other_cluster() && !failure.is_other_cluster()
+        };
+        if failure.is_mismatch() && self.mismatch.as_ref().is_none_or(is_preferred) {
             self.mismatch = Some((now, link.address.clone(), failure.clone()));
         }
         let peer = self.get_peer(&link.address);

@@ -9,6 +9,7 @@ mod creation;
 mod cut;
 mod error;
 mod extent_writes;
+mod history;
 mod imports;
 mod links;
 mod node_calls;
@@ -31,6 +32,7 @@ use bytes::Bytes;
 use self::administration::Administrations;
 use self::creation::{Creation, Restore};
 pub use self::error::{CreationError, NodeFailure, OperationError, SessionError};
+use self::history::SeenHistory;
 use self::imports::Imports;
 use self::links::Links;
 use self::node_calls::NodeCalls;
@@ -77,6 +79,7 @@ pub struct ClientCore {
     links: Links,
     routing: Routing,
     session: Option<Session>,
+    history: SeenHistory,
     reads: Reads,
     node_calls: NodeCalls,
     administrations: Administrations,
@@ -112,6 +115,7 @@ impl ClientCore {
             ),
             routing: Routing::new(seed_addresses, instance),
             session: name.map(|name| Session::new(name, instance, now)),
+            history: SeenHistory::default(),
             reads: Reads::default(),
             node_calls: NodeCalls::default(),
             administrations: Administrations::default(),
@@ -157,11 +161,16 @@ impl ClientCore {
         }
     }
 
-    pub fn has_send_capacity(&self) -> bool {
-        self.session.as_ref().is_some_and(|session| session.sends.has_capacity())
+    pub fn has_send_capacity(&self, recipient: ActorId) -> bool {
+        self.session.as_ref().is_some_and(|session| session.sends.has_capacity(recipient))
     }
 
-    /// Records that the application has seen the refusal of `send_id`, so that sends to `recipient`
+    /// Makes `send` queue a message without `has_send_capacity` too. The caller bounds its sends.
+    pub fn disable_send_limit(&mut self) {
+        self.session.iter_mut().for_each(|session| session.sends.is_limited = false);
+    }
+
+    /// Records that the driver has seen the refusal of `send_id`, so that sends to `recipient`
     /// from now on are attempted again. No effect if a later refusal is still unseen.
     pub fn acknowledge_refusal(&mut self, recipient: ActorId, send_id: SendId) {
         if let Some(session) = &mut self.session {
@@ -316,7 +325,12 @@ impl ClientCore {
 
     /// Returns a key or handshake mismatch, if no node accepts this client.
     pub fn get_mismatch(&self) -> Option<(&str, &NodeFailure)> {
-        self.links.get_mismatch()
+        self.links.get_mismatch(self.routing.get_all_addresses())
+    }
+
+    /// Whether `failure`, when no node answers, shows that the client has the wrong cluster or code.
+    pub fn is_rejected(&self, failure: &NodeFailure) -> bool {
+        self.links.is_rejected(failure, self.routing.get_all_addresses())
     }
 
     pub fn set_time(&mut self, now: Instant) {
@@ -357,7 +371,9 @@ impl ClientCore {
         }
         self.links.advance_creation_check(self.routing.get_seed_addresses());
         let Self { links, routing, events, .. } = self;
-        if let Some(session) = &mut self.session {
+        if let Some(error) = self.history.get_error() {
+            self.reads.fail_all(&error, events);
+        } else if let Some(session) = &mut self.session {
             session.flush(links, routing);
         }
         self.reads.flush(links, routing, events);
@@ -412,7 +428,7 @@ impl ClientCore {
 
     fn start_operation(&mut self) -> OperationId {
         self.needs_flush = true;
-        self.links.forget_reported_mismatch();
+        self.links.forget_reported_mismatch(self.routing.get_all_addresses());
         self.next_operation_id += 1;
         OperationId(self.next_operation_id)
     }
@@ -465,8 +481,10 @@ impl ClientCore {
             Response::Query { request_id, body } => {
                 self.node_calls.handle_reply(request_id, Reply::Query(body), events);
             }
-            Response::Read { request_id, values } => {
-                self.reads.handle_values(request_id, values, events)?;
+            Response::Read { request_id, values, position } => {
+                if let Some(shard) = self.reads.handle_values(request_id, values, events)? {
+                    self.history.record_position(shard, position);
+                }
             }
             Response::NotPrimary { request_id } => {
                 self.reads.handle_not_primary(request_id, links.now);
@@ -485,7 +503,14 @@ impl ClientCore {
             }
             response => {
                 if let Some(session) = &mut self.session {
-                    session.handle_response(connection, response, links, routing, events)?;
+                    session.handle_response(
+                        connection,
+                        response,
+                        links,
+                        routing,
+                        &mut self.history,
+                        events,
+                    )?;
                 }
             }
         }
@@ -496,6 +521,21 @@ impl ClientCore {
         self.links.reset_retry_delays();
         self.reads.handle_table_change(&self.routing);
         self.events.push_back(Event::TableChanged);
+        self.check_history();
+    }
+
+    fn check_history(&mut self) {
+        let Some(table) = self.routing.get_table() else { return };
+        self.history.check_table(self.links.now, table);
+        if let Some(error) = self.history.get_error() {
+            self.reads.fail_all(&error, &mut self.events);
+            if let Some(session) = self.session.as_mut().filter(|session| !session.has_failed()) {
+                match self.history.get_final_error(self.links.now) {
+                    Some(error) => session.fail(error, &mut self.links, &mut self.events),
+                    None => session.disconnect(&mut self.links),
+                }
+            }
+        }
     }
 
     fn handle_failure(&mut self, connection: ConnectionId, failure: NodeFailure) {
@@ -512,6 +552,9 @@ impl ClientCore {
     }
 
     fn handle_tick(&mut self) {
+        if self.history.get_error().is_some() {
+            self.check_history();
+        }
         for connection in self.links.find_silent() {
             self.links.close(connection);
             self.handle_failure(connection, NodeFailure::Silent);

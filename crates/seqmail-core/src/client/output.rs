@@ -32,6 +32,10 @@ pub enum Event {
     Message(IncomingMessage),
     /// Incoming messages up to number `count` will never be delivered again.
     Consumed { count: u64 },
+    /// A message of the name's reply mailbox. The client consumes it, and a reconnect may repeat it.
+    Reply(IncomingMessage),
+    /// `has_unconsumed_replies` may have changed.
+    RepliesConsumed,
     /// The name is bound to this client, and no send of an earlier client of that name can be
     /// accepted any more. Reported once. Incoming messages start at `consumed_count + 1`.
     SessionOpened { accepted_count: u64, consumed_count: u64 },

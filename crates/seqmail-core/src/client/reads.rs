@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use super::links::Links;
 use super::routing::{Route, Routing};
-use super::{Event, OperationId, REDIRECT_DELAY, Reply, SLOW_THRESHOLD};
+use super::{Event, OperationId, REDIRECT_DELAY, Reply, SLOW_THRESHOLD, SessionError};
 use crate::format::DecodeError;
 use crate::format::client::{ReadKind, Request, RequestId};
 use crate::id::{ActorId, ConnectionId, ShardId};
@@ -83,12 +83,23 @@ impl Reads {
         if self.operations.remove(&operation_id).is_none() {
             return;
         }
-        self.recall_where(|transmission| transmission.part.operation_id == operation_id);
+        // A node holds the response until its commit, so the request still counts for its shard.
+        let parts = self.in_flight.values_mut().map(|transmission| &mut transmission.part);
+        parts
+            .filter(|part| part.operation_id == operation_id)
+            .for_each(|part| part.indexes.clear());
         self.unsplit.retain(|part| part.operation_id != operation_id);
         self.waiting.retain(|_, queue| {
             queue.parts.retain(|part| part.operation_id != operation_id);
             !queue.parts.is_empty()
         });
+    }
+
+    pub fn fail_all(&mut self, error: &SessionError, events: &mut VecDeque<Event>) {
+        while let Some(&operation_id) = self.operations.keys().next() {
+            self.cancel(operation_id);
+            events.push_back(Event::Completed { operation_id, result: Err(error.clone().into()) });
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -130,7 +141,8 @@ impl Reads {
             {
                 let request_id = links.allocate_request_id();
                 let operation = &self.operations[&part.operation_id];
-                links.send(connection, &operation.build_request(request_id, shard, &part.indexes));
+                let request = operation.build_request(request_id, shard, &part.indexes, routing);
+                links.send(connection, &request);
                 *request_count += 1;
                 self.in_flight.insert(request_id, Transmission { part, shard, route, connection });
             }
@@ -138,18 +150,23 @@ impl Reads {
         });
     }
 
+    /// Returns the shard, if the client has read it.
     pub fn handle_values(
         &mut self,
         request_id: RequestId,
         mut values: Vec<Option<Bytes>>,
         events: &mut VecDeque<Event>,
-    ) -> Result<(), DecodeError> {
-        let Some(Transmission { part, .. }) = self.in_flight.get_mut(&request_id) else {
-            return Ok(());
+    ) -> Result<Option<ShardId>, DecodeError> {
+        let Some(Transmission { part, shard, .. }) = self.in_flight.get_mut(&request_id) else {
+            return Ok(None);
         };
-        let operation_id = part.operation_id;
-        let operation = self.operations.get_mut(&operation_id).expect("cancel removes all parts");
-        if matches!(operation.action, ReadAction::Resume) {
+        let (operation_id, shard) = (part.operation_id, *shard);
+        let Some(operation) = self.operations.get_mut(&operation_id) else {
+            self.recall(request_id);
+            return Ok(None);
+        };
+        let is_read = matches!(operation.action, ReadAction::Read(_));
+        if !is_read {
             values = vec![None];
         }
         if values.is_empty() || values.len() > part.indexes.len() {
@@ -161,7 +178,7 @@ impl Reads {
         }
         self.recall(request_id);
         self.complete_if_done(operation_id, events);
-        Ok(())
+        Ok(is_read.then_some(shard))
     }
 
     pub fn handle_not_primary(&mut self, request_id: RequestId, now: Instant) {
@@ -236,11 +253,23 @@ impl Reads {
 }
 
 impl Operation {
-    fn build_request(&self, request_id: RequestId, shard: ShardId, indexes: &[usize]) -> Request {
+    fn build_request(
+        &self,
+        request_id: RequestId,
+        shard: ShardId,
+        indexes: &[usize],
+        routing: &Routing,
+    ) -> Request {
         match self.action {
             ReadAction::Read(kind) => {
                 let actors = indexes.iter().map(|index| self.actors[*index]).collect();
-                Request::Read { request_id, shard, actors, kind }
+                Request::Read {
+                    request_id,
+                    shard,
+                    actors,
+                    kind,
+                    table_version: routing.get_version(),
+                }
             }
             ReadAction::Resume => Request::Resume { request_id, actor: self.actors[0] },
         }

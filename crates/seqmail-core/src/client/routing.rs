@@ -77,6 +77,11 @@ impl Routing {
         &self.seed_addresses
     }
 
+    /// Returns the seed addresses and those of the table's members.
+    pub fn get_all_addresses(&self) -> &[String] {
+        &self.all_nodes.addresses
+    }
+
     pub fn get_shard(&self, actor: ActorId) -> Option<ShardId> {
         Some(self.table.as_ref()?.shard_map.get_shard(actor))
     }

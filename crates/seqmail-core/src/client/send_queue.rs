@@ -23,7 +23,11 @@ use crate::time::Instant;
 use crate::turn::SendError;
 
 /// The limit on unresolved sends, by `Message::get_cost`.
+/// It applies separately to the sends to backlogged recipients, and to the others.
 pub(super) const MAX_QUEUE_BYTES: usize = 8 << 20;
+/// Sends that were queued before their recipient was backlogged take the first kind beyond that
+/// limit. At this size, no recipient has capacity.
+const MAX_BACKLOGGED_BYTES: usize = 256 << 20;
 pub(super) const MAX_BATCH_BYTES: usize = 256 << 10;
 /// With this many batches unanswered, only full ones are transmitted. A lone send leaves at once,
 /// and a fast caller's sends accumulate for as long as a commit takes.
@@ -38,9 +42,12 @@ pub(super) const HOLD_DELAY: Duration = Duration::from_millis(20);
 pub(super) struct SendQueue {
     /// How long one send may be refused for lack of room before that is reported.
     pub backpressure_timeout: Duration,
+    /// Whether a send without capacity is refused.
+    pub is_limited: bool,
     sends: VecDeque<QueuedSend>,
     queued_bytes: usize,
     held: HeldSends,
+    backlogs: Backlogs,
     accepted_count: u64,
     /// The prefix of `sends` that the current connection carries.
     in_flight_count: usize,
@@ -48,7 +55,7 @@ pub(super) struct SendQueue {
     /// The number of the last send of each batch in flight.
     batch_ends: VecDeque<u64>,
     window_bytes: usize,
-    /// For each recipient with a refusal that the application has not seen, the first such send.
+    /// For each recipient with a refusal that the driver has not seen, the first such send.
     unseen_refusals: FxHashMap<ActorId, (SendId, SendError)>,
     next_send_id: u64,
 }
@@ -70,13 +77,22 @@ struct HeldSends {
     retry_time: Instant,
 }
 
+/// The bytes of the unresolved sends to each recipient that has been backlogged since it had none.
+#[derive(Default)]
+struct Backlogs {
+    byte_counts: FxHashMap<ActorId, usize>,
+    total_bytes: usize,
+}
+
 impl SendQueue {
     pub fn new() -> Self {
         Self {
             backpressure_timeout: Duration::ZERO,
             sends: VecDeque::new(),
             queued_bytes: 0,
+            is_limited: true,
             held: HeldSends::default(),
+            backlogs: Backlogs::default(),
             accepted_count: 0,
             in_flight_count: 0,
             in_flight_bytes: 0,
@@ -91,8 +107,15 @@ impl SendQueue {
         self.sends.is_empty() && self.held.sends.is_empty()
     }
 
-    pub fn has_capacity(&self) -> bool {
-        self.queued_bytes + self.held.byte_count < MAX_QUEUE_BYTES
+    pub fn has_capacity(&self, recipient: ActorId) -> bool {
+        let backlogged_bytes = self.backlogs.total_bytes;
+        if self.backlogs.byte_counts.contains_key(&recipient) {
+            return backlogged_bytes < MAX_QUEUE_BYTES;
+        }
+        // The limit falls as the backlogs grow, so that further recipients add less and less to them.
+        let max_bytes = MAX_QUEUE_BYTES / (backlogged_bytes / MAX_QUEUE_BYTES).max(1);
+        self.queued_bytes + self.held.byte_count - backlogged_bytes < max_bytes
+            && backlogged_bytes < MAX_BACKLOGGED_BYTES
     }
 
     /// Returns the least and the most sends that the cluster can have accepted.
@@ -114,12 +137,15 @@ impl SendQueue {
         } else if send.payload.len() > MAX_MESSAGE_BYTES {
             Some(SendError::TooLarge(send.payload.len() as u64))
         } else {
-            (!self.has_capacity()).then_some(SendError::OutboxFull)
+            (self.is_limited && !self.has_capacity(recipient)).then_some(SendError::OutboxFull)
         };
         if let Some(error) = refusal {
             self.unseen_refusals.entry(recipient).or_insert((send_id, error));
             events.push_back(send.resolve(SendOutcome::Refused(error)));
-        } else if self.held.recipients.contains(&recipient) {
+            return send_id;
+        }
+        self.backlogs.add_send(&send);
+        if self.held.recipients.contains(&recipient) {
             self.held.push(send);
         } else {
             self.queued_bytes += send.get_cost();
@@ -155,6 +181,7 @@ impl SendQueue {
         let mut byte_count = 0;
         for send in self.sends.drain(..send_count) {
             byte_count += send.get_cost();
+            self.backlogs.remove_send(&send);
             events.push_back(send.resolve(SendOutcome::Accepted));
         }
         self.accepted_count = count;
@@ -182,6 +209,14 @@ impl SendQueue {
         if should_hold && self.held.sends.is_empty() {
             self.held.retry_time = now + HOLD_DELAY;
         }
+        let is_new_backlog = should_hold
+            && error == SendError::RecipientBacklogged
+            && !self.backlogs.byte_counts.contains_key(&first_recipient);
+        if is_new_backlog {
+            self.backlogs.byte_counts.insert(first_recipient, 0);
+            let sends = self.sends.iter().filter(|send| send.recipient == first_recipient);
+            sends.for_each(|send| self.backlogs.add_send(send));
+        }
         for send in mem::take(&mut self.sends) {
             if send.recipient != first_recipient && !is_affected(send.recipient) {
                 self.sends.push_back(send);
@@ -191,6 +226,7 @@ impl SendQueue {
             if should_hold {
                 self.held.push(send);
             } else {
+                self.backlogs.remove_send(&send);
                 self.unseen_refusals.entry(send.recipient).or_insert((send.send_id, error));
                 events.push_back(send.resolve(SendOutcome::Refused(error)));
             }
@@ -223,7 +259,7 @@ impl SendQueue {
     pub fn abandon_all(&mut self, events: &mut VecDeque<Event>) {
         self.release_held(Instant::NEVER);
         events.extend(self.sends.drain(..).map(|send| send.resolve(SendOutcome::Unknown)));
-        self.queued_bytes = 0;
+        (self.queued_bytes, self.backlogs) = (0, Backlogs::default());
         self.rewind();
     }
 
@@ -252,6 +288,25 @@ impl SendQueue {
         }
         self.batch_ends.push_back(self.get_count_bounds().1);
         Some(Request::Send { first_number, messages: messages.into() })
+    }
+}
+
+impl Backlogs {
+    fn add_send(&mut self, send: &QueuedSend) {
+        if let Some(byte_count) = self.byte_counts.get_mut(&send.recipient) {
+            *byte_count += send.get_cost();
+            self.total_bytes += send.get_cost();
+        }
+    }
+
+    fn remove_send(&mut self, send: &QueuedSend) {
+        if let Some(byte_count) = self.byte_counts.get_mut(&send.recipient) {
+            *byte_count -= send.get_cost();
+            self.total_bytes -= send.get_cost();
+            if *byte_count == 0 {
+                self.byte_counts.remove(&send.recipient);
+            }
+        }
     }
 }
 

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
+use super::history::SeenHistory;
 use super::links::Links;
 use super::routing::{Route, Routing};
 use super::send_queue::SendQueue;
@@ -16,8 +17,9 @@ use super::{
 use crate::format::client::{NameOwner, Request, Response, SessionId};
 use crate::format::codec::Reader;
 use crate::format::message::Message;
+use crate::format::reply::find_reply_mailbox;
 use crate::format::{DecodeError, decode_value};
-use crate::id::{ActorId, ConnectionId, Position};
+use crate::id::{ActorId, ConnectionId};
 use crate::time::Instant;
 use crate::turn::SendError;
 
@@ -37,8 +39,6 @@ pub(super) struct Session {
     /// When the node last resolved something, or the session stopped being idle.
     progress_time: Instant,
     received_count: u64,
-    /// The node checks that its history has this position, which covers the received messages.
-    received_position: Position,
     /// The last received messages, until they are consumed. A rollback of every disk leaves no fork
     /// and can give their numbers to other messages, so each repetition is compared too.
     unconsumed: VecDeque<(ActorId, Bytes)>,
@@ -46,6 +46,16 @@ pub(super) struct Session {
     verified_count: u64,
     /// The count that the application has asked to consume, and the count that is durable.
     consume_target: u64,
+    consumed_count: u64,
+    replies: ReplyCounts,
+}
+
+/// The numbers up to which the current connection's replies have reached each stage.
+#[derive(Default)]
+struct ReplyCounts {
+    /// `u64::MAX` once the client needs no more replies.
+    received_count: u64,
+    requested_count: u64,
     consumed_count: u64,
 }
 
@@ -73,7 +83,7 @@ impl ClientCore {
     }
 
     /// Returns the error with which a send to `recipient` is refused at once, because the
-    /// application has not seen an earlier refusal.
+    /// driver has not seen an earlier refusal.
     pub fn get_unseen_refusal(&self, recipient: ActorId) -> Option<SendError> {
         self.session.as_ref()?.sends.get_unseen_refusal(recipient)
     }
@@ -92,6 +102,21 @@ impl ClientCore {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Returns the recipient of the replies to this client's requests, once it has a table.
+    pub fn get_reply_mailbox(&self) -> Option<ActorId> {
+        Some(find_reply_mailbox(self.session.as_ref()?.actor, &self.get_table()?.shard_map))
+    }
+
+    /// Has the cluster discard the name's replies, until its next client connects.
+    pub fn abandon_replies(&mut self) {
+        self.session.iter_mut().for_each(|session| session.replies.received_count = u64::MAX);
+        self.needs_flush = true;
+    }
+
+    pub fn has_unconsumed_replies(&self) -> bool {
+        self.session.as_ref().is_some_and(Session::has_unconsumed_replies)
     }
 
     /// Applies only to the session that held the name before this call.
@@ -117,11 +142,11 @@ impl Session {
             has_failed: false,
             progress_time: now,
             received_count: 0,
-            received_position: Position::default(),
             unconsumed: VecDeque::new(),
             verified_count: 0,
             consume_target: 0,
             consumed_count: 0,
+            replies: ReplyCounts::default(),
         }
     }
 
@@ -170,7 +195,14 @@ impl Session {
 
     /// Whether the session waits for a response.
     pub fn is_busy(&self) -> bool {
-        !self.is_open() || !self.sends.is_empty() || self.consume_target > self.consumed_count
+        !self.is_open()
+            || !self.sends.is_empty()
+            || self.consume_target > self.consumed_count
+            || self.has_unconsumed_replies()
+    }
+
+    fn has_unconsumed_replies(&self) -> bool {
+        self.replies.received_count > self.replies.consumed_count
     }
 
     pub fn is_slow(&self, links: &Links) -> bool {
@@ -206,8 +238,7 @@ impl Session {
                     attempt: self.attempt,
                     is_reconnect: self.has_opened,
                     predecessor: self.predecessor,
-                    received_position: (!self.unconsumed.is_empty())
-                        .then_some(self.received_position),
+                    table_version: routing.get_version(),
                 };
                 links.send(*connection, &request);
             }
@@ -220,6 +251,12 @@ impl Session {
                 if !*is_consuming && count > self.consumed_count {
                     *is_consuming = true;
                     links.send(*connection, &Request::Consume { count });
+                }
+                let ReplyCounts { received_count: count, requested_count, consumed_count } =
+                    self.replies;
+                if requested_count == consumed_count && count > consumed_count {
+                    self.replies.requested_count = count;
+                    links.send(*connection, &Request::ConsumeReplies { count });
                 }
             }
             Phase::Unopened { .. } | Phase::Opening => {}
@@ -236,19 +273,24 @@ impl Session {
         response: Response,
         links: &mut Links,
         routing: &Routing,
+        history: &mut SeenHistory,
         events: &mut VecDeque<Event>,
     ) -> Result<(), DecodeError> {
         let Some(binding) = self.binding.as_mut().filter(|b| b.connection == connection) else {
             return Err(DecodeError("session response on a connection without a session"));
         };
         let now = links.now;
+        if let Response::Messages { position, .. } | Response::Replies { position, .. } = response
+            && let Some(shard) = routing.get_shard(self.actor)
+        {
+            history.record_position(shard, position);
+        }
         match (response, &mut binding.phase) {
             (
                 Response::SessionOpened { attempt, .. }
                 | Response::SessionMoved { attempt }
                 | Response::SessionHeld { attempt, .. }
-                | Response::SessionFenced { attempt }
-                | Response::SessionDiverged { attempt },
+                | Response::SessionFenced { attempt },
                 _,
             ) if attempt != self.attempt => {}
             (Response::SessionOpened { accepted_count, consumed_count, .. }, Phase::Opening) => {
@@ -258,6 +300,9 @@ impl Session {
                 binding.phase = Phase::Open { is_consuming: false };
                 self.progress_time = now;
                 self.verified_count = consumed_count;
+                let received_count =
+                    if self.replies.received_count == u64::MAX { u64::MAX } else { 0 };
+                self.replies = ReplyCounts { received_count, ..ReplyCounts::default() };
                 if let Err(error) = self.handle_opened(accepted_count, consumed_count, events) {
                     self.fail(error, links, events);
                 }
@@ -275,10 +320,6 @@ impl Session {
             }
             (Response::SessionFenced { .. }, _) => {
                 self.fail(SessionError::Fenced { name: self.name.clone() }, links, events);
-            }
-            (Response::SessionDiverged { .. }, Phase::Opening) => {
-                let (name, number) = (self.name.clone(), self.received_count);
-                self.fail(SessionError::MessageDiverged { name, number }, links, events);
             }
             (Response::Accepted { count }, Phase::Open { .. }) => {
                 let (confirmed, transmitted) = self.sends.get_count_bounds();
@@ -298,8 +339,7 @@ impl Session {
                 let is_affected = |recipient| is_covered_by(error, recipient, routing);
                 self.sends.refuse_first(now, error, is_affected, events);
             }
-            (Response::Messages { first_number, messages, position }, Phase::Open { .. }) => {
-                self.received_position = self.received_position.max(position);
+            (Response::Messages { first_number, messages, .. }, Phase::Open { .. }) => {
                 if let Err(error) = self.handle_messages(first_number, &messages, events)? {
                     self.fail(error, links, events);
                 }
@@ -308,6 +348,15 @@ impl Session {
                 *is_consuming = false;
                 self.progress_time = now;
                 self.record_consumed(count, events);
+            }
+            (Response::Replies { first_number, messages, .. }, Phase::Open { .. }) => {
+                self.handle_replies(first_number, &messages, now, events)?;
+            }
+            (Response::RepliesConsumed { count }, Phase::Open { .. })
+                if count == self.replies.requested_count =>
+            {
+                (self.replies.consumed_count, self.progress_time) = (count, now);
+                events.push_back(Event::RepliesConsumed);
             }
             _ => return Err(DecodeError("session response out of order")),
         }
@@ -382,6 +431,27 @@ impl Session {
         Ok(Ok(()))
     }
 
+    fn handle_replies(
+        &mut self,
+        first_number: u64,
+        messages: &Bytes,
+        now: Instant,
+        events: &mut VecDeque<Event>,
+    ) -> Result<(), DecodeError> {
+        if !self.is_busy() {
+            self.progress_time = now;
+        }
+        let (mut reader, mut number) = (Reader::new(messages), first_number);
+        while !reader.is_empty() {
+            let Message { actor: sender, payload } = Message::read(&mut reader)?;
+            let payload = messages.slice_ref(payload);
+            events.push_back(Event::Reply(IncomingMessage { number, sender, payload }));
+            self.replies.received_count = self.replies.received_count.max(number);
+            number = number.checked_add(1).ok_or(DecodeError("reply number out of range"))?;
+        }
+        Ok(())
+    }
+
     fn get_unconsumed(&self, number: u64) -> Option<&(ActorId, Bytes)> {
         let later_count = usize::try_from(self.received_count - number).ok()?;
         self.unconsumed.iter().nth_back(later_count)
@@ -396,14 +466,14 @@ impl Session {
         }
     }
 
-    fn disconnect(&mut self, links: &mut Links) {
+    pub fn disconnect(&mut self, links: &mut Links) {
         if let Some(Binding { connection, .. }) = self.binding.take() {
             links.close(connection);
             links.remove(connection);
         }
     }
 
-    fn fail(&mut self, error: SessionError, links: &mut Links, events: &mut VecDeque<Event>) {
+    pub fn fail(&mut self, error: SessionError, links: &mut Links, events: &mut VecDeque<Event>) {
         self.has_failed = true;
         self.disconnect(links);
         events.push_back(Event::SessionFailed(error));

@@ -49,6 +49,8 @@ pub enum Request {
         shard: ShardId,
         actors: Vec<ActorId>,
         kind: ReadKind,
+        /// The client's. The answer is `NotPrimary` if the node's table has a later fork.
+        table_version: u64,
     },
     /// Lets a suspended actor run again. Answered by an empty `Response::Read`.
     Resume {
@@ -69,9 +71,8 @@ pub enum Request {
         /// From the last `SessionHeld`. The name is taken from another instance only if this is
         /// still its session, so the delayed request of a crashed client cannot fence a later one.
         predecessor: Option<SessionId>,
-        /// From the last `Messages`, while one of them is unconsumed. Answered by `SessionDiverged`
-        /// if the shard's history lacks it.
-        received_position: Option<Position>,
+        /// The client's. The answer is `SessionMoved` if the node's table has a later fork.
+        table_version: u64,
     },
     /// `messages` are concatenated `Message`s, addressed by recipient. A name's accepted sends are
     /// numbered 1, 2, 3... and a batch is ignored unless `first_number` is the next number, so a
@@ -103,6 +104,11 @@ pub enum Request {
     },
     /// The client is reading a long frame, and still needs its snapshots. There is no response.
     Receiving,
+    /// Like `Consume`, for the name's reply mailbox. With `u64::MAX`, later replies are discarded
+    /// too, until the next `OpenSession`. Answered by `Response::RepliesConsumed`.
+    ConsumeReplies {
+        count: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -227,12 +233,13 @@ pub(crate) struct NameOwner<'a> {
     pub attempt: u64,
 }
 
-/// The fields of a `Request::OpenSession`.
+/// The fields of a `Request::OpenSession`, and the name's reply mailbox.
 pub(crate) struct SessionRequest<'a> {
     pub name: &'a str,
     pub id: SessionId,
     pub is_reconnect: bool,
     pub predecessor: Option<SessionId>,
+    pub reply_mailbox: ActorId,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -277,6 +284,8 @@ pub enum ReadKind {
     PairCounts,
     /// The actor's `ActorInspection`, as `postcard`.
     Inspection,
+    /// Like `PairCounts`, with only the totals and the count accepted for `recipient`.
+    Totals { recipient: Option<ActorId> },
 }
 
 /// How many messages an actor has had accepted, and has handled.
@@ -311,6 +320,8 @@ pub enum Response {
     Read {
         request_id: RequestId,
         values: Vec<Option<Bytes>>,
+        /// A committed position of the shard that covers the values.
+        position: Position,
     },
     /// The node is not, or no longer, that shard's primary. Refresh the table and ask again.
     NotPrimary {
@@ -367,12 +378,17 @@ pub enum Response {
     /// Parts of a long frame are arriving. It answers no request.
     Receiving,
     Clock(NodeClock),
-    /// The session has received messages from a history that the cluster does not continue.
-    SessionDiverged {
-        attempt: u64,
+    /// Like `Messages`, from the name's reply mailbox.
+    Replies {
+        first_number: u64,
+        messages: Bytes,
+        position: Position,
     },
     /// The node cannot read the extent of an `Import`.
     Unreadable {
         request_id: RequestId,
+    },
+    RepliesConsumed {
+        count: u64,
     },
 }

@@ -359,7 +359,13 @@ impl Listing {
             Request::Administer(set_draining.clone()),
             Request::GetStatus { request_id },
             Request::Query { request_id, body: BODY },
-            Request::Read { request_id, shard, actors: vec![ACTOR], kind: ReadKind::State },
+            Request::Read {
+                request_id,
+                shard,
+                actors: vec![ACTOR],
+                kind: ReadKind::State,
+                table_version: 6,
+            },
             Request::Resume { request_id, actor: ACTOR },
             Request::OpenSession {
                 name: "name".into(),
@@ -367,7 +373,7 @@ impl Listing {
                 attempt: 3,
                 is_reconnect: true,
                 predecessor: Some(SessionId { instance: 4, attempt: 5 }),
-                received_position: Some(END),
+                table_version: 6,
             },
             Request::Send { first_number: 1, messages: BODY },
             Request::Consume { count: 1 },
@@ -375,6 +381,7 @@ impl Listing {
             Request::DiscardSnapshot { snapshot_id },
             Request::Import { request_id, batch },
             Request::Receiving,
+            Request::ConsumeReplies { count: 1 },
         ]);
         self.add_enum(&[
             Administration::PlaceGraph { group: 1, shards: build_graph() },
@@ -399,7 +406,12 @@ impl Listing {
             RunPhase::Stopped,
             RunPhase::Restoring { checkpoint_id: 1 },
         ]);
-        self.add_enum(&[ReadKind::State, ReadKind::PairCounts, ReadKind::Inspection]);
+        self.add_enum(&[
+            ReadKind::State,
+            ReadKind::PairCounts,
+            ReadKind::Inspection,
+            ReadKind::Totals { recipient: Some(ACTOR) },
+        ]);
         self.add_enum(&[
             SnapshotRequest::Take { content: SnapshotContent::Counters, min_table_version: 2 },
             SnapshotRequest::Confirm,
@@ -417,7 +429,7 @@ impl Listing {
             Response::TableDeltas { version: 1, deltas: vec![build_delta()] },
             Response::Status { request_id, status: Box::new(build_status()) },
             Response::Query { request_id, body: BODY },
-            Response::Read { request_id, values: vec![None, Some(BODY)] },
+            Response::Read { request_id, values: vec![None, Some(BODY)], position: END },
             Response::NotPrimary { request_id },
             Response::SessionOpened { attempt, accepted_count: 3, consumed_count: 4 },
             Response::SessionMoved { attempt },
@@ -431,8 +443,9 @@ impl Listing {
             Response::Imported { request_id },
             Response::Receiving,
             Response::Clock(CLOCK),
-            Response::SessionDiverged { attempt },
+            Response::Replies { first_number: 1, messages: BODY, position: END },
             Response::Unreadable { request_id },
+            Response::RepliesConsumed { count: 1 },
         ]);
         let description = RunDescription {
             application_name: "a".into(),

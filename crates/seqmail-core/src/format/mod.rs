@@ -15,6 +15,7 @@ pub mod handshake;
 pub mod message;
 pub mod patch;
 pub mod peer;
+pub mod reply;
 pub mod speed;
 pub(crate) mod tag;
 pub mod waits;

@@ -9,6 +9,7 @@ use crate::format::client::{
     Administration, Request, RequestId, Response, SessionId, SessionRequest,
 };
 use crate::format::peer::PeerMessage;
+use crate::format::reply::find_reply_mailbox;
 use crate::format::{DecodeError, decode_value, encode_value};
 use crate::id::{ActorId, ConnectionId, GroupId, ShardId, Slot};
 use crate::shard::SendCredit;
@@ -53,10 +54,15 @@ impl Node {
             Request::Query { request_id, body } => {
                 self.outputs.push_back(Output::Query { connection, request_id, body })
             }
-            Request::Read { request_id, shard, actors, kind } => {
-                let is_routed = actors.iter().all(|actor| self.find_shard(*actor) == Some(shard));
+            Request::Read { request_id, shard, actors, kind, table_version } => {
+                let is_routed = self.has_all_forks(table_version)
+                    && actors.iter().all(|actor| self.find_shard(*actor) == Some(shard));
                 let now = self.get_now();
-                match self.shards.get_host(shard).filter(|_| is_routed) {
+                // The client repeats the request, which bounds the copies that wait for a commit.
+                let is_committing = self.shards.get_mut(shard).is_some_and(|it| it.is_committing);
+                let host = self.shards.get_host(shard);
+                match host.filter(|(host, _)| is_routed && (is_committing || host.has_read_room()))
+                {
                     Some((host, log)) => {
                         let byte_count =
                             host.read_actors(now, connection, request_id, &actors, kind, log);
@@ -78,22 +84,25 @@ impl Node {
                 attempt,
                 is_reconnect,
                 predecessor,
-                received_position,
+                table_version,
             } => {
                 self.close_session(connection);
-                let shard = self.find_shard(ActorId::for_client_unchecked(&name));
-                let shard = shard.filter(|_| self.run.is_running() && !self.tables.has_conflict());
-                let assignment = self.tables.table.as_ref().zip(shard);
-                let assignment = assignment.and_then(|(table, shard)| table.get_assignment(shard));
-                let has_diverged = (assignment.zip(received_position))
-                    .is_some_and(|(entry, position)| entry.find_excluding_fork(position).is_some());
-                match shard.and_then(|shard| Some((shard, self.shards.get_host(shard)?))) {
-                    Some((_, (host, log))) if has_diverged => {
-                        host.reject_diverged_session(connection, attempt, log);
-                    }
-                    Some((shard, (host, log))) => {
-                        let id = SessionId { instance, attempt };
-                        let request = SessionRequest { name: &name, id, is_reconnect, predecessor };
+                let client = ActorId::for_client_unchecked(&name);
+                let is_open = self.run.is_running()
+                    && !self.tables.has_conflict()
+                    && self.has_all_forks(table_version);
+                let table = self.tables.table.as_ref().filter(|_| is_open);
+                let shard =
+                    table.map(|table| (table.shard_map.get_shard(client), &table.shard_map));
+                match shard.and_then(|shard| Some((shard, self.shards.get_host(shard.0)?))) {
+                    Some(((shard, shard_map), (host, log))) => {
+                        let request = SessionRequest {
+                            name: &name,
+                            id: SessionId { instance, attempt },
+                            is_reconnect,
+                            predecessor,
+                            reply_mailbox: find_reply_mailbox(client, shard_map),
+                        };
                         let limits = &self.config.limits;
                         let slot = host.open_session(connection, request, limits, log);
                         self.sessions.extend(slot.map(|slot| (connection, (shard, slot))));
@@ -122,7 +131,19 @@ impl Node {
             Request::Import { request_id, batch } => {
                 self.import_batch(connection, request_id, &batch)?
             }
-            Request::Receiving => {}
+            Request::Receiving => {
+                if let Some(&(shard, slot)) = self.sessions.get(&connection) {
+                    self.shards
+                        .update_host(shard, move |host, _| host.record_client_progress(slot));
+                }
+            }
+            Request::ConsumeReplies { count } => {
+                if let Some((shard, slot)) = self.find_session(connection)
+                    && let Some((host, log)) = self.shards.get_host(shard)
+                {
+                    host.consume_replies(slot, count, &self.config.limits, log);
+                }
+            }
         }
         Ok(())
     }
@@ -142,6 +163,18 @@ impl Node {
         {
             host.close_session(connection, slot);
         }
+    }
+
+    pub(super) fn discard_responses(&mut self, connection: ConnectionId) {
+        for shard in Vec::from_iter(self.shards.iter_ids()) {
+            self.shards.update_host(shard, move |host, _| host.discard_responses(connection));
+        }
+    }
+
+    /// A client with an older table could not tell whether it has seen a history that has ended.
+    fn has_all_forks(&self, client_table_version: u64) -> bool {
+        let table = self.tables.table.as_ref();
+        table.is_some_and(|table| table.recovery.fork_version <= client_table_version)
     }
 
     fn accept_sends(

@@ -133,6 +133,9 @@ impl Node {
                 host.wake_overdue_actors(now, &self.config);
                 host.park_stalled_mailboxes(now, &self.config, log);
                 host.update_voterless_queues(now, &self.config, log);
+                if self.run.is_running() {
+                    host.expire_replies(&self.config.limits, log);
+                }
             }
         }
         self.outbox.compact_chunks(now, &self.config.timeouts);

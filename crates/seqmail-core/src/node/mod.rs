@@ -545,6 +545,7 @@ impl Node {
                 LinkEvent::ClientClosed(connection) => {
                     self.client_queues.remove(&connection);
                     self.close_session(connection);
+                    self.discard_responses(connection);
                     self.discard_snapshots(|other, _| other == connection);
                 }
             }

@@ -68,8 +68,11 @@ impl ShardHost {
         visit: &mut impl FnMut(DelayCause, Duration, Duration, Option<DelayCondition>),
     ) {
         let DelayContext { now, application, consumed_groups, .. } = context;
-        let turn_age = Duration::from_micros(now.wall.saturating_sub(runtime.schedule.started_at))
-            .min(now.monotonic - self.started_at);
+        let get_age = |time| {
+            Duration::from_micros(now.wall.saturating_sub(time))
+                .min(now.monotonic - self.started_at)
+        };
+        let turn_age = get_age(runtime.schedule.started_at);
         let is_running = runtime.schedule.state == TurnState::Running;
         // A running turn's timer and messages are as late as they were at its start.
         let running_time = if is_running { turn_age } else { Duration::ZERO };
@@ -121,11 +124,12 @@ impl ShardHost {
             visit(DelayCause::Turn { actor: actor.id }, turn_age, idle_time, None);
         } else if runtime.schedule.is_waiting_for_room {
             let room = DelayCause::Room { actor: actor.id };
+            let wait_time = runtime.get_refusal_time().map_or(turn_age, get_age);
             if !is_ahead {
-                visit(room, turn_age, Duration::ZERO, if_unpaced());
-            } else if step.is_some() && turn_age >= context.stall_timeout {
+                visit(room, wait_time, Duration::ZERO, if_unpaced());
+            } else if step.is_some() && wait_time >= context.stall_timeout {
                 // A recipient that has no voters takes no vote, and reports no delay of its own.
-                visit(room, turn_age, Duration::ZERO, if_unconsumed().or_else(if_unpaced));
+                visit(room, wait_time, Duration::ZERO, if_unconsumed().or_else(if_unpaced));
             }
         } else if let Some(step) = step
             && let wait_time = self.get_wait_time(now.monotonic, step)

@@ -9,6 +9,7 @@ use super::ActorRuntime;
 use super::blockers::prune_blockers;
 use crate::id::ActorId;
 use crate::status::summarize_error;
+use crate::time::WallTime;
 use crate::turn::{Admission, TimerId, Turn, TurnContext, TurnKind};
 
 const MAX_ATTEMPTS: u32 = 3;
@@ -47,6 +48,8 @@ struct Attempts {
     blockers: Vec<ActorId>,
     /// The waits for room that `expire_blockers` has ended.
     expired_count: u32,
+    /// The start of the first attempt that has failed after a refusal.
+    refused_at: Option<WallTime>,
 }
 
 /// How a turn runs again that has failed after a refusal.
@@ -109,6 +112,13 @@ impl ActorRuntime {
     #[inline]
     pub fn get_timer_blockers(&self) -> Option<&[ActorId]> {
         self.failures.as_ref()?.timer_attempts.get_blockers()
+    }
+
+    /// Returns since when a failed turn has waited for room. Its further attempts do not restart that.
+    pub(super) fn get_refusal_time(&self) -> Option<WallTime> {
+        let Failures { message_attempts, timer_attempts, .. } = &**self.failures.as_ref()?;
+        let attempts = [message_attempts, timer_attempts].into_iter();
+        attempts.filter(|it| it.get_blockers().is_some()).filter_map(|it| it.refused_at).min()
     }
 
     #[inline]
@@ -198,7 +208,13 @@ impl Failures {
 
     /// The failure of `turn` has undone `undone_count` messages. Returns whether the actor must be
     /// suspended.
-    pub fn record_failure(&mut self, turn: &Turn, error: &str, undone_count: usize) -> bool {
+    pub fn record_failure(
+        &mut self,
+        turn: &Turn,
+        error: &str,
+        undone_count: usize,
+        started_at: WallTime,
+    ) -> bool {
         let refused_recipients = &turn.context.backlogged_recipients;
         let is_relayed = turn.timer.is_none() && turn.context.numbering.has_backlogged_vote;
         self.is_relay |= is_relayed;
@@ -219,6 +235,7 @@ impl Failures {
             attempts.blockers.clear();
         }
         let Some(recipient) = refused_recipients.last() else { return is_exhausted };
+        attempts.refused_at.get_or_insert(started_at);
         if attempts.retry == Some(Retry::DryRun) {
             attempts.schedule_retry(Retry::DryRun, refused_recipients);
         } else if is_exhausted {

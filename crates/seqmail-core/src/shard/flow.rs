@@ -146,7 +146,7 @@ impl ShardHost {
     /// An actor drains what is parked without further input. A connected client may instead wait
     /// for a batch of messages before it acknowledges any. Its paused senders also resume there.
     pub(super) fn get_client_allowance(&self, slot: Slot, limits: &Limits) -> usize {
-        match self.sessions.contains_key(&slot) {
+        match self.find_session_slot(slot).is_some() {
             true => (limits.client_backlog_bytes / 2).clamp(1, MAX_UNACKNOWLEDGED_BYTES),
             false => 1,
         }
@@ -158,7 +158,7 @@ impl ShardHost {
         runtime.step.is_some() || self.flow.allowances.is_raised(runtime.schedule.id)
     }
 
-    /// Call once for each tick of the node. Only monitoring reads the result.
+    /// Call once for each tick of the node. Monitoring and `expire_replies` read the result.
     pub(super) fn update_idle_clients(&mut self, now: Instant) {
         let FlowControl { paused, holders, idle_clients, .. } = &mut self.flow;
         let is_client = |slot: &&Slot| self.runtimes[**slot].schedule.id.group == CLIENT_GROUP;

@@ -25,6 +25,7 @@ mod pacing;
 mod parking;
 mod recipients;
 mod reclamation;
+mod replies;
 mod requests;
 mod resaves;
 mod routes;
@@ -72,6 +73,7 @@ use self::inputs::ActorInputs;
 use self::pacing::RoomWaiters;
 use self::recipients::Recipients;
 use self::reclamation::Reclamation;
+use self::replies::ReplyMailboxes;
 use self::requests::{QueuedResponse, Session};
 use self::resaves::Resaves;
 use self::scheduler::{Schedule, Scheduler, TurnState};
@@ -124,6 +126,7 @@ pub(crate) struct ShardHost {
     holds: Vec<OutputHold>,
     resaves: Resaves,
     sessions: BTreeMap<Slot, Session>,
+    reply_mailboxes: ReplyMailboxes,
     /// Clients with messages that are not parked yet.
     unparked_clients: BTreeSet<Slot>,
     flow: FlowControl,
@@ -214,6 +217,7 @@ impl ShardHost {
             holds: Vec::new(),
             resaves: Resaves::default(),
             sessions: BTreeMap::new(),
+            reply_mailboxes: ReplyMailboxes::default(),
             unparked_clients: BTreeSet::new(),
             flow: FlowControl::default(),
             vote_parking_at: None,
@@ -302,7 +306,10 @@ impl ShardHost {
             && next.index <= last_index
         {
             // A generation's fork excludes an epoch that was never recorded, even if its records commit later.
-            if let Response::Messages { position, .. } = &mut next.response {
+            if let Response::Messages { position, .. }
+            | Response::Replies { position, .. }
+            | Response::Read { position, .. } = &mut next.response
+            {
                 *position = commit_index.get_position();
             }
             sender.send_to_client(next.connection, encode_value(&next.response));

@@ -26,8 +26,14 @@ pub(super) const MAX_UNACKNOWLEDGED_BYTES: usize = 4 << 20;
 pub(super) struct Session {
     pub connection: ConnectionId,
     pub attempt: u64,
+    pub reply_mailbox: ActorId,
     accepted_count: u64,
-    consumed_count: u64,
+    outputs: Stream,
+    replies: Stream,
+}
+
+#[derive(Default)]
+struct Stream {
     /// This many messages at the front of the mailbox have been sent to the client.
     streamed_count: usize,
     streamed_bytes: usize,
@@ -65,8 +71,26 @@ impl ShardHost {
         if !planted_bug!(ReadWithoutCommit) {
             log.request_commit();
         }
-        self.respond(log, connection, Response::Read { request_id, values });
+        // `publish_committed_output` sets it.
+        let position = Position::default();
+        self.respond(log, connection, Response::Read { request_id, values, position });
         byte_count
+    }
+
+    /// Whether the reads that wait for a commit are smaller than one full response.
+    pub fn has_read_room(&self) -> bool {
+        let values = self.responses.iter().flat_map(|queued| match &queued.response {
+            Response::Read { values, .. } => &values[..],
+            _ => &[],
+        });
+        let get_cost =
+            |value: &Option<Bytes>| size_of_val(value) + value.as_ref().map_or(0, Bytes::len);
+        values.map(get_cost).sum::<usize>() < MAX_RESPONSE_BYTES
+    }
+
+    /// Call when `connection` has closed.
+    pub fn discard_responses(&mut self, connection: ConnectionId) {
+        self.responses.retain(|queued| queued.connection != connection);
     }
 
     pub fn resume(
@@ -91,8 +115,13 @@ impl ShardHost {
         limits: &Limits,
         log: &mut ShardLog,
     ) -> Option<Slot> {
-        let SessionRequest { name, id: SessionId { instance, attempt }, is_reconnect, predecessor } =
-            request;
+        let SessionRequest {
+            name,
+            id: SessionId { instance, attempt },
+            is_reconnect,
+            predecessor,
+            reply_mailbox,
+        } = request;
         let slot = self.find_or_create_actor(ActorId::for_client_unchecked(name), log);
         log.request_commit();
         let mut actor = log.image.get_actor_mut(slot);
@@ -125,28 +154,23 @@ impl ShardHost {
         let session = Session {
             connection,
             attempt,
+            reply_mailbox,
             accepted_count,
-            consumed_count,
-            streamed_count: 0,
-            streamed_bytes: 0,
+            outputs: Stream::default(),
+            replies: Stream::default(),
         };
         self.sessions.insert(slot, session);
-        self.resume_senders(slot, limits, log);
+        self.reply_mailboxes.owners.insert(reply_mailbox, slot);
+        for mailbox in [self.runtimes[slot].schedule.id, reply_mailbox] {
+            self.reply_mailboxes.abandoned.remove(&mailbox);
+        }
         let response = Response::SessionOpened { attempt, accepted_count, consumed_count };
         self.respond(log, connection, response);
-        self.stream_messages(slot, log);
+        for mailbox in [slot].into_iter().chain(self.find_reply_slot(slot)) {
+            self.resume_senders(mailbox, limits, log);
+            self.stream_messages(mailbox, log);
+        }
         Some(slot)
-    }
-
-    /// The answer waits for a commit, because this primary's own history may be obsolete.
-    pub fn reject_diverged_session(
-        &mut self,
-        connection: ConnectionId,
-        attempt: u64,
-        log: &mut ShardLog,
-    ) {
-        log.request_commit();
-        self.respond(log, connection, Response::SessionDiverged { attempt });
     }
 
     pub fn close_session(&mut self, connection: ConnectionId, slot: Slot) {
@@ -198,45 +222,61 @@ impl ShardHost {
         limits: &Limits,
         log: &mut ShardLog,
     ) {
-        let Some(session) = self.sessions.get_mut(&slot) else { return };
-        let mailbox = self.runtimes[slot].inputs.open_mailbox();
-        let new_count =
-            count.saturating_sub(session.consumed_count).min(mailbox.get_parked_count() as u64);
-        mailbox.finish_turn(new_count as usize);
-        let previous_bytes = mailbox.get_parked_bytes();
-        session.consumed_count += new_count;
-        session.streamed_count = session.streamed_count.saturating_sub(new_count as usize);
-        let (connection, count) = (session.connection, session.consumed_count);
-        self.record_receipts(slot, limits, log);
-        if let Some(session) = self.sessions.get_mut(&slot) {
-            let consumed_bytes =
-                previous_bytes - self.runtimes[slot].inputs.get_counts().parked_bytes;
-            session.streamed_bytes = session.streamed_bytes.saturating_sub(consumed_bytes);
-        }
+        let Some(connection) = self.sessions.get(&slot).map(|it| it.connection) else { return };
+        self.remove_streamed_messages(slot, count, limits, log);
+        let count = log.image.get_actor(slot).handled_total;
         self.respond(log, connection, Response::Consumed { count });
         self.stream_messages(slot, log);
     }
 
-    /// Sends the connected client its next parked messages, once their parking has committed.
-    pub(super) fn stream_messages(&mut self, slot: Slot, log: &ShardLog) {
-        let Some(session) = self.sessions.get_mut(&slot) else { return };
+    /// Records the receipts of the mailbox in `slot` up to number `count`.
+    pub(super) fn remove_streamed_messages(
+        &mut self,
+        slot: Slot,
+        count: u64,
+        limits: &Limits,
+        log: &mut ShardLog,
+    ) {
         let mailbox = self.runtimes[slot].inputs.open_mailbox();
-        let first_number = session.consumed_count + session.streamed_count as u64 + 1;
+        let new_count = count.saturating_sub(log.image.get_actor(slot).handled_total);
+        let new_count = new_count.min(mailbox.get_parked_count() as u64) as usize;
+        mailbox.finish_turn(new_count);
+        let previous_bytes = mailbox.get_parked_bytes();
+        self.record_receipts(slot, limits, log);
+        let consumed_bytes = previous_bytes - self.runtimes[slot].inputs.get_counts().parked_bytes;
+        let Some(owner) = self.find_session_slot(slot) else { return };
+        let session = self.sessions.get_mut(&owner).expect("find_session_slot found it");
+        let stream = if owner == slot { &mut session.outputs } else { &mut session.replies };
+        stream.streamed_count = stream.streamed_count.saturating_sub(new_count);
+        stream.streamed_bytes = stream.streamed_bytes.saturating_sub(consumed_bytes);
+    }
+
+    /// Sends the connected client the next parked messages of the mailbox in `slot`, once their
+    /// parking has committed.
+    pub(super) fn stream_messages(&mut self, slot: Slot, log: &ShardLog) {
+        let Some(owner) = self.find_session_slot(slot) else { return };
+        let session = self.sessions.get_mut(&owner).expect("find_session_slot found it");
+        let stream = if owner == slot { &mut session.outputs } else { &mut session.replies };
+        let mailbox = self.runtimes[slot].inputs.open_mailbox();
+        let first_number =
+            log.image.get_actor(slot).handled_total + stream.streamed_count as u64 + 1;
         let mut messages = Vec::new();
-        for envelope in mailbox.iter_envelopes(session.streamed_count..mailbox.get_parked_count()) {
-            if session.streamed_bytes >= MAX_UNACKNOWLEDGED_BYTES {
+        for envelope in mailbox.iter_envelopes(stream.streamed_count..mailbox.get_parked_count()) {
+            if stream.streamed_bytes >= MAX_UNACKNOWLEDGED_BYTES {
                 break;
             }
             let message = envelope.read_message(&self.inbox);
             message.write(&mut messages);
-            session.streamed_count += 1;
-            session.streamed_bytes += message.get_cost();
+            stream.streamed_count += 1;
+            stream.streamed_bytes += message.get_cost();
         }
         if !messages.is_empty() {
-            let connection = session.connection;
-            // `publish_committed_output` sets it.
-            let position = Position::default();
-            let response = Response::Messages { first_number, messages: messages.into(), position };
+            // `publish_committed_output` sets the position.
+            let (connection, position) = (session.connection, Position::default());
+            let response = match owner == slot {
+                true => Response::Messages { first_number, messages: messages.into(), position },
+                false => Response::Replies { first_number, messages: messages.into(), position },
+            };
             self.respond(log, connection, response);
         }
     }
@@ -263,6 +303,16 @@ impl ShardHost {
                 let counts = PairCounts {
                     accepted: actor.outbound.iter_pairs().filter(has_client).collect(),
                     handled: actor.inbound.iter_pairs().filter(has_client).collect(),
+                    accepted_total: actor.accepted_total,
+                    handled_total: actor.handled_total,
+                };
+                encode_value(&counts).into()
+            }
+            ReadKind::Totals { recipient } => {
+                let accepted = recipient.map(|it| (it, actor.outbound.find_last_recorded(it).0));
+                let counts = PairCounts {
+                    accepted: Vec::from_iter(accepted),
+                    handled: Vec::new(),
                     accepted_total: actor.accepted_total,
                     handled_total: actor.handled_total,
                 };

@@ -472,7 +472,8 @@ impl ShardHost {
         let undone_count =
             self.runtimes[slot].inputs.get_counts().handled_count + turn.inputs.len();
         let runtime = self.undo_turn(turn);
-        if runtime.failures.get_or_insert_default().record_failure(turn, &error, undone_count) {
+        let failures = runtime.failures.get_or_insert_default();
+        if failures.record_failure(turn, &error, undone_count, runtime.schedule.started_at) {
             self.suspend_actor(slot, error);
         }
     }

@@ -29,7 +29,7 @@ pub fn collect_pairs(logs: &[Log], streams: &[Stream], report: &mut Report) -> P
         if stream.has_hidden_messages {
             hiding_clients.insert(stream.client);
         }
-        for (sender, output) in stream.messages.values() {
+        for (sender, output) in &stream.messages {
             if let Output::Reply { nonce, .. } = output {
                 pairs.entry((*sender, stream.client)).or_default().handled.push(*nonce);
             }

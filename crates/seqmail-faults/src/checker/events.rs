@@ -33,7 +33,7 @@ pub fn rebuild_logs<'a>(
     let mut is_complete = true;
     for stream in streams {
         let is_auditor = stream.client == ActorId::for_client(AUDITOR_NAME);
-        for (sender, output) in stream.messages.values() {
+        for (sender, output) in &stream.messages {
             let Output::Events { first_index, events } = output else { continue };
             let Some(key) = get_worker_index(*sender).filter(|_| is_auditor) else {
                 report.add_violation(

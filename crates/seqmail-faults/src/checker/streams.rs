@@ -1,6 +1,7 @@
 //! The numbered stream of messages to each named client.
 
 use std::collections::BTreeMap;
+use std::mem;
 
 use seqmail::ActorId;
 
@@ -10,8 +11,8 @@ use crate::worker::Output;
 
 pub struct Stream<'a> {
     pub client: ActorId,
-    /// The sender and content of each number that any session received.
-    pub messages: BTreeMap<u64, (ActorId, &'a Output)>,
+    /// The sender and content of each message that any session received, without repetitions.
+    pub messages: Vec<(ActorId, &'a Output)>,
     /// Whether the client calls `request`, which discards late replies and acknowledges by itself.
     pub has_hidden_messages: bool,
 }
@@ -21,7 +22,7 @@ pub fn check_streams<'a>(history: &'a History, report: &mut Report) -> Vec<Strea
 }
 
 fn check_stream<'a>(name: &str, entries: &'a [Entry], report: &mut Report) -> Stream<'a> {
-    let mut messages = BTreeMap::new();
+    let (mut messages, mut output_indexes, mut reply_number) = (Vec::new(), BTreeMap::new(), 0);
     let (mut acknowledged, mut maybe_acknowledged) = (0, 0);
     let mut previous_number: Option<u64> = None;
     for entry in entries {
@@ -31,16 +32,24 @@ fn check_stream<'a>(name: &str, entries: &'a [Entry], report: &mut Report) -> St
                 maybe_acknowledged = maybe_acknowledged.max(*number);
             }
             Record::Acknowledged { number } => acknowledged = acknowledged.max(*number),
-            &Record::Received { number, sender, ref output, request_nonce } => {
+            &Record::Received { number, sender, ref output, request_nonce: Some(expected) } => {
+                // Replies have their own numbers, which the discarded ones take too.
+                if number <= mem::replace(&mut reply_number, number) {
+                    let detail = format_args!("{name} received reply {number} out of sequence");
+                    report.add_violation(Violation::StreamNumbering, detail);
+                }
+                report.add_count("requests answered", 1);
+                check_reply(name, output, expected, report);
+                messages.push((sender, output));
+            }
+            &Record::Received { number, sender, ref output, request_nonce: None } => {
                 let is_expected = match previous_number.replace(number) {
-                    // Discarded replies take numbers too.
-                    Some(previous) if request_nonce.is_some() || maybe_acknowledged == u64::MAX => {
-                        number > previous
-                    }
                     Some(previous) => number == previous + 1,
                     None => number > 0 && number - 1 <= maybe_acknowledged,
                 };
-                let earlier = messages.insert(number, (sender, output));
+                let index = *output_indexes.entry(number).or_insert(messages.len());
+                let earlier = messages.get_mut(index).map(|it| mem::replace(it, (sender, output)));
+                messages.extend(earlier.is_none().then_some((sender, output)));
                 report.add_count("stream messages redelivered", earlier.is_some().into());
                 if !is_expected {
                     let detail = format_args!("{name} received number {number} out of sequence");
@@ -53,10 +62,6 @@ fn check_stream<'a>(name: &str, entries: &'a [Entry], report: &mut Report) -> St
                 if number <= acknowledged {
                     let detail = format_args!("{name} received {number} after {acknowledged}");
                     report.add_violation(Violation::AcknowledgedButRedelivered, detail);
-                }
-                if let Some(expected) = request_nonce {
-                    report.add_count("requests answered", 1);
-                    check_reply(name, output, expected, report);
                 }
             }
             _ => {}

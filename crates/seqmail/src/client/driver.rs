@@ -24,7 +24,6 @@ use super::request::Replies;
 use super::send::SendSlot;
 use super::{Client, ClientError, interrupt};
 use crate::memory_cluster::Simulator;
-use crate::reply::RequestId;
 use crate::transport::Transport;
 use crate::{ActorId, App, ClusterFile, clock};
 
@@ -61,6 +60,8 @@ pub(super) struct State {
     pub pending_sends: FxHashMap<SendId, Arc<SendSlot>>,
     pub started_send_count: u64,
     pub unseen_refusals: UnseenRefusals,
+    /// See [`Client::serialize_sends`].
+    pub has_serialized_sends: bool,
     pub inbox: Inbox,
     pub replies: Replies,
     /// Whether the session has ever been opened.
@@ -149,8 +150,9 @@ fn create_shared(
         pending_sends: FxHashMap::default(),
         started_send_count: 0,
         unseen_refusals: UnseenRefusals::default(),
+        has_serialized_sends: false,
         inbox: Inbox::default(),
-        replies: Replies::new(RequestId::generate()?),
+        replies: Replies::new(getrandom::u64()?),
         is_open: false,
         declared_addresses: Vec::new(),
         session_error: None,
@@ -259,14 +261,17 @@ impl Shared {
         })?
     }
 
-    /// Locks the state once a send has room, or after the timeout, when the core refuses it.
-    pub fn lock_for_send(&self) -> Result<MutexGuard<'_, State>, ClientError> {
+    /// Locks the state once `can_send` holds, or after the timeout, when the core refuses the send.
+    pub fn lock_for_send(
+        &self,
+        can_send: impl Fn(&mut State) -> bool,
+    ) -> Result<MutexGuard<'_, State>, ClientError> {
         self.actor.ok_or(ClientError::Anonymous)?;
         let mut state = self.lock();
         let mut deadline = None;
         loop {
             state.check_session()?;
-            if state.core.has_send_capacity() {
+            if can_send(&mut state) {
                 return Ok(state);
             }
             let deadline = deadline.get_or_insert_with(|| Deadline::new("send", state.timeout));
@@ -423,16 +428,19 @@ impl State {
                 self.results.insert(operation_id, result);
             }
             Event::Message(message) => {
-                self.inbox.push(message, &mut self.replies);
+                self.inbox.push(message);
                 self.core.consume(self.inbox.get_consumable_count());
             }
+            Event::Reply(message) => self.replies.handle_reply(message),
             Event::Consumed { count } => self.inbox.consumed_count = count,
             Event::SessionOpened { consumed_count, .. } => {
                 self.is_open = true;
                 self.inbox = Inbox::new(consumed_count);
+                self.replies.mailbox =
+                    self.core.get_reply_mailbox().expect("a session has a table");
             }
             Event::SessionFailed(error) => self.session_error = Some(error),
-            Event::TableChanged | Event::SnapshotAdvanced => {}
+            Event::TableChanged | Event::SnapshotAdvanced | Event::RepliesConsumed => {}
         }
     }
 }

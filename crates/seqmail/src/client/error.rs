@@ -19,7 +19,7 @@ pub enum ClientError {
     /// The node has another key, cluster id, format or application. Retrying does not help.
     #[error("node {address}: {failure}")]
     Node { address: String, failure: NodeFailure },
-    /// This client can no longer send or receive. Reads still work.
+    /// This client can no longer send or receive. Reads still work, except after `HistoryDiverged`.
     #[error(transparent)]
     Session(#[from] SessionError),
     #[error(transparent)]
@@ -93,7 +93,7 @@ pub enum ClientError {
 /// Why a send is not known to be accepted.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum SendFailure {
-    /// The message will never be delivered. Neither will later ones to the same recipient that
+    /// The message will never be delivered. Neither will the thread's later ones to that recipient that
     /// started before this was returned: they fail with the same error.
     #[error("send refused: {0}")]
     Refused(SendError),
@@ -121,6 +121,7 @@ impl From<OperationError> for ClientError {
         match error {
             OperationError::Node { address, failure } => Self::Node { address, failure },
             OperationError::Creation(error) => Self::Creation(error),
+            OperationError::Session(error) => Self::Session(error),
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Incoming messages: replies and the outputs of `Context::emit`.
+//! Incoming messages: numbered replies and the outputs of `Context::emit`.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -8,7 +8,6 @@ use seqmail_core::client::IncomingMessage;
 
 use super::diagnosis::describe_shards;
 use super::driver::{Deadline, Shared};
-use super::request::Replies;
 use super::{Client, ClientError};
 use crate::reply::split_reply;
 use crate::{ActorId, CodecError, Payload};
@@ -78,6 +77,17 @@ impl Client {
         state.inbox.queue.pop_front()
     }
 
+    /// Makes `message` the next one again, unless it is acknowledged or a later one has been taken.
+    /// A language binding calls it if an interrupt has replaced the result of its call.
+    #[doc(hidden)]
+    pub fn restore_message(&self, message: Received) {
+        let inbox = &mut self.shared.lock().inbox;
+        let taken_count = inbox.unacknowledged.len() - inbox.queue.len();
+        if taken_count > 0 && inbox.unacknowledged[taken_count - 1] == message.number {
+            inbox.queue.push_front(message);
+        }
+    }
+
     /// Removes the received messages up to `number` from the durable inbox, and waits for that
     /// to commit.
     pub fn acknowledge(&self, number: u64) -> Result<(), ClientError> {
@@ -142,7 +152,6 @@ impl Shared {
     }
 }
 
-/// Divides the incoming stream between `request` and `receive`.
 #[derive(Default)]
 pub(super) struct Inbox {
     pub consumed_count: u64,
@@ -158,15 +167,10 @@ impl Inbox {
         Self { consumed_count, last_number: consumed_count, ..Self::default() }
     }
 
-    pub fn push(&mut self, message: IncomingMessage, replies: &mut Replies) {
-        let IncomingMessage { number, sender, payload } = message;
+    /// Discards a reply to a request of format version 4, which had no reply mailbox.
+    pub fn push(&mut self, IncomingMessage { number, sender, payload }: IncomingMessage) {
         self.last_number = number;
-        if let Some((request_id, body)) = split_reply(&payload)
-            && request_id.get_number().is_none()
-        {
-            let payload = payload.slice_ref(body);
-            replies.handle_reply(request_id, Received { number, sender, payload });
-        } else {
+        if split_reply(&payload).is_none_or(|(request_id, _)| request_id.get_number().is_some()) {
             self.unacknowledged.push_back(number);
             self.queue.push_back(Received { number, sender, payload });
         }

@@ -204,7 +204,21 @@ impl Client {
 
     /// Like [`Client::get_pair_counts`], for many actors in parallel.
     pub fn get_many_pair_counts(&self, actors: &[ActorId]) -> Result<Vec<PairCounts>, ClientError> {
-        let values = self.read_values(actors.to_vec(), ReadKind::PairCounts)?;
+        self.read_counts(actors, ReadKind::PairCounts)
+    }
+
+    /// Returns the `handled_total` of [`Client::get_pair_counts`], without reading the pairs.
+    #[doc(hidden)]
+    pub fn get_handled_total(&self, actor: ActorId) -> Result<u64, ClientError> {
+        Ok(self.read_counts(&[actor], ReadKind::Totals { recipient: None })?[0].handled_total)
+    }
+
+    fn read_counts(
+        &self,
+        actors: &[ActorId],
+        kind: ReadKind,
+    ) -> Result<Vec<PairCounts>, ClientError> {
+        let values = self.read_values(actors.to_vec(), kind)?;
         let decode = |(&actor, value): (&ActorId, Option<Bytes>)| {
             value.map_or(Ok(PairCounts::default()), |bytes| decode_value(&bytes)).map_err(|error| {
                 ClientError::Decode { actor, error: CodecError::new(error.to_string()) }
@@ -219,9 +233,10 @@ impl Client {
     /// the count were accepted, and the rest never will be.
     pub fn get_accepted_count(&self, recipient: impl Into<ActorId>) -> Result<u64, ClientError> {
         let recipient = recipient.into();
-        let counts = self.get_pair_counts(self.get_id().ok_or(ClientError::Anonymous)?)?;
+        let kind = ReadKind::Totals { recipient: Some(recipient) };
+        let counts = self.read_counts(&[self.get_id().ok_or(ClientError::Anonymous)?], kind)?;
         self.shared.lock().unseen_refusals.acknowledge_accepted_count(recipient);
-        Ok(counts.accepted.iter().find(|(peer, _)| *peer == recipient).map_or(0, |entry| entry.1))
+        Ok(counts[0].accepted.first().map_or(0, |entry| entry.1))
     }
 
     /// Disconnects as dropping does, while other threads still hold the client. Their calls fail
@@ -230,9 +245,17 @@ impl Client {
         // A simulated wait would run handlers, from a destructor.
         let timeout = if self.shared.is_simulated() { Duration::ZERO } else { CLOSE_TIMEOUT };
         let deadline = Deadline::new("close", timeout);
+        self.shared.update(self.shared.lock(), |state| {
+            if state.replies.unanswered_count > 0 {
+                state.core.abandon_replies();
+            }
+        });
         // Whatever stays unresolved is reported through its `PendingSend`.
         let _ = self.shared.wait_on_session(deadline, |state| {
-            (state.pending_sends.is_empty() && state.inbox.is_settled()).then_some(())
+            (state.pending_sends.is_empty()
+                && state.inbox.is_settled()
+                && !state.core.has_unconsumed_replies())
+            .then_some(())
         });
         self.shared.stop(ClientError::Closed);
     }

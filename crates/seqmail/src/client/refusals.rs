@@ -1,24 +1,20 @@
 //! The refusals that each sending thread has yet to see.
 //!
-//! The core refuses all sends to a recipient until any caller has seen one refusal. That caller may
-//! be another thread, or a blocking call in the middle of a pipeline. The pipeline would then
-//! continue after a gap.
+//! A refusal also refuses the thread's later sends to that recipient, or its pipeline would continue
+//! after a gap. Other threads are not affected.
 
 use std::sync::{Arc, Weak};
 use std::thread::{self, ThreadId};
 
 use rustc_hash::FxHashMap;
-use seqmail_core::client::SendId;
 
 use super::send::{SendMode, SendSlot};
 use crate::{ActorId, SendError};
 
 #[derive(Default)]
-pub(super) struct UnseenRefusals(FxHashMap<(ThreadId, ActorId), UnseenRefusal>);
+pub(super) struct UnseenRefusals(FxHashMap<(Option<ThreadId>, ActorId), UnseenRefusal>);
 
 struct UnseenRefusal {
-    /// The latest of these sends that the core has refused.
-    send_id: SendId,
     error: SendError,
     first_index: u64,
     /// Alive while the caller can still learn of the gap from its pipeline.
@@ -28,27 +24,27 @@ struct UnseenRefusal {
 }
 
 impl UnseenRefusals {
-    /// Returns the earlier refusal that also refuses the new `send`.
-    pub fn find_refusal(&mut self, send: &SendSlot) -> Option<(SendId, SendError)> {
-        let key = (send.thread_id, send.recipient);
+    /// Returns the earlier refusal that also refuses a new send of a thread to a recipient.
+    pub fn find_refusal(
+        &mut self,
+        key: (Option<ThreadId>, ActorId),
+        mode: SendMode,
+    ) -> Option<SendError> {
         let refusal = self.0.get(&key)?;
         if refusal.is_finished() {
             self.0.remove(&key);
             return None;
         }
-        (!refusal.is_reported || send.mode == SendMode::Pipelined)
-            .then_some((refusal.send_id, refusal.error))
+        (!refusal.is_reported || mode == SendMode::Pipelined).then_some(refusal.error)
     }
 
-    pub fn record_refusal(&mut self, send: &Arc<SendSlot>, send_id: SendId, error: SendError) {
+    pub fn record_refusal(&mut self, send: &Arc<SendSlot>, error: SendError) {
         let refusal = self.0.entry((send.thread_id, send.recipient)).or_insert(UnseenRefusal {
-            send_id,
             error,
             first_index: send.index,
             pipelined_send: Weak::new(),
             is_reported: false,
         });
-        refusal.send_id = refusal.send_id.max(send_id);
         refusal.is_reported = false;
         if send.mode == SendMode::Pipelined && refusal.pipelined_send.strong_count() == 0 {
             refusal.pipelined_send = Arc::downgrade(send);
@@ -79,7 +75,7 @@ impl UnseenRefusals {
 
     /// After a reported refusal, the accepted count tells this thread where its pipeline continues.
     pub fn acknowledge_accepted_count(&mut self, recipient: ActorId) {
-        let key = (thread::current().id(), recipient);
+        let key = (Some(thread::current().id()), recipient);
         if self.0.get(&key).is_some_and(|refusal| refusal.is_reported) {
             self.0.remove(&key);
         }

@@ -6,12 +6,13 @@ use std::marker::PhantomData;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
+use seqmail_core::client::IncomingMessage;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::driver::Shared;
 use super::{Client, ClientError, PendingSend, Received, RequestError, SendMode};
-use crate::reply::RequestId;
+use crate::reply::{RequestId, split_reply};
 use crate::{Actor, ActorId, Address, Payload, ReplyTo};
 
 /// A request that has been started. Dropping it discards the reply, and does not cancel the send.
@@ -95,7 +96,8 @@ impl<R: Serialize + DeserializeOwned> PendingRequest<R> {
 }
 
 impl<R: ?Sized> PendingRequest<R> {
-    /// Like [`PendingRequest::wait`], but returns the encoded reply with its sender and number.
+    /// Like [`PendingRequest::wait`], but returns the encoded reply with its sender, and its
+    /// number among the replies to the name.
     pub fn wait_for_message(&self) -> Result<Received, RequestError> {
         self.peek_reply().inspect_err(|error| {
             if let RequestError::Send(failure) = error {
@@ -134,26 +136,35 @@ impl<R: ?Sized> fmt::Debug for PendingRequest<R> {
 
 /// The replies of the requests that a caller still holds.
 pub(super) struct Replies {
-    last_id: RequestId,
+    pub mailbox: ActorId,
+    last_number: u64,
+    /// An estimate, since an actor can reply twice or never.
+    pub unanswered_count: u64,
     awaited: FxHashMap<RequestId, Option<Received>>,
 }
 
 impl Replies {
-    pub fn new(initial_id: RequestId) -> Self {
-        Self { last_id: initial_id, awaited: FxHashMap::default() }
+    pub fn new(last_number: u64) -> Self {
+        let (mailbox, awaited) = Default::default();
+        Self { mailbox, last_number, unanswered_count: 0, awaited }
     }
 
     /// Keeps the first reply to an awaited request, and discards any other.
-    pub fn handle_reply(&mut self, request_id: RequestId, reply: Received) {
-        if let Some(slot) = self.awaited.get_mut(&request_id) {
-            slot.get_or_insert(reply);
+    pub fn handle_reply(&mut self, IncomingMessage { number, sender, payload }: IncomingMessage) {
+        self.unanswered_count = self.unanswered_count.saturating_sub(1);
+        if let Some((request_id, body)) = split_reply(&payload)
+            && let Some(slot) = self.awaited.get_mut(&request_id)
+        {
+            slot.get_or_insert(Received { number, sender, payload: payload.slice_ref(body) });
         }
     }
 
     fn register_request(&mut self) -> RequestId {
-        self.last_id = self.last_id.get_successor();
-        self.awaited.insert(self.last_id, None);
-        self.last_id
+        self.last_number = self.last_number.wrapping_add(1);
+        self.unanswered_count += 1;
+        let request_id = RequestId::new(self.mailbox, self.last_number);
+        self.awaited.insert(request_id, None);
+        request_id
     }
 
     fn get_reply(&self, request_id: RequestId) -> Option<Received> {

@@ -45,8 +45,8 @@ impl Client {
 
     /// Queues `message` without waiting for its outcome.
     ///
-    /// Blocks while 8 MiB of sends are unresolved. If that lasts for the whole timeout, the send is
-    /// refused with `OutboxFull`.
+    /// Blocks while 8 MiB of sends are unresolved, counted separately for backlogged recipients and
+    /// for the others. If that lasts for the whole timeout, the send is refused with `OutboxFull`.
     ///
     /// Once a send is refused, so is every later one of this thread to that recipient, until `wait`
     /// has returned one of those refusals. A thread's messages therefore have no unnoticed gap.
@@ -80,6 +80,26 @@ impl Client {
             Ok(()) => self.queue_message(recipient, message, mode),
             Err(error) => PendingSend::fail(error),
         }
+    }
+
+    /// For a caller that orders the sends of all threads with a lock of its own. They then count as
+    /// one thread's, and never block: call [`Client::wait_for_send_capacity`] without that lock.
+    #[doc(hidden)]
+    pub fn serialize_sends(&self) {
+        let mut state = self.shared.lock();
+        state.has_serialized_sends = true;
+        state.core.disable_send_limit();
+    }
+
+    #[doc(hidden)]
+    pub fn has_send_capacity(&self, recipient: ActorId) -> bool {
+        self.shared.lock().core.has_send_capacity(recipient)
+    }
+
+    /// Also returns after the client's timeout.
+    #[doc(hidden)]
+    pub fn wait_for_send_capacity(&self, recipient: ActorId) -> Result<(), ClientError> {
+        self.shared.lock_for_send(|state| state.core.has_send_capacity(recipient)).map(drop)
     }
 
     /// Makes every later send fail with `reason`. Requests still work.
@@ -121,10 +141,16 @@ impl Client {
         mode: SendMode,
     ) -> PendingSend {
         let payload = expect_encoded(message.encode_with(<[u8]>::to_vec));
-        PendingSend(self.shared.lock_for_send().map_err(Box::new).map(|state| {
-            let (slot, send_id) =
+        let thread_id = Some(thread::current().id());
+        let can_send = |state: &mut State| {
+            state.has_serialized_sends
+                || state.core.has_send_capacity(recipient)
+                || state.unseen_refusals.find_refusal((thread_id, recipient), mode).is_some()
+        };
+        PendingSend(self.shared.lock_for_send(can_send).map_err(Box::new).map(|state| {
+            let slot =
                 self.shared.update(state, |state| state.queue_payload(recipient, payload, mode));
-            StartedSend { shared: self.shared.clone(), slot, send_id }
+            StartedSend { shared: self.shared.clone(), slot }
         }))
     }
 }
@@ -135,31 +161,38 @@ impl State {
         recipient: ActorId,
         payload: Vec<u8>,
         mode: SendMode,
-    ) -> (Arc<SendSlot>, SendId) {
-        let (thread_id, index) = (thread::current().id(), self.started_send_count);
+    ) -> Arc<SendSlot> {
+        let thread_id = (!self.has_serialized_sends).then(|| thread::current().id());
+        let index = self.started_send_count;
         let slot =
             Arc::new(SendSlot { outcome: OnceLock::new(), recipient, thread_id, index, mode });
         self.started_send_count += 1;
-        let (send_id, error) = match self.unseen_refusals.find_refusal(&slot) {
-            Some((send_id, error)) => (send_id, Some(error)),
-            None => {
-                let send_id = self.core.send(recipient, payload);
-                self.pending_sends.insert(send_id, slot.clone());
-                // The event of an immediate refusal may come only after this thread's next send.
-                (send_id, self.core.get_unseen_refusal(recipient))
-            }
-        };
-        if let Some(error) = error {
+        if let Some(error) = self.unseen_refusals.find_refusal((thread_id, recipient), mode) {
+            self.set_outcome(&slot, SendOutcome::Refused(error));
+            return slot;
+        }
+        let send_id = self.core.send(recipient, payload);
+        self.pending_sends.insert(send_id, slot.clone());
+        // The event of an immediate refusal may come only after the next send.
+        if let Some(error) = self.core.get_unseen_refusal(recipient) {
             self.resolve_send(&slot, send_id, SendOutcome::Refused(error));
         }
-        (slot, send_id)
+        slot
     }
 
     pub fn resolve_send(&mut self, slot: &Arc<SendSlot>, send_id: SendId, outcome: SendOutcome) {
+        if let SendOutcome::Refused(_) = outcome {
+            // From now on, `unseen_refusals` refuses the later sends of that thread only.
+            self.core.acknowledge_refusal(slot.recipient, send_id);
+        }
+        self.set_outcome(slot, outcome);
+    }
+
+    fn set_outcome(&mut self, slot: &Arc<SendSlot>, outcome: SendOutcome) {
         if slot.outcome.set(outcome).is_ok()
             && let SendOutcome::Refused(error) = outcome
         {
-            self.unseen_refusals.record_refusal(slot, send_id, error);
+            self.unseen_refusals.record_refusal(slot, error);
         }
     }
 }
@@ -193,9 +226,7 @@ impl PendingSend {
         if let Ok(send) = &self.0
             && let Some(SendOutcome::Refused(_)) = send.slot.outcome.get()
         {
-            let mut state = send.shared.lock();
-            state.core.acknowledge_refusal(send.slot.recipient, send.send_id);
-            state.unseen_refusals.acknowledge_refusal(&send.slot);
+            send.shared.lock().unseen_refusals.acknowledge_refusal(&send.slot);
         }
     }
 
@@ -237,8 +268,8 @@ impl fmt::Debug for PendingSend {
 pub(super) struct SendSlot {
     pub outcome: OnceLock<SendOutcome>,
     pub recipient: ActorId,
-    /// The thread that has started the send.
-    pub thread_id: ThreadId,
+    /// The thread that has started the send, or `None` after `Client::serialize_sends`.
+    pub thread_id: Option<ThreadId>,
     /// Counts the client's sends, also those that never reach the core.
     pub index: u64,
     pub mode: SendMode,
@@ -248,6 +279,4 @@ pub(super) struct SendSlot {
 struct StartedSend {
     shared: Arc<Shared>,
     slot: Arc<SendSlot>,
-    /// If the send has not reached the core, the id of the refused send that was the reason.
-    send_id: SendId,
 }

@@ -420,7 +420,11 @@ impl Client {
         let mut node_ids = BTreeSet::new();
         answers.retain(|answer| answer.get_node_id().is_none_or(|id| node_ids.insert(id)));
         let mismatch = answers.iter().find_map(|answer| {
-            let failure = answer.status.as_ref().err().filter(|failure| failure.is_mismatch())?;
+            let failure = answer
+                .status
+                .as_ref()
+                .err()
+                .filter(|failure| self.shared.lock().core.is_rejected(failure))?;
             Some(ClientError::Node { address: answer.address.clone(), failure: failure.clone() })
         });
         match mismatch {

@@ -134,5 +134,5 @@ fn plot_stored_rows(plots: &Plots, recorder: &str, directory: &Path, row_count: 
 }
 
 fn count_stored_outputs(client: &Client, client_name: &str) -> Result<u64> {
-    Ok(client.get_pair_counts(ActorId::for_client(client_name))?.handled_total)
+    Ok(client.get_handled_total(ActorId::for_client(client_name))?)
 }

@@ -78,7 +78,8 @@ impl RecordedCalls {
     pub fn select_awaited_calls(&mut self, continuation_count: u32) {
         let is_awaited =
             |call: &RecordedCall| !call.is_failure && call.continuation_count == continuation_count;
-        for (key, call) in self.by_key.iter().filter(|(_, call)| is_awaited(call)) {
+        let keyed_calls = self.by_key.iter().filter(|(key, _)| !key.starts_with(NESTED_KEY_PREFIX));
+        for (key, call) in keyed_calls.filter(|(_, call)| is_awaited(call)) {
             if call.is_hook_thread_key {
                 self.awaited.hook_thread_keys.insert(key.clone());
             } else if call.signature.kind == CallKind::Wait {
@@ -108,6 +109,25 @@ impl RecordedCalls {
         let has_unused_call = last_position.is_some_and(|it| self.by_position.contains_key(&it))
             || (self.position.message_count, self.wait_count) < *last_wait;
         (has_unused_call && !is_hook_thread).then(|| "a call of the hook's own thread".to_owned())
+    }
+
+    pub fn stop_awaiting_workers(&mut self) {
+        self.awaited.worker_wait_keys.clear();
+    }
+
+    /// Returns the key under which a call is stored, or `None` if it is not. A call that `may_be_nested`
+    /// in another one gets a key that can stay unused, since the next driver may skip the outer call.
+    pub fn find_entry_key(&self, key: &str, may_be_nested: bool) -> Option<String> {
+        let nested_key = format!("{NESTED_KEY_PREFIX}{key}");
+        let is_used = self.used_keys.contains(key) || self.used_keys.contains(&nested_key);
+        if may_be_nested && is_used {
+            // The condition of a wait repeats its calls.
+            return None;
+        }
+        let is_nested = self.by_key.contains_key(&nested_key)
+            || self.used_keys.contains(&nested_key)
+            || (may_be_nested && !self.by_key.contains_key(key));
+        Some(if is_nested { nested_key } else { key.to_owned() })
     }
 
     pub fn reserve_key(&mut self, key: &str) -> Result<()> {
@@ -202,7 +222,10 @@ impl RecordedCalls {
             "the input hook has ended after fewer calls of run.read and run.record than an earlier \
              driver has made. {CALL_ADVICE}"
         );
-        let unused_keys = self.by_key.iter().filter(|(_, call)| !call.is_failure);
+        let unused_keys = self
+            .by_key
+            .iter()
+            .filter(|(key, call)| !call.is_failure && !key.starts_with(NESTED_KEY_PREFIX));
         if let Some(key) = unused_keys.map(|(key, _)| key).min() {
             anyhow::bail!(
                 "the input hook has not used the key {key}, which an earlier driver has recorded. \
@@ -222,6 +245,8 @@ impl RecordedCalls {
         }
     }
 }
+
+const NESTED_KEY_PREFIX: &str = "<nested> ";
 
 pub const CALL_ADVICE: &str = "Restore the hook's calls, or pass another --run-dir. Make calls that \
     depend on the clock through run.live_client, and give a new call a key. After --from, make \

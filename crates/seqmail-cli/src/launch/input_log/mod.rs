@@ -325,6 +325,24 @@ impl InputLog {
         })
     }
 
+    /// For a thread of a pool whose wait has seen no progress for `idle_time`. Returns true if new
+    /// input no longer waits for the other tasks. `timeout` is as in `check_progress`.
+    pub fn allow_any_task_order(&mut self, idle_time: Duration, timeout: Duration) -> bool {
+        let is_allowed = idle_time >= self.get_max_idle_time(timeout)
+            && self.converted.is_repeated()
+            && !self.replay.follows_later_input(self.earlier_continuation_count)
+            && self.replay.allow_any_task_order();
+        if is_allowed {
+            self.calls.stop_awaiting_workers();
+        }
+        is_allowed
+    }
+
+    /// See `RecordedCalls::find_entry_key`.
+    pub fn find_entry_key(&self, key: &str, may_be_nested: bool) -> Option<String> {
+        self.calls.find_entry_key(key, may_be_nested)
+    }
+
     pub fn is_hook_thread(&self) -> bool {
         self.replay.is_hook_thread()
     }
@@ -370,7 +388,7 @@ impl InputLog {
         let max_idle_time = self.get_max_idle_time(timeout);
         self.keep_error(|log| {
             ensure!(
-                log.replay.is_complete() || idle_time < max_idle_time,
+                log.replay.is_complete() || log.replay.is_unordered() || idle_time < max_idle_time,
                 "{}. If a thread needs over {} s for that message, raise launch.client_timeout{}",
                 log.replay.build_order_error(name),
                 idle_time.as_secs(),

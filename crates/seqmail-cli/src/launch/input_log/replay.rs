@@ -23,6 +23,8 @@ pub struct Replay {
     thread_continuation_counts: HashMap<ThreadId, u32>,
     max_continuation_count: u32,
     deferring_threads: HashSet<ThreadId>,
+    /// New messages are no longer deferred, although accepted input remains.
+    is_unordered: bool,
     /// The first message that no earlier driver has sent before its last accepted one.
     first_new_message: Option<(ActorId, u64)>,
     has_hook_thread_sent_new_message: bool,
@@ -42,6 +44,7 @@ impl Replay {
             thread_continuation_counts: HashMap::new(),
             max_continuation_count: 0,
             deferring_threads: HashSet::new(),
+            is_unordered: false,
             first_new_message: None,
             has_hook_thread_sent_new_message: false,
         }
@@ -63,6 +66,25 @@ impl Replay {
     /// Whether no earlier driver has sent message `count` before its last accepted one.
     pub fn is_new_message(&self, recipient: ActorId, count: u64) -> bool {
         self.recipients.get(&recipient).and_then(|it| it.find_continuation_count(count)).is_none()
+    }
+
+    /// Whether the current thread's calls may precede accepted input of other tasks.
+    pub fn is_unordered(&self) -> bool {
+        self.is_unordered && !self.is_hook_thread()
+    }
+
+    /// Stops deferring new messages, and returns true, if only other tasks can have the remaining
+    /// input. Some must have been verified, or a hook with another seed would change the run.
+    pub fn allow_any_task_order(&mut self) -> bool {
+        let has_verified_input = self.recipients.iter().any(|(recipient, input)| {
+            self.remaining_counts.get(recipient).copied().unwrap_or(0) < input.accepted_count
+        });
+        if self.hook_thread_recipient_count > 0 || !has_verified_input {
+            return false;
+        }
+        self.deferring_threads.clear();
+        self.is_unordered = true;
+        true
     }
 
     pub fn has_deferred_messages(&self) -> bool {
@@ -105,7 +127,7 @@ impl Replay {
             self.max_continuation_count = continuation_count.max(self.max_continuation_count);
         }
         let Some(input) = input.filter(|input| count <= input.accepted_count) else {
-            if !self.is_complete() {
+            if !self.is_complete() && !self.is_unordered {
                 self.deferring_threads.insert(thread);
             }
             return Ok(false);

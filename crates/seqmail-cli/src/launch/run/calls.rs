@@ -9,7 +9,7 @@ use seqmail::{Actor, ActorId, Address, ClientError, GroupInfo, Payload};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::failure::{decode_failure, encode_failure};
+use super::failure::{convert_to_stored_failure, decode_failure, encode_failure};
 use super::recorder::run_skippable;
 use super::{HeldWait, ReplayStall, Run, poll_with_client};
 use crate::launch::input_log::CallKind;
@@ -58,7 +58,7 @@ impl Run {
     /// For the input hook: returns the result of `compute`, which may vary, as a sensor's does. If
     /// an earlier run of the hook has sent input after this point, it returns that run's result.
     ///
-    /// An error is returned again too. It keeps its messages, and the type of its root cause if that
+    /// An error is returned again too. In the first run as in later ones, it keeps only its messages, and the type of its root cause if that
     /// is an `io::Error` or a `ClientError::Timeout`.
     #[track_caller]
     pub fn record<T: Serialize + DeserializeOwned>(
@@ -154,6 +154,7 @@ impl RecordedCall<'_> {
         self,
         compute: impl FnOnce() -> Result<T>,
     ) -> Result<T> {
+        seqmail::check_unregistered_type::<T>();
         let function = RecordFunction::describe_function(&compute);
         let encode = || Ok(compute()?.encode_with(<[u8]>::to_vec)?);
         Ok(T::decode(&self.record_function(&function, encode)?)?)
@@ -171,6 +172,7 @@ impl RecordedCall<'_> {
         compute: impl FnOnce() -> Result<Vec<u8>>,
     ) -> Result<Vec<u8>> {
         self.record_result(function, compute, |error| Some(encode_failure(error)), decode_failure)?
+            .map_err(convert_to_stored_failure)
     }
 
     /// For an interpreter: like `record_bytes`, for any error type. An error that `encode_error`
@@ -199,6 +201,7 @@ impl RecordedCall<'_> {
     /// See [`Run::wait_until`].
     pub fn wait_until(self, condition: impl FnMut() -> Result<bool>) -> Result<()> {
         self.wait_for_result(condition, |error| Some(encode_failure(error)), decode_failure)?
+            .map_err(convert_to_stored_failure)
     }
 
     /// For an interpreter: like `wait_until`, with the errors of `record_result`.
@@ -212,7 +215,7 @@ impl RecordedCall<'_> {
         let (run, recorder) = (self.run, &self.run.shared.recorder);
         run.end_held_part()?;
         let call = match recorder
-            .update_log(|log| log.start_wait(self.key.as_deref()))
+            .start_call(self.key.as_deref(), |log, key| log.start_wait(key))
             .transpose()?
         {
             Some(Ok(result)) => return Ok(result.map(drop).map_err(|bytes| decode_error(&bytes))),
@@ -238,7 +241,7 @@ impl Run {
     ) -> Result<Result<(), E>> {
         let (recorder, name) = (&self.shared.recorder, CallKind::Wait.get_name());
         self.wait_for_replay(name, true)?;
-        self.lock_input().flush_sends()?;
+        self.flush_input()?;
         let (mut stall, mut result) = (ReplayStall::default(), Ok(false));
         let mut held_wait = HeldWait::default();
         poll_with_client(self.get_live_client(), || {

@@ -28,7 +28,7 @@ enum Cause {
 }
 
 /// Stored by index, so only append.
-const ERROR_KINDS: [ErrorKind; 12] = [
+const ERROR_KINDS: [ErrorKind; 39] = [
     ErrorKind::Other,
     ErrorKind::TimedOut,
     ErrorKind::WouldBlock,
@@ -41,6 +41,33 @@ const ERROR_KINDS: [ErrorKind; 12] = [
     ErrorKind::ConnectionRefused,
     ErrorKind::ConnectionReset,
     ErrorKind::BrokenPipe,
+    ErrorKind::HostUnreachable,
+    ErrorKind::NetworkUnreachable,
+    ErrorKind::ConnectionAborted,
+    ErrorKind::NotConnected,
+    ErrorKind::AddrInUse,
+    ErrorKind::AddrNotAvailable,
+    ErrorKind::NetworkDown,
+    ErrorKind::AlreadyExists,
+    ErrorKind::NotADirectory,
+    ErrorKind::IsADirectory,
+    ErrorKind::DirectoryNotEmpty,
+    ErrorKind::ReadOnlyFilesystem,
+    ErrorKind::StaleNetworkFileHandle,
+    ErrorKind::WriteZero,
+    ErrorKind::StorageFull,
+    ErrorKind::NotSeekable,
+    ErrorKind::QuotaExceeded,
+    ErrorKind::FileTooLarge,
+    ErrorKind::ResourceBusy,
+    ErrorKind::ExecutableFileBusy,
+    ErrorKind::Deadlock,
+    ErrorKind::CrossesDevices,
+    ErrorKind::TooManyLinks,
+    ErrorKind::InvalidFilename,
+    ErrorKind::ArgumentListTooLong,
+    ErrorKind::Unsupported,
+    ErrorKind::OutOfMemory,
 ];
 
 pub fn encode_failure(error: &anyhow::Error) -> Vec<u8> {
@@ -58,6 +85,11 @@ pub fn encode_failure(error: &anyhow::Error) -> Vec<u8> {
     };
     let contexts = error.chain().rev().skip(1).map(ToString::to_string).collect();
     postcard::to_stdvec(&Failure { contexts, cause }).expect("a failure can be encoded")
+}
+
+/// Returns what the next driver gets for `error`, so that the first one takes the same branch.
+pub fn convert_to_stored_failure(error: anyhow::Error) -> anyhow::Error {
+    decode_failure(&encode_failure(&error))
 }
 
 pub fn decode_failure(bytes: &[u8]) -> anyhow::Error {
@@ -90,6 +122,8 @@ mod tests {
             timeout.into(),
             io::Error::from_raw_os_error(2).into(),
             io::Error::new(ErrorKind::TimedOut, "a").into(),
+            io::Error::new(ErrorKind::NotConnected, "a").into(),
+            io::Error::from(ErrorKind::OutOfMemory).into(),
         ];
         let describe = |error: &anyhow::Error| {
             let kind = error.downcast_ref().map(io::Error::kind);

@@ -46,26 +46,29 @@ pub(super) struct HeldWait {
     is_drained: bool,
 }
 
-/// Measures for how long the hook has been waiting for one of its messages to be accepted.
+/// Measures for how long a thread of the hook has been waiting for room, or for a message to be accepted.
 #[derive(Default)]
 pub struct SendWait {
-    start_time: Mutex<Option<Instant>>,
+    start_times: Mutex<Vec<Instant>>,
 }
 
 impl SendWait {
     pub fn has_lasted(&self, duration: Duration) -> bool {
-        self.lock_start_time().is_some_and(|time| time.elapsed() >= duration)
+        self.lock_start_times().iter().any(|time| time.elapsed() >= duration)
     }
 
     pub(super) fn measure_call<T>(&self, call: impl FnOnce() -> T) -> T {
-        *self.lock_start_time() = Some(Instant::now());
+        let start_time = Instant::now();
+        self.lock_start_times().push(start_time);
         let result = call();
-        *self.lock_start_time() = None;
+        let mut start_times = self.lock_start_times();
+        let index = start_times.iter().position(|time| *time == start_time);
+        start_times.swap_remove(index.expect("this call has added it"));
         result
     }
 
-    fn lock_start_time(&self) -> MutexGuard<'_, Option<Instant>> {
-        self.start_time.lock().unwrap_or_else(PoisonError::into_inner)
+    fn lock_start_times(&self) -> MutexGuard<'_, Vec<Instant>> {
+        self.start_times.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 

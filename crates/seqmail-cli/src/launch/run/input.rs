@@ -1,12 +1,17 @@
 //! Sends the input hook's messages, and skips those that an earlier driver has had accepted.
+//!
+//! A recipient's room may depend on another thread's send or receive. So a thread waits for room
+//! without the lock of `Input`, and only for its own recipient.
 
 use std::collections::{HashMap, VecDeque};
 use std::mem;
 use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, bail};
 use seqmail::{ActorId, Client, ClientError, PendingSend, SendFailure};
 
+use super::Run;
 use super::deferred::DeferredMessages;
 use super::held_steps::{SendWait, StepGate};
 use super::recorder::Recorder;
@@ -18,22 +23,68 @@ pub struct Input {
     recorder: Arc<Recorder>,
     /// For each recipient, the accepted messages that the hook has not repeated yet. Never 0.
     pub skip_counts: HashMap<ActorId, u64>,
-    /// Sent once `skip_counts` is empty, so that a hook with other input changes nothing.
+    /// True until `skip_counts` is empty, so that a hook with other input changes nothing.
+    is_deferring: bool,
     pub deferred: DeferredMessages,
     /// Called once the run has input of this hook, before a new message is sent.
     pub on_first_input: Option<Box<dyn FnOnce() -> Result<()> + Send>>,
     /// With the index of an earlier run's hook, while that is past its held part and has not needed steps.
     pub pending_release: Option<(Arc<dyn StepGate>, usize)>,
-    pending_sends: VecDeque<(ActorId, PendingSend)>,
+    pending_sends: VecDeque<StartedSend>,
+    started_count: u64,
+    /// When the resolved sends behind an unresolved one were last removed.
+    scan_time: Instant,
     pub activity: Arc<HookActivity>,
     pub send_wait: Arc<SendWait>,
     /// They wait for the sync of their digests, so that every accepted message has one.
     held_messages: Vec<(ActorId, Vec<u8>)>,
     held_bytes: usize,
-    /// Wakes the thread that sends `held_messages`.
+    /// Whether a message of `held_messages` or `deferred` may lack a synced digest.
+    needs_sync: bool,
+    /// Wakes the thread that sends `held_messages` and `deferred`.
     pub hold_notifier: Option<mpsc::Sender<()>>,
     /// Fails every later send, because one after a refusal would take the refused one's number.
     error: Option<String>,
+}
+
+struct StartedSend {
+    index: u64,
+    recipient: ActorId,
+    send: PendingSend,
+}
+
+impl Run {
+    /// An interrupt ends a wait for room, and the message is still sent.
+    pub(super) fn send_content(&self, recipient: ActorId, content: MessageContent) -> Result<()> {
+        let (client, send_wait) = (&self.shared.input_client, &self.shared.send_wait);
+        let wait_for_room = || {
+            let is_ready = client.has_send_capacity(recipient);
+            let wait = || client.wait_for_send_capacity(recipient);
+            match if is_ready { Ok(()) } else { send_wait.measure_call(wait) } {
+                Err(ClientError::Interrupted) => Ok(false),
+                result => result
+                    .map(|()| true)
+                    .map_err(|error| anyhow!(describe_failure(recipient, error))),
+            }
+        };
+        wait_for_room()?;
+        let mut input = self.lock_input();
+        input.send_payload(recipient, content)?;
+        while !input.is_deferring && input.deferred.has_messages(recipient) {
+            drop(input);
+            if !wait_for_room()? {
+                break;
+            }
+            input = self.lock_input();
+            input.poll_sends()?;
+        }
+        Ok(())
+    }
+
+    /// Waits until all input so far is accepted. Other threads can send meanwhile.
+    pub(super) fn flush_input(&self) -> Result<()> {
+        wait_for_flush(&self.shared.send_wait, |end| self.lock_input().poll_flush(end))
+    }
 }
 
 impl Input {
@@ -42,10 +93,17 @@ impl Input {
         recorder: Arc<Recorder>,
         accepted_counts: Vec<(ActorId, u64)>,
     ) -> Self {
+        client.serialize_sends();
+        let skip_counts: HashMap<_, _> =
+            accepted_counts.into_iter().filter(|(_, count)| *count > 0).collect();
         Self {
             client,
             recorder,
-            skip_counts: accepted_counts.into_iter().filter(|(_, count)| *count > 0).collect(),
+            is_deferring: !skip_counts.is_empty(),
+            skip_counts,
+            started_count: 0,
+            scan_time: Instant::now(),
+            needs_sync: false,
             deferred: DeferredMessages::default(),
             on_first_input: None,
             pending_release: None,
@@ -59,8 +117,8 @@ impl Input {
         }
     }
 
-    pub fn send_payload(&mut self, recipient: ActorId, content: MessageContent) -> Result<()> {
-        self.settle_sends(PendingSend::is_resolved)?;
+    fn send_payload(&mut self, recipient: ActorId, content: MessageContent) -> Result<()> {
+        self.settle_sends()?;
         let result = match self.skip_counts.get_mut(&recipient) {
             None => self.send_new_payload(recipient, content),
             Some(skip_count) => {
@@ -74,33 +132,37 @@ impl Input {
         result.inspect_err(|error| self.error = Some(format!("{error:#}")))
     }
 
-    /// An interrupt of a wait for room leaves that message and all later ones held.
-    pub fn send_held_messages(&mut self) {
-        let held_bytes = mem::take(&mut self.held_bytes);
-        let mut messages = mem::take(&mut self.held_messages);
-        if messages.is_empty() || self.error.is_some() {
-            return;
-        }
-        if let Err(error) = self.activity.run_storage_call(|| self.recorder.sync_log()) {
-            self.error = Some(format!("{error:#}"));
-        } else if let Some(index) =
-            messages.iter().position(|(recipient, payload)| !self.start_send(*recipient, payload))
+    /// Sends the held messages, and the released deferred ones that have room. Returns whether any
+    /// of the latter remain.
+    pub fn send_held_messages(&mut self) -> bool {
+        if self.error.is_none()
+            && let Err(error) = self.start_held_sends()
         {
-            (self.held_messages, self.held_bytes) = (messages.split_off(index), held_bytes);
+            self.error = Some(format!("{error:#}"));
         }
+        self.error.is_none() && self.has_released_messages()
     }
 
-    /// Waits until all input so far is accepted.
+    /// Like [`Run::flush_input`], and no other thread can send meanwhile.
     pub fn flush_sends(&mut self) -> Result<()> {
-        self.send_held_messages();
-        ensure!(self.held_messages.is_empty(), ClientError::Interrupted);
-        self.settle_sends(|_| true)
+        wait_for_flush(&self.send_wait.clone(), |end| self.poll_flush(end))
     }
 
-    /// Like `flush_sends`, but it does not wait for room.
+    /// Like `flush_sends`, but it does not wait.
     pub fn poll_sends(&mut self) -> Result<()> {
         self.send_held_messages();
-        self.settle_sends(PendingSend::is_resolved)
+        self.settle_sends()
+    }
+
+    /// Lets the deferred messages and all later ones be sent.
+    pub fn release_deferred(&mut self) -> Result<()> {
+        self.is_deferring = false;
+        self.on_first_input.take().map_or(Ok(()), |notify| notify())?;
+        if self.has_released_messages() {
+            self.release_for_earlier_hook()?;
+            self.notify_sender()?;
+        }
+        Ok(())
     }
 
     pub fn close(&mut self) -> Result<()> {
@@ -139,43 +201,30 @@ impl Input {
         if let Some(log) = self.recorder.lock_log().as_mut() {
             log.add_message(recipient, content)?;
         }
-        if !self.skip_counts.is_empty() {
-            return Ok(());
-        }
-        self.on_first_input.take().map_or(Ok(()), |notify| notify())?;
-        mem::take(&mut self.deferred).visit_messages(|recipient, payload| {
-            self.settle_sends(PendingSend::is_resolved)?;
-            self.hold_message(recipient, payload, 0)
-        })
+        if self.skip_counts.is_empty() { self.release_deferred() } else { Ok(()) }
     }
 
     fn send_new_payload(&mut self, recipient: ActorId, content: MessageContent) -> Result<()> {
         let (mut guard, payload) = (self.recorder.lock_log(), content.payload);
         let Some(log) = guard.as_mut() else {
             drop(guard);
-            self.held_messages.push((recipient, payload.to_vec()));
-            self.send_held_messages();
+            self.start_send(recipient, payload);
             return Ok(());
         };
         log.add_message(recipient, content)?;
         let log_bytes = log.get_unsynced_bytes();
         drop(guard);
-        if self.skip_counts.is_empty() {
-            self.on_first_input.take().map_or(Ok(()), |notify| notify())?;
-            return self.hold_message(recipient, payload, log_bytes);
-        } else if log_bytes >= MAX_HELD_BYTES {
-            self.recorder.sync_log()?;
+        self.needs_sync = true;
+        if self.is_deferring || self.deferred.has_messages(recipient) {
+            if log_bytes >= MAX_HELD_BYTES {
+                self.recorder.sync_log()?;
+            }
+            return self.deferred.push_message(recipient, payload);
         }
-        self.deferred.push_message(recipient, payload)
-    }
-
-    /// Every new message passes here, also a deferred one.
-    fn hold_message(&mut self, recipient: ActorId, payload: &[u8], log_bytes: usize) -> Result<()> {
+        self.on_first_input.take().map_or(Ok(()), |notify| notify())?;
         self.release_for_earlier_hook()?;
-        if let Some(notifier) =
-            self.hold_notifier.as_ref().filter(|_| self.held_messages.is_empty())
-        {
-            notifier.send(())?;
+        if self.held_messages.is_empty() {
+            self.notify_sender()?;
         }
         self.held_messages.push((recipient, payload.to_vec()));
         self.held_bytes += payload.len() + HELD_OVERHEAD_BYTES;
@@ -185,31 +234,123 @@ impl Input {
         Ok(())
     }
 
-    /// Returns false if an interrupt has prevented the send.
-    fn start_send(&mut self, recipient: ActorId, payload: &[u8]) -> bool {
-        let send = self.send_wait.measure_call(|| self.client.start_send_to(recipient, payload));
-        if send.is_resolved()
-            && let Err(SendFailure::NotSent(ClientError::Interrupted)) = send.peek_outcome(None)
-        {
-            return false;
-        }
-        self.pending_sends.push_back((recipient, send));
-        true
+    fn notify_sender(&self) -> Result<()> {
+        Ok(self.hold_notifier.as_ref().map_or(Ok(()), |notifier| notifier.send(()))?)
     }
 
-    fn settle_sends(&mut self, should_wait: fn(&PendingSend) -> bool) -> Result<()> {
-        while self.error.is_none()
-            && let Some((recipient, send)) = self.pending_sends.front()
-            && should_wait(send)
+    fn has_released_messages(&self) -> bool {
+        !self.is_deferring && self.deferred.count_recipients() > 0
+    }
+
+    fn start_held_sends(&mut self) -> Result<()> {
+        if !self.is_deferring && mem::take(&mut self.needs_sync) {
+            self.activity.run_storage_call(|| self.recorder.sync_log())?;
+        }
+        self.held_bytes = 0;
+        for (recipient, payload) in mem::take(&mut self.held_messages) {
+            self.start_send(recipient, &payload);
+        }
+        let mut miss_count = 0;
+        while !self.is_deferring
+            && miss_count < self.deferred.count_recipients().min(MAX_MISS_COUNT)
         {
-            let describe = |failure| format!("cannot send input to actor {recipient}: {failure}");
-            self.error = self.send_wait.measure_call(|| send.wait()).err().map(describe);
+            match self
+                .deferred
+                .take_payloads(|recipient| self.client.has_send_capacity(recipient))?
+            {
+                Some((recipient, payloads)) => {
+                    payloads.iter().for_each(|payload| self.start_send(recipient, payload));
+                    self.settle_sends()?;
+                    miss_count = 0;
+                }
+                None => miss_count += 1,
+            }
+        }
+        Ok(())
+    }
+
+    fn start_send(&mut self, recipient: ActorId, payload: &[u8]) {
+        let (index, send) = (self.started_count, self.client.start_send_to(recipient, payload));
+        self.started_count += 1;
+        self.pending_sends.push_back(StartedSend { index, recipient, send });
+    }
+
+    /// Returns a send that a flush must wait for. `end_index` is set once all input of the flush has
+    /// been started.
+    fn poll_flush(&mut self, end_index: &mut Option<u64>) -> Result<FlushPoll> {
+        if end_index.is_none() && !self.send_held_messages() {
+            *end_index = Some(self.started_count);
+        }
+        self.settle_sends()?;
+        Ok(
+            match self.pending_sends.front().filter(|it| end_index.is_none_or(|end| it.index < end))
+            {
+                Some(started) => FlushPoll::Wait(started.recipient, started.send.clone()),
+                None if end_index.is_none() => FlushPoll::Repeat,
+                None => FlushPoll::Done,
+            },
+        )
+    }
+
+    /// Removes resolved sends. After the first failure, no message is sent.
+    fn settle_sends(&mut self) -> Result<()> {
+        let error = &mut self.error;
+        let mut is_resolved = |StartedSend { recipient, send, .. }: &StartedSend| {
+            let outcome = send.is_resolved().then(|| send.wait());
+            if let Some(Err(failure)) = &outcome {
+                error.get_or_insert_with(|| describe_failure(*recipient, failure));
+            }
+            outcome.is_some()
+        };
+        while self.pending_sends.front().is_some_and(&mut is_resolved) {
             self.pending_sends.pop_front();
+        }
+        if self.pending_sends.len() > 1 && self.scan_time.elapsed() >= POLL_INTERVAL {
+            self.pending_sends.retain(|send| !is_resolved(send));
+            self.scan_time = Instant::now();
         }
         self.error.as_ref().map_or(Ok(()), |error| Err(anyhow!("{error}")))
     }
 }
 
+enum FlushPoll {
+    Done,
+    Repeat,
+    Wait(ActorId, PendingSend),
+}
+
+fn wait_for_flush(
+    send_wait: &SendWait,
+    mut poll: impl FnMut(&mut Option<u64>) -> Result<FlushPoll>,
+) -> Result<()> {
+    let mut end_index = None;
+    loop {
+        let (recipient, send) = match poll(&mut end_index)? {
+            FlushPoll::Done => return Ok(()),
+            FlushPoll::Repeat => continue,
+            FlushPoll::Wait(recipient, send) => (recipient, send),
+        };
+        send_wait.measure_call(|| {
+            while let Err(SendFailure::Unknown(_, error)) = send.peek_outcome(Some(POLL_INTERVAL)) {
+                match error {
+                    // Its room may depend on a deferred message to another recipient.
+                    ClientError::Timeout { .. } => drop(poll(&mut end_index)?),
+                    error => bail!(describe_failure(recipient, error)),
+                }
+            }
+            Ok(())
+        })?;
+    }
+}
+
+fn describe_failure(recipient: ActorId, failure: impl std::fmt::Display) -> String {
+    format!("cannot send input to actor {recipient}: {failure}")
+}
+
+/// Of a wait's check for other work, and of the search for refusals behind an unresolved send.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A pass over the deferred messages ends after this many recipients in a row without room.
+const MAX_MISS_COUNT: usize = 256;
 /// Messages share one sync of their digests, up to this limit.
 const MAX_HELD_BYTES: usize = 4 << 20;
 const HELD_OVERHEAD_BYTES: usize = 16;

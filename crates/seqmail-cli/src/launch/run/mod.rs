@@ -30,7 +30,7 @@ use self::held_steps::{HeldSteps, HeldWait};
 pub(super) use self::held_steps::{SendWait, StepGate};
 use self::inbox::Inbox;
 use self::input::Input;
-use self::recorder::{Recorder, check_not_skippable};
+use self::recorder::{Recorder, check_not_skippable, is_rayon_thread};
 use self::step_limits::HookLimit;
 pub(super) use self::step_limits::RepeatedPause;
 use self::step_waits::WATCH_INTERVAL;
@@ -130,6 +130,7 @@ impl Run {
             live_client,
             results_directory,
             input: Mutex::new(input),
+            input_client: input_client.clone(),
             inbox: Mutex::new(Inbox::new(input_client, counts.handled_total, store)),
             recorder,
             request_count: AtomicU64::new(0),
@@ -221,7 +222,7 @@ impl Run {
         self.wait_for_stored_calls(recipient)?;
         self.advance_fork_points(recipient);
         message.encode_with(|payload| {
-            self.lock_input().send_payload(recipient, MessageContent { payload, fingerprint })
+            self.send_content(recipient, MessageContent { payload, fingerprint })
         })?
     }
 
@@ -345,10 +346,12 @@ impl Run {
         let shared = Arc::downgrade(&self.shared);
         thread::Builder::new().name("input-sync".to_owned()).spawn(move || {
             while notifications.recv().is_ok() {
-                thread::sleep(MAX_HOLD_TIME);
-                notifications.try_iter().for_each(drop);
-                if let Some(shared) = shared.upgrade() {
-                    shared.lock_input().send_held_messages();
+                let mut has_messages = true;
+                while has_messages {
+                    thread::sleep(MAX_HOLD_TIME);
+                    notifications.try_iter().for_each(drop);
+                    has_messages =
+                        shared.upgrade().is_some_and(|it| it.lock_input().send_held_messages());
                 }
             }
         })?;
@@ -401,6 +404,7 @@ impl Run {
         while self.shared.recorder.update_log(check).transpose()? == Some(false) {
             thread::sleep(RECEIVE_INTERVAL);
             self.check_stall(name, &mut stall)?;
+            self.unblock_pool(&stall)?;
         }
         Ok(())
     }
@@ -409,12 +413,27 @@ impl Run {
     fn wait_for_stored_calls(&self, recipient: ActorId) -> Result<()> {
         let timeout = self.config.get_launch_settings().client_timeout.0;
         let mut stall = ReplayStall::default();
-        let mut check = |log: &mut InputLog| {
-            let idle_time = stall.measure_idle_time(log.get_replay_progress());
-            log.check_send(recipient, idle_time, timeout)
-        };
-        while self.shared.recorder.update_log(&mut check).transpose()? == Some(false) {
+        loop {
+            let check = |log: &mut InputLog| {
+                let idle_time = stall.measure_idle_time(log.get_replay_progress());
+                log.check_send(recipient, idle_time, timeout)
+            };
+            if self.shared.recorder.update_log(check).transpose()? != Some(false) {
+                return Ok(());
+            }
             thread::sleep(RECEIVE_INTERVAL);
+            self.unblock_pool(&stall)?;
+        }
+    }
+
+    /// Rayon starts its tasks in a random order, so one with accepted input can be queued behind those
+    /// that wait for it. If the replay stalls like that, new input no longer waits for its end.
+    fn unblock_pool(&self, stall: &ReplayStall) -> Result<()> {
+        let timeout = self.config.get_launch_settings().client_timeout.0;
+        let timeout = MAX_POOL_STALL_TIME.min(timeout / 2);
+        let update = |log: &mut InputLog| log.allow_any_task_order(stall.idle_time, timeout);
+        if is_rayon_thread() && self.shared.recorder.update_log(update) == Some(true) {
+            self.lock_input().release_deferred()?;
         }
         Ok(())
     }
@@ -498,6 +517,7 @@ fn poll_with_sleep(
 const INPUT_TIMEOUT: Duration = Duration::from_secs(365 * 86_400);
 /// The messages of this long share one sync of their digests.
 const MAX_HOLD_TIME: Duration = Duration::from_millis(10);
+const MAX_POOL_STALL_TIME: Duration = Duration::from_secs(2);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const RECEIVE_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -535,6 +555,7 @@ struct Shared {
     live_client: Arc<Client>,
     results_directory: PathBuf,
     input: Mutex<Input>,
+    input_client: Arc<Client>,
     inbox: Mutex<Inbox>,
     recorder: Arc<Recorder>,
     request_count: AtomicU64,

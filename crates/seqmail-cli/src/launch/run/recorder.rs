@@ -34,10 +34,24 @@ impl Recorder {
 
     /// Applies `update` to the log, if the current thread's calls are recorded.
     pub fn update_log<T>(&self, update: impl FnOnce(&mut InputLog) -> T) -> Option<T> {
-        if IS_SKIPPABLE.get() || self.is_closed.load(Ordering::Relaxed) {
+        if is_skippable() || self.is_closed.load(Ordering::Relaxed) {
             return None;
         }
         self.lock_log().as_mut().map(update)
+    }
+
+    /// Like `update_log`, for the `start` of a call, which gets the key of its entry.
+    pub fn start_call<T>(
+        &self,
+        key: Option<&str>,
+        start: impl FnOnce(&mut InputLog, Option<&str>) -> T,
+    ) -> Option<T> {
+        self.update_log(|log| match key {
+            Some(key) => {
+                log.find_entry_key(key, IS_SKIPPABLE.get()).map(|key| start(log, Some(&key)))
+            }
+            None => (!IS_SKIPPABLE.get()).then(|| start(log, None)),
+        })?
     }
 
     /// The outer error is that of the log. A failure that `encode_error` declines is not recorded.
@@ -48,7 +62,10 @@ impl Recorder {
         encode_error: impl FnOnce(&E) -> Option<Vec<u8>>,
         decode_error: impl FnOnce(&[u8]) -> E,
     ) -> Result<Result<Vec<u8>, E>> {
-        let call = match self.update_log(|log| log.start_call(kind, key, arguments)).transpose()? {
+        let call = match self
+            .start_call(key, |log, key| log.start_call(kind, key, arguments))
+            .transpose()?
+        {
             Some(Ok(result)) => return Ok(result.map_err(|bytes| decode_error(&bytes))),
             Some(Err(call)) => call,
             None => return Ok(run_skippable(compute)),
@@ -72,7 +89,8 @@ impl Recorder {
     }
 
     fn refuse_if_recording(&self, message: &str) -> Result<(), ClientError> {
-        self.update_log(|_| Err(ClientError::Recording(message.to_owned()))).unwrap_or(Ok(()))
+        self.start_call(None, |_, _| Err(ClientError::Recording(message.to_owned())))
+            .unwrap_or(Ok(()))
     }
 }
 
@@ -107,11 +125,21 @@ pub fn run_skippable<T>(function: impl FnOnce() -> T) -> T {
 
 pub fn check_not_skippable() -> Result<()> {
     ensure!(
-        !IS_SKIPPABLE.get(),
+        !is_skippable(),
         "run.send, run.request and run.receive cannot be called inside run.record or \
          run.wait_until, because the next driver may skip that function"
     );
     Ok(())
+}
+
+pub fn is_rayon_thread() -> bool {
+    rayon::current_thread_index().is_some()
+}
+
+/// Whether the current call is certainly within `run_skippable`. A thread of rayon that waits in
+/// that function runs unrelated tasks meanwhile.
+fn is_skippable() -> bool {
+    IS_SKIPPABLE.get() && !is_rayon_thread()
 }
 
 thread_local!(static IS_SKIPPABLE: Cell<bool> = const { Cell::new(false) });

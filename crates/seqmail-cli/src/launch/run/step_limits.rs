@@ -335,7 +335,7 @@ impl Run {
             Ok(result) => result,
             Err(call) => {
                 self.wait_for_replay(CallKind::StepLimit.get_name(), true)?;
-                self.lock_input().flush_sends()?;
+                self.flush_input()?;
                 let result = compute().and_then(|value| Ok(postcard::to_stdvec(&value)?));
                 if let Some(call) = call {
                     let encode = |error: &anyhow::Error| Some(encode_failure(error));
@@ -352,7 +352,7 @@ impl Run {
         self.send_to(ActorId::for_client(&self.shared.get_marker_name()), &[][..] as &[u8])?;
         if is_new {
             self.wait_for_replay(CallKind::StepLimit.get_name(), true)?;
-            self.lock_input().flush_sends()?;
+            self.flush_input()?;
         }
         Ok(())
     }
@@ -369,8 +369,7 @@ impl Run {
             let name = self.shared.get_marker_name();
             let client = Client::connect_with_timeout(cluster, app, &name, INPUT_TIMEOUT)?;
             let is_acknowledged =
-                live_client.get_pair_counts(ActorId::for_client(&name))?.handled_total
-                    >= marker_count;
+                live_client.get_handled_total(ActorId::for_client(&name))? >= marker_count;
             limit.marker_client.get_or_init(|| client);
             if is_acknowledged {
                 return Ok(());

@@ -39,7 +39,7 @@ impl Run {
     }
 
     pub(super) fn wait_for_messages(&self, earlier_work: &BlockedWork) -> Result<()> {
-        self.lock_input().flush_sends()?;
+        self.flush_input()?;
         self.check_blocked_work(&self.wait_for_goal(WaitGoal::Messages)?, earlier_work)
     }
 

@@ -15,7 +15,10 @@ impl Script {
         assert!(actors.iter().all(|actor| self.get_table().shard_map.get_shard(*actor) == shard));
         assert_eq!(self.connections[&connection], self.get_primary(actors[0]));
         let values = actors.iter().take(max_count).map(|actor| encode_key(actor.key)).collect();
-        self.respond(connection, Response::Read { request_id, values });
+        self.respond(
+            connection,
+            Response::Read { request_id, values, position: Default::default() },
+        );
     }
 
     fn take_values(&mut self, operation_id: OperationId) -> Vec<Option<Bytes>> {
@@ -124,7 +127,10 @@ fn read_follows_a_redirect_a_reset_and_a_failover() {
     script.nodes[primary].mode = Mode::Silent;
     script.promote_backup(actor);
     script.advance(100);
-    script.respond(connection, Response::Read { request_id, values: vec![None] });
+    script.respond(
+        connection,
+        Response::Read { request_id, values: vec![None], position: Default::default() },
+    );
     let request = script.take_request();
     script.answer_read(request, 1);
     assert_eq!(script.take_values(operation_id), [encode_key(5)]);
@@ -156,6 +162,23 @@ fn read_of_a_stopped_shard_waits_until_it_is_cancelled() {
     assert_eq!(script.client.get_pending_shards(operation_id), [shard]);
     script.client.cancel(operation_id);
     assert_eq!(script.client.get_deadline(), script.client.last_tick + crate::client::IDLE_TICK);
+}
+
+#[test]
+fn cancelled_reads_count_for_their_shard_until_they_are_answered() {
+    let mut script = Script::with_cluster(None);
+    for _ in 0..10 {
+        let operation_id = script.client.read(vec![build_actor(5)], ReadKind::State);
+        script.advance(20);
+        script.client.cancel(operation_id);
+    }
+    let operation_id = script.client.read(vec![build_actor(5)], ReadKind::State);
+    let mut requests = script.take_requests();
+    assert_eq!(requests.len(), 4);
+    script.answer_read(requests.remove(0), 1);
+    let request = script.take_request();
+    script.answer_read(request, 1);
+    assert_eq!(script.take_values(operation_id), [encode_key(5)]);
 }
 
 #[test]

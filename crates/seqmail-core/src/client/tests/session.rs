@@ -115,7 +115,7 @@ fn sends_accumulate_while_many_batches_are_unanswered() {
 fn queue_and_batches_are_bounded() {
     let (mut script, _) = Script::with_session(0);
     let mut send_count = 0;
-    while script.client.has_send_capacity() {
+    while script.client.has_send_capacity(build_actor(1)) {
         script.client.send(build_actor(1), vec![0; 992]);
         send_count += 1;
     }
@@ -182,6 +182,26 @@ fn held_sends_keep_their_order_and_delay_no_other_recipient() {
     assert_eq!(script.take_batches(), [(3, vec![10, 11, 12])]);
     script.respond(connection, Response::Accepted { count: 5 });
     assert_eq!(script.take_outcomes(), [1, 4, 0, 2, 3].map(|id| (id, Accepted)));
+}
+
+#[test]
+fn backlogged_recipients_leave_capacity_to_others_and_are_bounded_together() {
+    let (mut script, connection) = Script::with_session(0);
+    script.client.set_backpressure_timeout(Duration::from_secs(60));
+    let mut send_count = 0;
+    for recipient in (1..).map(build_actor) {
+        if !script.client.has_send_capacity(recipient) {
+            break;
+        }
+        while script.client.has_send_capacity(recipient) {
+            script.client.send(recipient, vec![0; 1 << 20]);
+            send_count += 1;
+        }
+        script.take_requests();
+        script.respond(connection, Response::Refused { number: 1, error: BACKLOGGED });
+        assert!(!script.client.has_send_capacity(recipient));
+    }
+    assert_eq!((send_count, script.take_outcomes()), (256, vec![]));
 }
 
 #[test]

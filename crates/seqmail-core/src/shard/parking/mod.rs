@@ -161,7 +161,10 @@ impl ShardHost {
         }
         let slots = mem::take(&mut self.unparked_clients);
         self.park_or_return(now, slots.iter().map(|slot| (*slot, Duration::ZERO)), config, log);
-        slots.into_iter().for_each(|slot| self.stream_messages(slot, log));
+        for slot in slots {
+            self.discard_abandoned_replies(slot, &config.limits, log);
+            self.stream_messages(slot, log);
+        }
     }
 
     /// Parks or returns the messages of each actor in `slots`. A step actor with room for all its
