@@ -47,7 +47,6 @@ def test_punctuated_commented_header_has_weights(tmp_path: Path, header: str) ->
     assert list(Topology.load(path).get_in_weights(7)) == [0.5]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a known issue")
 @pytest.mark.parametrize(
     "text",
     [
@@ -61,3 +60,16 @@ def test_comments_that_move_a_column_are_refused(tmp_path: Path, text: str) -> N
     path.write_text(text)
     with pytest.raises(ValueError, match=r"edges\.txt"):
         Topology.load(path)
+
+
+@pytest.mark.parametrize("columns", [(0, 1), ("source", "target")])
+def test_later_header_that_moves_the_weight_is_refused_with_columns(
+    tmp_path: Path, columns: Any
+) -> None:
+    path = tmp_path / "edges.txt"
+    path.write_text(
+        "source target weight delay\n5 7 0.5 2\n# source target delay weight\n1 2 3 4\n"
+    )
+    with pytest.raises(ValueError, match=r"line 3: .* moves a column"):
+        Topology.load(path, columns=columns)
+    assert list(Topology.load(path, columns=(0, 1), weight=2).get_in_weights(2)) == [3]

@@ -224,7 +224,7 @@ def test_edge_list_loads_as_written(
         ("0,1,kind\n5,6,gap\n6,7,gap\n", {}, "the header that pandas writes"),
         ("from,to\n0,00\n0,01\n", {}, 'line 2: the target "00" .* zeros.*has_text_ids'),
         ("from,to\n09000000,1\n9000000,1\n", {}, 'line 3: .* "09000000" only in leading zeros'),
-        ("# The target, then its source cell\n5,1\n", {}, "names the target before the source"),
+        ("# The target, then its source cell\n5,1\n", {}, "may describe the columns"),
         ('from,to,weight\n0,1,999\n1,2,"1,204"\n', {}, "line 3: .* thousands separator"),
         ('from,to,weight\nA,B,"1,204"\nB,C,0.5\n', {}, "line 3: .* an earlier number ','"),
         ("from;to;weight\n0;1;0,5\n1;2;2.500\n", {}, "line 3: .* an earlier number ','"),

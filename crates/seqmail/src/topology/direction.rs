@@ -20,6 +20,9 @@ const TARGET_WORDS: &[&str] = &[
 /// The other words in the name of a column of keys, as in `pre_pt_root_id`.
 const KEY_WORDS: &[&str] =
     &["id", "key", "index", "idx", "node", "actor", "module", "neuron", "root", "pt", "body"];
+const COLUMN_WORDS: &[&str] = &["column", "columns", "col", "cols"];
+const POSITION_WORDS: &[&str] =
+    &["first", "second", "third", "last", "left", "right", "field", "st", "nd", "rd"];
 const MAX_KEY_NAME_BYTES: usize = 64;
 /// Names that only count the columns. `i,j` is not among them: in a weight matrix, `j` is the source.
 const ORDINALS: [[&str; 2]; 4] = [["0", "1"], ["1", "2"], ["a", "b"], ["u", "v"]];
@@ -62,41 +65,19 @@ pub fn find_named_columns(names: &[impl AsRef<str>]) -> Option<[usize; 2]> {
     Some([find(SOURCE_WORDS)?, find(TARGET_WORDS)?])
 }
 
-/// Rejects consecutive comments that name the source and the target in the opposite order to the
-/// columns, on one line or on several.
-pub struct CommentChecker {
-    is_source_first: bool,
-    /// Whether a comment since the last edge has named the second of the two columns.
-    has_second_name: bool,
-}
-
-impl CommentChecker {
-    pub fn new([source, target]: [usize; 2]) -> Self {
-        Self { is_source_first: source < target, has_second_name: false }
-    }
-
-    /// Called after each edge, since each of several concatenated files can repeat the header.
-    pub fn reset(&mut self) {
-        self.has_second_name = false;
-    }
-
-    pub fn check_comment(&mut self, comment: &[u8]) -> Result<(), String> {
-        for is_source in list_directions(&String::from_utf8_lossy(comment)) {
-            if is_source != self.is_source_first {
-                self.has_second_name = true;
-            } else if self.has_second_name {
-                let reason = match is_source {
-                    true => "it names the target before the source",
-                    false => "it names the source before the target",
-                };
-                return Err(format!(
-                    "{reason}, alone or with the preceding comments, but the columns are read in \
-                     the opposite order; set `columns`"
-                ));
-            }
-        }
-        Ok(())
-    }
+/// Whether `comment` may say which column is which. An attribution such as `Source: FlyWire` does not.
+pub fn may_describe_columns(comment: &str) -> bool {
+    let words = split_words(comment);
+    let is_position = |word: &String| {
+        is_among(word, POSITION_WORDS) || (word.len() == 1 && word.parse::<u8>().is_ok())
+    };
+    let is_attribution = comment.split_once(':').is_some_and(|(label, text)| {
+        split_words(label).last().is_some_and(|word| word == "source")
+            && split_words(text).first().is_some_and(|word| !is_position(word))
+            && !words.iter().any(|word| is_among(word, POSITION_WORDS))
+    });
+    words.iter().any(|word| is_among(word, COLUMN_WORDS))
+        || list_directions(comment).len() > usize::from(is_attribution)
 }
 
 /// Returns true for each word of `text` that may mean the source, and false for the target.

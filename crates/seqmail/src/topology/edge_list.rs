@@ -2,7 +2,8 @@
 
 use std::io::Read;
 
-use super::direction::{CommentChecker, find_named_columns};
+use super::comments::check_comment;
+use super::direction::find_named_columns;
 use super::fields::{Splitter, WHITESPACE, is_attributes, parse_key, parse_number};
 use super::header::{Head, starts_with_numbers};
 use super::ids::{IdInterner, KeyWidths};
@@ -44,8 +45,7 @@ pub(super) fn read_edges(
         text_ids: IdInterner::default(),
         key_widths: KeyWidths::default(),
         shape: Shape::new(options),
-        comments: (options.columns.is_none() && !options.is_adjacency_list)
-            .then(|| CommentChecker::new(layout.columns)),
+        head: &head,
     };
     for row in head.iter_rows().take_while(|row| Some(row.index) < layout.header_index) {
         let title = &lines[row.index];
@@ -61,10 +61,9 @@ pub(super) fn read_edges(
         }
     }
     // Only a header that names the source and the target overrides the comments above it.
-    if let Some(comments) = parser.comments.as_mut().filter(|_| !head.has_direction(&layout.names))
-    {
+    if options.columns.is_none() && !head.has_direction(&layout.names) {
         for line in lines[..layout.start_index].iter().filter(|line| !options.is_row(line)) {
-            comments.check_comment(&line.text).map_err(|reason| line.build_error(reason))?;
+            check_comment(&head, &layout, line, 0).map_err(|reason| line.build_error(reason))?;
         }
     }
     lines[layout.start_index..].iter().try_for_each(|line| parser.add_line(line))?;
@@ -89,8 +88,7 @@ struct RowParser<'a, S> {
     text_ids: IdInterner,
     key_widths: KeyWidths,
     shape: Shape,
-    /// `None` if the options determine the direction.
-    comments: Option<CommentChecker>,
+    head: &'a Head<'a>,
 }
 
 impl<S: EdgeSink> RowParser<'_, S> {
@@ -132,8 +130,8 @@ impl<S: EdgeSink> RowParser<'_, S> {
                 }
             },
         };
-        if let Some(comments) = self.comments.as_mut().filter(|_| has_comment) {
-            comments.check_comment(&text[cut_text.len()..])?;
+        if has_comment {
+            check_comment(self.head, self.layout, line, cut_text.len())?;
         }
         Ok(if has_comment { cut_text } else { text })
     }
@@ -183,9 +181,6 @@ impl<S: EdgeSink> RowParser<'_, S> {
         let Layout { columns, weight_index, has_attributes, has_text_ids, .. } = *self.layout;
         if has_text_ids {
             self.check_text_row()?;
-        }
-        if let Some(comments) = &mut self.comments {
-            comments.reset();
         }
         let source = self.parse_id("source", columns[0], line_number)?;
         let edge = [source, self.parse_id("target", columns[1], line_number)?];

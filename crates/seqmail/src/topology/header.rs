@@ -113,24 +113,33 @@ impl Head<'_> {
 
     /// Returns `None` unless the line is a comment with a name for each field of `edge`.
     fn split_comment(&self, index: usize, edge: &Row) -> Option<Row> {
-        let text = self.lines[index].get_comment()?;
+        let (delimiter, fields) = self.split_comment_text(self.lines[index].get_comment()?);
+        (fields.len() == edge.fields.len()
+            && self.may_be_header(&self.lines[index], &fields, delimiter == edge.delimiter))
+        .then_some(Row { index, delimiter, fields })
+    }
+
+    /// Returns the delimiter and the fields of the text after a comment's marker.
+    pub fn split_comment_text(&self, text: &[u8]) -> (u8, Vec<String>) {
         // It may have a prefix such as `columns:`.
         let text = memchr::memmem::find(text, b": ")
             .map_or(text, |offset| &text[offset + 1..])
             .trim_ascii();
         let delimiter = self.find_delimiter(text);
-        let fields = Splitter::new(delimiter).split_to_strings(text);
+        (delimiter, Splitter::new(delimiter).split_to_strings(text))
+    }
+
+    /// Whether the `fields` of the comment `line` look like names of columns.
+    pub fn may_be_header(&self, line: &Line, fields: &[String], has_row_delimiter: bool) -> bool {
         let is_word = |name: &String| name.starts_with(char::is_alphabetic) && !name.contains(' ');
-        let has_names = self.lines[index].text.starts_with(b"#")
+        let has_names = line.text.starts_with(b"#")
             && fields.iter().all(is_word)
-            && (delimiter == edge.delimiter || fields.iter().take(2).all(|name| name.len() == 1));
+            && (has_row_delimiter || fields.iter().take(2).all(|name| name.len() == 1));
         let has_weight = || {
-            EdgeColumn::find_weight_index(None, &fields).is_ok_and(|index| index.is_some())
+            EdgeColumn::find_weight_index(None, fields).is_ok_and(|index| index.is_some())
                 && list_directions(&fields.join(" ")).len() == 2
         };
-        (fields.len() == edge.fields.len()
-            && (has_names || self.has_direction(&fields) || has_weight()))
-        .then_some(Row { index, delimiter, fields })
+        has_names || self.has_direction(fields) || has_weight()
     }
 
     pub fn has_direction(&self, names: &[String]) -> bool {

@@ -1,6 +1,7 @@
 //! A directed graph of actor keys, from code or from an edge list.
 
 mod columns;
+mod comments;
 mod direction;
 mod edge_list;
 mod fields;
