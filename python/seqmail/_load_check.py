@@ -1,6 +1,8 @@
 """Compares an actor with the copy that a load has made of it, before its save commits."""
 
+import bisect
 import functools
+import itertools
 import reprlib
 from collections import OrderedDict, defaultdict, deque
 from collections.abc import Iterator
@@ -70,6 +72,8 @@ class _Comparison:
         self._visited = visited
         # The addresses of each live array, the distance to its copy, and its path
         self._extents: list[tuple[int, int, int, str]] = []
+        # The same for those that a library's object pickles by itself
+        self._library_extents: list[tuple[int, int, int, str]] = []
 
     def compare_all(self, pending: deque[_Pair]) -> None:
         while pending:
@@ -83,6 +87,8 @@ class _Comparison:
                 if pair.is_exact:
                     raise LoadDifferenceError(f"{pair.path} {error}. {_REMEDY}") from None
         self._check_shared_memory()
+        if self._library_extents:
+            self._check_library_copies()
 
     def _compare_pair(self, pair: _Pair) -> list[_Pair]:
         """Returns the children."""
@@ -97,6 +103,8 @@ class _Comparison:
         if type(live) in ATOM_TYPES:
             _require_equal("the value", live, loaded)
             return []
+        if type(live) is np.ndarray and not (pair.is_exact or pair.is_user_value):
+            self._add_library_array(pair)
         first = self._visited.setdefault(id(live), pair)
         if first is not pair:
             is_split = first.loaded is not loaded and not isinstance(live, _IMMUTABLE_TYPES)
@@ -155,6 +163,27 @@ class _Comparison:
             raise _DifferenceError("would have other elements after a load")
         distance = loaded_extent.start - extent.start
         self._extents.append((extent.start, extent.stop, distance, pair.path))
+
+    def _add_library_array(self, pair: _Pair) -> None:
+        if pair.live.size and pair.live.shape == pair.loaded.shape:
+            (start, end), (loaded_start, _) = map(get_array_extent, (pair.live, pair.loaded))
+            self._library_extents.append((start, end, loaded_start - start, pair.path))
+
+    def _check_library_copies(self) -> None:
+        """A change through the user's array would reach the library's only until the next load."""
+        arrays = [pair for pair in self._visited.values() if type(pair.live) is np.ndarray]
+        writeable_paths = {it.path for it in arrays if it.is_user_value and it.live.flags.writeable}
+        extents = sorted(extent for extent in self._extents if extent[3] in writeable_paths)
+        # For each index, the extent up to it that ends last
+        covers = list(itertools.accumulate(extents, lambda *pair: max(pair, key=lambda it: it[1])))
+        for start, end, distance, path in self._library_extents:
+            if index := bisect.bisect_left(extents, (end,)):
+                _, user_end, user_distance, user_path = covers[index - 1]
+                if start < user_end and distance != user_distance:
+                    raise LoadDifferenceError(
+                        f"{path} shares memory with {user_path}, and its library would load a "
+                        "copy. Give one of them a copy()"
+                    )
 
     def _check_shared_memory(self) -> None:
         last_end, last_distance, last_path = 0, 0, ""

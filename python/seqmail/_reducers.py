@@ -4,7 +4,9 @@ Saved states name the `restore_` and `fill_` functions, so those keep their name
 """
 
 import functools
+import gc
 import io
+import itertools
 import operator
 import sys
 from collections import OrderedDict
@@ -41,6 +43,13 @@ from seqmail._user_code import is_user_class
 
 _ARRAY_PICKLING_NAMES = "__reduce__", "__reduce_ex__", "__setstate__"
 _TENSOR_HOOK_NAMES = "_backward_hooks", "_post_accumulate_grad_hooks"
+
+# The name of each type's view of the dictionary, and the function that iterates over it
+_DICT_ITERATORS: dict[type, tuple[str, Any]] = {
+    type(iterate(getattr({}, name)())): (name, iterate)
+    for name in ("keys", "values", "items")
+    for iterate in (iter, reversed)
+}
 
 _reducers: dict[type, Reducer | None] = {}
 
@@ -108,7 +117,40 @@ def _choose_reducer(value: Any) -> Reducer | None:
         return reduce_series_manager
     if _has_polynomial_pickling(value):
         return _reduce_polynomial
+    if type(value) in _DICT_ITERATORS:
+        return _reduce_dict_iterator
+    if is_instance_of_library(value, "scipy.spatial", "cKDTree"):
+        return None if has_user_pickling(type(value)) else _reduce_tree
     return None
+
+
+def _reduce_tree(tree: Any) -> Any:
+    """SciPy's `__getstate__` copies the points, which the state may also hold elsewhere."""
+    create, arguments, (nodes, points, *other_fields), *_ = tree.__reduce_ex__(5)
+    if not (np.shape(points) == tree.data.shape and np.array_equal(points, tree.data)):
+        return NotImplemented
+    return create, arguments, (nodes, tree.data, *other_fields)
+
+
+def _reduce_dict_iterator(iterator: Any) -> Any:
+    """Python would save a list of the remaining items."""
+    if not (count := operator.length_hint(iterator)):
+        return NotImplemented
+    # The first referent may be the tuple that an iterator of items reuses.
+    source = next(it for it in gc.get_referents(iterator) if isinstance(it, dict))
+    length = dict.__len__(source)
+    return restore_dict_iterator, (source, *_DICT_ITERATORS[type(iterator)], length, count)
+
+
+def restore_dict_iterator(source: Any, name: str, iterate: Any, length: int, count: int) -> Any:
+    if dict.__len__(source) != length:
+        raise StateError(
+            "an iterator of a dictionary is loaded before that dictionary is complete; keep an "
+            "iterator of a list of its keys instead"
+        )
+    iterator = iterate(getattr(dict, name)(source))
+    next(itertools.islice(iterator, length - count, length - count), None)
+    return iterator
 
 
 def _has_polynomial_pickling(value: Any) -> bool:

@@ -13,7 +13,6 @@ from seqmail._message_pickling import dump_message
 from seqmail.testing import StateRecorder
 
 app = seqmail.App("library-pickling")
-LOST_SHARING = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a documented limit")
 
 
 @app.actor(1, verify_every_save=True)
@@ -57,19 +56,49 @@ def test_tree_beside_its_points_is_saved() -> None:
     assert tree.query(points)[1].tolist() == [0, 1, 2]
 
 
-@LOST_SHARING
 def test_tree_keeps_sharing_its_points() -> None:
     points = np.eye(3)
     tree, points = reload_values(scipy.spatial.KDTree(points), points)
     assert np.shares_memory(tree.data, points)
 
 
-@LOST_SHARING
 def test_iterator_keeps_reading_its_dictionary() -> None:
     rates = {"a": 1}
     iterator, rates = reload_values(iter(rates.values()), rates)
     rates["a"] = 2
     assert next(iterator) == 2
+
+
+@pytest.mark.parametrize("iterate", [iter, reversed])
+@pytest.mark.parametrize("view", [dict.keys, dict.values, dict.items])
+def test_iterator_keeps_its_position(iterate: Any, view: Any) -> None:
+    rates = dict.fromkeys("abcde", 1)
+    del rates["b"]
+    next(original := iterate(view(rates)))
+    loaded, loaded_rates = reload_values(original, rates)
+    rates["d"] = loaded_rates["d"] = 2
+    assert list(loaded) == list(original)
+
+
+class CopyingIndex:
+    """Stands for a library's class."""
+
+    __module__ = "json"
+
+    def __init__(self, points: Any) -> None:
+        self.points = points
+
+    def __getstate__(self) -> Any:
+        return {"points": self.points.copy()}
+
+
+def test_array_that_a_library_would_copy_is_refused(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("json.CopyingIndex", CopyingIndex, raising=False)
+    points = np.eye(3)
+    assert reload_values(CopyingIndex(points.copy()), points)[0].points.tolist() == points.tolist()
+    for shared in points, points[1:]:
+        with pytest.raises(seqmail.StateError, match=r"points shares memory with self.values\[1\]"):
+            reload_values(CopyingIndex(shared), points)
 
 
 class Registry:

@@ -1,0 +1,8 @@
+# A library's own pickling ended sharing within a state
+
+- **Found by** an audit of the known issues and limits, a model.
+- **Symptom.** After a load, a `KDTree` no longer followed its points, nor an iterator its dictionary.
+- **Cause.** Both pickle a copy, and the save's check ignored the arrays of such objects.
+- **Fix.** Both are saved with a reference. For any other library's object, the check refuses an array attribute that overlaps a writeable array of the user only before the load. Sharing through memory that no attribute exposes is not seen, nor is an `OrderedDict`'s iterator.
+- **Not chosen.** Refusing all three would have broken the common tree beside its constant points.
+- **Test.** The former expected failures and the two tests after them in `test_library_pickling.py`.
