@@ -11,6 +11,9 @@ from typing import Any
 
 from seqmail import _native
 
+# TOML has no null, so a `Simulation` passes this table for `None`.
+NONE_TABLE = {"seqmail.none": True}
+
 # What a TOML array becomes for each annotation
 _SEQUENCE_TYPES: dict[type, type] = {
     **dict.fromkeys((list, abc.Iterable, abc.Collection, abc.Sequence, abc.MutableSequence), list),
@@ -25,14 +28,25 @@ def parse_parameters(config_text: str, parameter_type: type) -> Any:
         raise TypeError(f"parameter_type must be a dataclass, not {parameter_type!r}")
     table = tomllib.loads(config_text.removeprefix("\ufeff")).get("application", {})
     try:
-        return _convert_table("application", table, parameter_type)
+        return _convert_table("application", _restore_none(table), parameter_type)
     except ValueError as error:
         advice = "" if config_text else "; pass a file with --config"
         raise ValueError(f"{error}{advice}") from None
 
 
+def _restore_none(value: Any) -> Any:
+    if type(value) is dict and value != NONE_TABLE:
+        return {key: _restore_none(item) for key, item in value.items()}
+    if type(value) is list:
+        return list(map(_restore_none, value))
+    return None if type(value) is dict else value
+
+
 def _convert_table(name: str, table: dict[str, Any], table_type: Any) -> Any:
     fields = {field.name: field for field in dataclasses.fields(table_type) if field.init}
+    # The annotation may omit `None` if it is the default.
+    optional_keys = [key for key, field in fields.items() if field.default is None]
+    table = {key: it for key, it in table.items() if it is not None or key not in optional_keys}
     required_keys = [
         key
         for key, field in fields.items()

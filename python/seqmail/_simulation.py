@@ -18,6 +18,7 @@ from seqmail._app import App
 from seqmail._deferred_calls import check_result
 from seqmail._handler_process import prepare_simulation
 from seqmail._native import Address, Client, Received
+from seqmail._parameters import NONE_TABLE
 from seqmail._recorders import Recording, read_recording
 
 Value = TypeVar("Value")
@@ -203,16 +204,17 @@ def _remove_directory(path: Path, process_id: int) -> None:
 
 
 def _list_fields(name: str, table: Any) -> list[tuple[str, Any]]:
-    """TOML has no null, so a value of `None` is left to the default."""
     if dataclasses.is_dataclass(table) and not isinstance(table, type):
         fields = dataclasses.fields(table)
         table = {field.name: getattr(table, field.name) for field in fields if field.init}
     if not isinstance(table, Mapping):
         raise TypeError(f"{name} must be a mapping or a dataclass, not {table!r}")
-    return [(key, value) for key, value in table.items() if value is not None]
+    return list(table.items())
 
 
 def _format_toml(name: str, value: Any) -> str:
+    if value is None:
+        return _format_toml(name, NONE_TABLE)
     if isinstance(value, enum.Enum):
         return _format_toml(name, value.value)
     if isinstance(value, np.generic | np.ndarray):

@@ -67,4 +67,7 @@ def test_other_messages_keep_their_pickles(client: Client) -> None:
         cycle,
     ):
         assert dump_input(message) == pickle.dumps(message, 5)
-        assert type(client.request(RELAY, message)) is type(message)
+        # After a `Simulation`, the global generator is a proxy. A message has an independent copy.
+        is_generator = message is np.random.mtrand._rand
+        expected_type = np.random.RandomState if is_generator else type(message)
+        assert type(client.request(RELAY, message)) is expected_type

@@ -80,13 +80,13 @@ impl Simulation {
         };
         let streams = list_stream_names(app).into_iter().map(connect_stream);
         let streams = streams.collect::<Result<Vec<_>, _>>()?;
-        let run = Run::connect(cluster.get_file(), app, config, results_directory)?;
+        let run = Run::connect(&cluster.get_hook_file(), app, config, results_directory)?;
         let control = client.control_steps(app);
         let limits = has_steps(app).then(|| control.freeze_at_highest_steps(true)).transpose()?;
         control.apply_limits(limits.as_ref())?;
         let (input, mut outputs) = (Arc::<InputProgress>::default(), BTreeMap::new());
         let (hook, own_run, progress) = (program.input_hook.clone(), run.clone(), input.clone());
-        cluster.spawn_task(move || {
+        cluster.spawn_hook(move || {
             let result =
                 hook.map_or(Ok(()), |hook| hook(&own_run).and_then(|()| own_run.close_input()));
             progress.has_ended.store(true, Ordering::Relaxed);
@@ -307,7 +307,8 @@ impl<'a> ProgressWatch<'a> {
         } else if now - self.changed_at >= timeout {
             self.simulation.check_suspensions()?;
             ensure!(
-                client.measure_backlog(&program.app)?.has_timers,
+                cluster.find_next_wakeup()?.is_some()
+                    || client.measure_backlog(&program.app)?.has_timers,
                 "{cause}, and no actor has run for launch.client_timeout ({timeout:?}) of simulated time"
             );
             self.changed_at = now;

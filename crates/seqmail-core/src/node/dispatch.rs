@@ -226,6 +226,15 @@ impl Node {
         }
     }
 
+    /// Returns when the next timer is due, or a period ends for which a step waits.
+    pub fn find_next_wakeup(&mut self) -> Option<WallTime> {
+        let idle_times = self.shards.iter_idle().flat_map(|it| [it.next_timer, it.next_step]);
+        let idle_time = idle_times.filter(|time| *time != WallTime::MAX).min();
+        let hosts = self.shards.iter_active_hosts_mut();
+        let times = hosts.flat_map(|(host, _)| [host.get_next_timer(), host.get_period_end()]);
+        times.chain([idle_time]).flatten().min()
+    }
+
     fn wake_timers(&mut self) {
         let now = self.get_now();
         let timer_start = self.schedule.poll_timer_start(now.monotonic);

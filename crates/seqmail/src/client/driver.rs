@@ -324,6 +324,14 @@ impl Shared {
         Ok(self.changed.wait_timeout(state, timeout).unwrap_or_else(PoisonError::into_inner).0)
     }
 
+    /// Returns `None` unless the cluster is simulated, and has a timer or a step for a later time.
+    pub fn find_simulated_wakeup(&self) -> Result<Option<Duration>, ClientError> {
+        match &self.event_loop {
+            EventLoop::Simulator(simulator) => simulator.find_next_wakeup(),
+            EventLoop::Thread { .. } => Ok(None),
+        }
+    }
+
     fn wake_thread(&self) {
         if let EventLoop::Thread { waker, .. } = &self.event_loop {
             waker.wake().expect("a write to the poll's own event descriptor succeeds");

@@ -9,6 +9,7 @@ mod tasks;
 mod world;
 
 use std::cell::Cell;
+use std::ops::Deref;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -30,11 +31,26 @@ use crate::{
 /// then runs until [`MemoryCluster::continue_turns`], and reads still work.
 pub struct MemoryCluster {
     file: ClusterFile,
-    simulator: Arc<Simulator>,
+    simulator: Arc<SimulatorState>,
+}
+
+/// A client's reference to its [`MemoryCluster`].
+pub(crate) struct Simulator {
+    state: Arc<SimulatorState>,
+    /// Whether the client is one of [`MemoryCluster::get_hook_file`].
+    is_hook_client: bool,
+}
+
+impl Deref for Simulator {
+    type Target = SimulatorState;
+
+    fn deref(&self) -> &SimulatorState {
+        &self.state
+    }
 }
 
 /// The state that a [`MemoryCluster`] shares with its clients.
-pub(crate) struct Simulator {
+pub(crate) struct SimulatorState {
     world: Mutex<World>,
     tasks: Tasks,
     /// A copy of the world's, which a client reads under its own lock.
@@ -63,13 +79,14 @@ impl MemoryCluster {
     fn create_nodes(app: &App, options: &NodeOptions) -> std::io::Result<Self> {
         let addresses = (0..NODE_COUNT).map(|index| format!("memory-{index}:1")).collect();
         let file = ClusterFile::generate(addresses).map_err(std::io::Error::other)?;
-        let simulator = Arc::new(Simulator {
+        let simulator = Arc::new(SimulatorState {
             world: Mutex::new(World::new(app, &file, options)),
             tasks: Tasks::default(),
             time_micros: AtomicU64::new(0),
             failure_observer: Mutex::default(),
         });
-        Ok(Self { file: file.with_simulator(simulator.clone()), simulator })
+        let handle = Simulator { state: simulator.clone(), is_hook_client: false };
+        Ok(Self { file: file.with_simulator(Arc::new(handle)), simulator })
     }
 
     pub fn get_file(&self) -> &ClusterFile {
@@ -79,7 +96,25 @@ impl MemoryCluster {
     /// Runs `task` on a thread that alternates with the callers' and runs no handler, so that it can
     /// block on the cluster. Its error is reported like a failed turn.
     pub fn spawn_task(&self, task: impl FnOnce() -> Result<(), String> + Send + 'static) {
-        self.simulator.tasks.spawn_task(task);
+        self.simulator.tasks.spawn_task(false, task);
+    }
+
+    /// Like [`MemoryCluster::spawn_task`], for the one task that may start threads. Until it ends, a
+    /// call of a client of [`MemoryCluster::get_hook_file`] belongs to it, on any thread.
+    #[doc(hidden)]
+    pub fn spawn_hook(&self, task: impl FnOnce() -> Result<(), String> + Send + 'static) {
+        self.simulator.tasks.spawn_task(true, task);
+    }
+
+    #[doc(hidden)]
+    pub fn get_hook_file(&self) -> ClusterFile {
+        let handle = Simulator { state: self.simulator.clone(), is_hook_client: true };
+        self.file.clone().with_simulator(Arc::new(handle))
+    }
+
+    /// Returns the time until the next timer, or the end of a period for which a step waits.
+    pub fn find_next_wakeup(&self) -> Result<Option<Duration>, ClientError> {
+        self.simulator.find_next_wakeup()
     }
 
     /// Lets actors run, at the start or after a failed turn.
@@ -115,6 +150,21 @@ impl Drop for MemoryCluster {
 }
 
 impl Simulator {
+    /// Lets the cluster make some progress, in at most `timeout` of its time.
+    pub fn wait_for_change(&self, timeout: Duration) -> Result<(), ClientError> {
+        let (real_start, start) = (std::time::Instant::now(), self.get_time());
+        let deadline = start + timeout;
+        let may_be_helper = self.is_hook_client && !IS_IN_PASS.get();
+        let result = match self.tasks.suspend_current_task(deadline, may_be_helper) {
+            Some(result) => result,
+            None => self.run_pass(deadline),
+        };
+        clock::record_simulated_wait(real_start, self.get_time() - start);
+        result
+    }
+}
+
+impl SimulatorState {
     pub fn get_time(&self) -> Instant {
         Instant(self.time_micros.load(Ordering::Relaxed))
     }
@@ -123,16 +173,8 @@ impl Simulator {
         self.lock_world().map(|mut world| world.add_client(client))
     }
 
-    /// Lets the cluster make some progress, in at most `timeout` of its time.
-    pub fn wait_for_change(&self, timeout: Duration) -> Result<(), ClientError> {
-        let (real_start, start) = (std::time::Instant::now(), self.get_time());
-        let deadline = start + timeout;
-        let result = match Tasks::suspend_current_task(deadline) {
-            Some(result) => result,
-            None => self.run_pass(deadline),
-        };
-        clock::record_simulated_wait(real_start, self.get_time() - start);
-        result
+    pub fn find_next_wakeup(&self) -> Result<Option<Duration>, ClientError> {
+        self.lock_world().map(|mut world| world.find_next_wakeup())
     }
 
     fn run_pass(&self, deadline: Instant) -> Result<(), ClientError> {

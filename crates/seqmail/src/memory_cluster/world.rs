@@ -97,6 +97,11 @@ impl World {
         self.next_client_id += 1;
     }
 
+    pub fn find_next_wakeup(&mut self) -> Option<Duration> {
+        let due = self.nodes.iter_mut().filter_map(Node::find_next_wakeup).min()?;
+        Some(Duration::from_micros(due.saturating_sub(self.wall_origin + self.time.0)))
+    }
+
     /// Polls every node and client once. If none has work, the time then skips to `deadline` at most.
     pub fn run_pass(&mut self, mut deadline: Instant) -> Pass {
         let (mut error, mut has_client_event) = (None, false);

@@ -21,6 +21,10 @@ const POLL_INTERVAL_DIVISOR: u32 = 20;
 const MIN_STALL_TIME: Duration = Duration::from_secs(1);
 /// One long turn or outage counts as this much of a chain of messages.
 const MAX_CHAIN_INTERVAL: Duration = Duration::from_secs(5);
+/// A simulation's wait outlasts its timeout for a timer or a step rate. These end it if the timers do
+/// not lead to a step: the longest time to the next one, and the most extensions without progress.
+const MAX_SIMULATED_IDLE_TIME: Duration = Duration::from_secs(24 * 3600);
+const MAX_EXTENSION_COUNT: u32 = 100;
 
 #[doc(hidden)]
 #[derive(Clone)]
@@ -258,12 +262,26 @@ impl<'a> PauseWait<'a> {
     /// Fails after the client's timeout without progress, and as soon as an actor is suspended.
     pub(super) fn wait_with_timeout(&mut self) -> Result<BlockedWork, StepError> {
         let timeout = self.control.client.shared.lock().timeout;
+        let (mut max_stall_time, mut extension_count) = (timeout, 0);
         loop {
             if let Some(work) = self.poll_goal()? {
                 return Ok(work);
             } else if let Some(error) = self.suspension.take() {
                 return Err(error);
-            } else if self.get_stall_time() >= timeout || self.has_overdue_work(timeout) {
+            }
+            let stall_time = self.get_stall_time();
+            if stall_time < timeout {
+                (max_stall_time, extension_count) = (timeout, 0);
+            } else if stall_time >= max_stall_time
+                && extension_count < MAX_EXTENSION_COUNT
+                && self.is_lagging()
+                && let Some(idle_time) = self.control.client.shared.find_simulated_wakeup()?
+                && idle_time <= MAX_SIMULATED_IDLE_TIME
+            {
+                max_stall_time = stall_time + idle_time + timeout;
+                extension_count += 1;
+            }
+            if stall_time >= max_stall_time || self.has_overdue_work(timeout) {
                 let deadline = Deadline::new("the wait for a pause", timeout);
                 return Err(deadline.build_error(self.describe_obstacle()).into());
             }
