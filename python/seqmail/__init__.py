@@ -36,6 +36,7 @@ from seqmail._native import (
     StackedVotes,
     Timer,
 )
+from seqmail._native import align_new_arrays as _align_new_arrays
 from seqmail._recorders import Recording, read_recording
 from seqmail._reduction import Reduction
 from seqmail._start import Start
@@ -44,6 +45,8 @@ from seqmail._tables import read_table
 from seqmail._topology import Topology
 
 _record_startup_files()
+# Before the script creates its global arrays
+_align_new_arrays()
 
 __version__ = VERSION
 

@@ -283,7 +283,7 @@ class App:
         code, commands = self._find_code(), (get_own_command(), build_saved_code_command())
         if sys.argv[1:2] == ["node"]:
             prepare_handler_process(self._seed)
-        elif sys.argv[1:2] == ["drive"]:
+        elif sys.argv[1:2] in (["drive"], ["debug"], ["inspect"], ["export"]):
             prepare_hook_process(self._seed)
         run = functools.partial(application.run, self._hooks, code, *commands, arguments)
         if sys.argv[1:2] == ["debug"]:

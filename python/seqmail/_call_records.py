@@ -1,6 +1,7 @@
 """Records handler calls in a node, and repeats one after a load, for `check-reloads`."""
 
 import contextlib
+import copy
 import dataclasses
 import io
 import json
@@ -11,12 +12,14 @@ from collections import Counter
 from collections.abc import Iterator, KeysView, ValuesView
 from pathlib import Path
 from types import SimpleNamespace
-from typing import Any, ClassVar
+from typing import Any, ClassVar, Self
 
 from seqmail._differences import find_difference
 from seqmail._native import (
     Address,
     Context,
+    StackContext,
+    StackedVotes,
     Timer,
     call_with_streams,
     decode_state,
@@ -51,10 +54,12 @@ class CallRecord:
         default_factory=list
     )
     module_names: list[str] = dataclasses.field(default_factory=list)
+    # The class of the saved states
+    state_class: type = object
 
     def describe_call(self) -> str:
         name = f"{self.actor_class.__name__}/{self.address.key} in {self.handler_name}"
-        if self.handler_name == "handle_step":
+        if self.handler_name in ("handle_step", "handle_steps"):
             return f"{name} at step {self.context_values['step']}"
         return f"{name}, its call {self.call_index + 1}"
 
@@ -67,8 +72,10 @@ class CallRecorder:
     byte_count = 0
     module_count = len(sys.modules)
 
-    def __init__(self, actor: Any, handler_name: str) -> None:
+    def __init__(self, actor: Any, handler_name: str, actor_class: type | None = None) -> None:
+        """`actor_class` is that of the actor for which the object `actor` stands."""
         self._actor, self._handler_name = actor, handler_name
+        self._actor_class = actor_class or type(actor)
 
     def __call__(self, context: Context, *arguments: Any) -> Any:
         handler, address = getattr(self._actor, self._handler_name), context.address
@@ -78,13 +85,14 @@ class CallRecorder:
         # An earlier call of this turn may have changed one.
         collect_settings()
         record = CallRecord(
-            type(self._actor),
+            self._actor_class,
             address,
             self._handler_name,
             call_index,
             encode_state(self._actor, context.random, get_streams()),
-            pickle.dumps([_convert_timer(argument) for argument in arguments], 5),
+            pickle.dumps([_convert_argument(argument) for argument in arguments], 5),
             context_values={"step": context.step},
+            state_class=type(self._actor),
         )
         result = handler(_RecordingContext(context, record), *arguments)
         record.state_after = encode_state(self._actor, context.random, get_streams())
@@ -116,7 +124,7 @@ def read_records(path: Path) -> Iterator[CallRecord]:
 
 def repeat_call(record: CallRecord) -> str | None:
     """Loads the actor, calls the handler again, and describes the first difference."""
-    actor, generator, streams = decode_state(record.actor_class, record.state_before)
+    actor, generator, streams = decode_state(record.state_class, record.state_before)
     context = _RepeatingContext(record, generator)
     handler, arguments = getattr(actor, record.handler_name), pickle.loads(record.pickled_arguments)
     call_with_streams(streams, apply_settings)
@@ -132,7 +140,7 @@ def repeat_call(record: CallRecord) -> str | None:
 def _list_outcomes(
     record: CallRecord, saved_state: bytes, effects: list[tuple[str, bytes]]
 ) -> dict[str, Any]:
-    actor, generator, streams = decode_state(record.actor_class, saved_state)
+    actor, generator, streams = decode_state(record.state_class, saved_state)
     outcomes = {"self": actor, "the list of Context calls": [name for name, _ in effects]}
     for index, (name, pickled) in enumerate(effects):
         arguments, options = pickle.loads(pickled)
@@ -144,7 +152,11 @@ def _list_outcomes(
     return outcomes
 
 
-def _convert_timer(value: Any) -> Any:
+def _convert_argument(value: Any) -> Any:
+    """Returns a copy of an object that cannot be pickled."""
+    if isinstance(value, StackedVotes):
+        names = "values", "offsets", "counts", "keys", "groups", "empty_senders"
+        return SimpleNamespace(**{name: copy.deepcopy(getattr(value, name)) for name in names})
     return SimpleNamespace(id=value.id, due=value.due) if isinstance(value, Timer) else value
 
 
@@ -152,7 +164,11 @@ def _expand_iterators(arguments: tuple[Any, ...]) -> tuple[Any, ...]:
     """Keys may be any iterable, also in the dictionary of `set_voters`."""
 
     def expand(value: Any) -> Any:
-        return list(value) if isinstance(value, Iterator | KeysView | ValuesView) else value
+        if isinstance(value, Iterator | KeysView | ValuesView):
+            value = list(value)
+        # A stack has a row of keys for each actor.
+        has_iterators = type(value) is list and any(isinstance(row, Iterator) for row in value)
+        return list(map(expand, value)) if has_iterators else value
 
     match arguments:
         case (dict() as voters,):
@@ -179,13 +195,21 @@ def _pickle_call(call: Any) -> bytes:
 
 
 class _RecordingContext:
-    def __init__(self, context: Context, record: CallRecord) -> None:
-        self._context, self._record, self.random = context, record, context.random
+    def __init__(self, context: Any, record: CallRecord) -> None:
+        self._context, self._record = context, record
+
+    @property
+    def random(self) -> Any:
+        return self._context.random
+
+    def wrap_stack(self, context: StackContext) -> Self:
+        return type(self)(context, self._record)
 
     def __getattr__(self, name: str) -> Any:
         member = getattr(self._context, name)
         if not callable(member):
-            return self._record.context_values.setdefault(name, member)
+            self._record.context_values.setdefault(name, copy.copy(member))
+            return member
 
         def call_method(*arguments: Any, **options: Any) -> Any:
             arguments, options = call = _prepare_call(arguments, options)
@@ -195,7 +219,7 @@ class _RecordingContext:
             except Exception as error:
                 self._record.effects.append((name, pickled, None, error))
                 raise
-            self._record.effects.append((name, pickled, result, None))
+            self._record.effects.append((name, pickled, _convert_argument(result), None))
             return result
 
         return call_method
@@ -206,11 +230,14 @@ class _RepeatingContext:
         self._record, self.random = record, generator
         self.effects: list[tuple[str, bytes]] = []
 
+    def wrap_stack(self, context: None) -> Self:
+        return self
+
     def __getattr__(self, name: str) -> Any:
-        if not callable(getattr(Context, name)):
+        if not callable(getattr(Context, name, None) or getattr(StackContext, name)):
             if name not in self._record.context_values:
                 raise AttributeError(f"the handler did not read context.{name} without the reload")
-            return self._record.context_values[name]
+            return copy.copy(self._record.context_values[name])
 
         def call_method(*arguments: Any, **options: Any) -> Any:
             index = len(self.effects)

@@ -15,7 +15,7 @@ from typing import Any
 
 import numpy as np
 
-from seqmail._native import get_streams
+from seqmail._native import get_streams, retract_draw
 from seqmail._user_code import is_user_module
 
 _FORWARDING_MODULES = "random", "seqmail._streams"
@@ -28,6 +28,8 @@ def install_entropy_hooks() -> None:
     vars(np.random.bit_generator)["randbits"] = _draw_numpy_entropy
     hooked_operator = SimpleNamespace(**vars(operator) | {"index": _convert_legacy_seed})
     vars(sys.modules["numpy.random._mt19937"])["operator"] = hooked_operator
+    hooked_numpy = SimpleNamespace(**vars(np) | {"asarray": _convert_philox_counter})
+    vars(sys.modules["numpy.random._common"])["np"] = hooked_numpy
     random.Random.seed = _seed_generator  # type: ignore[method-assign]
 
 
@@ -52,8 +54,24 @@ def _convert_legacy_seed(seed: Any) -> int:
         streams.last_entropy = None
         # That of an earlier `seed(None)` from the same call site has no `SeedSequence` left.
         if last[0] == _get_call_site(sys._getframe().f_back) and sys.getrefcount(last[1]) > 2:
-            streams.entropy_counts[last[2]] -= 1
+            _retract_entropy(streams, last[2])
     return operator.index(seed)
+
+
+def _convert_philox_counter(*arguments: Any, **options: Any) -> Any:
+    """`Philox(key=key)` draws entropy, and calls this after it has discarded that for `key`."""
+    streams = get_streams(should_create=False)
+    last = None if streams is None else streams.last_entropy
+    # No `SeedSequence` refers to it.
+    if last and last[0] == _get_call_site(sys._getframe().f_back) and sys.getrefcount(last[1]) == 2:
+        _retract_entropy(streams, last[2])
+    return np.asarray(*arguments, **options)
+
+
+def _retract_entropy(streams: Any, stack_digest: bytes) -> None:
+    streams.last_entropy = None
+    streams.entropy_counts[stack_digest] -= 1
+    retract_draw()
 
 
 def _compute_stack_digest(frame: FrameType | None) -> bytes:

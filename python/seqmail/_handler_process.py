@@ -8,13 +8,14 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
+from seqmail._alignment import align_arrays
 from seqmail._cached_functions import select_caches, wrap_caches
 from seqmail._errors import StateError
 from seqmail._generator_state import find_table_addresses
 from seqmail._global_scan import scan
 from seqmail._global_values import view_memory
 from seqmail._global_watch import accept_changes_of_import, watch_globals, watch_memory
-from seqmail._native import call_with_streams
+from seqmail._native import call_with_streams, reset_row_checks
 from seqmail._streams import install_stream_proxies, replaced_generators
 from seqmail._torch_streams import install_torch_streams
 from seqmail._turn_settings import (
@@ -26,6 +27,7 @@ from seqmail._user_code import is_user_spec
 
 def prepare_handler_process(seed: int) -> None:
     """Call it before `gc.freeze`, which hides the references that it replaces."""
+    align_arrays()
     _install_streams()
     capture_script_settings()
     scan.on_modules_added = lambda found: wrap_caches(select_caches(found), seed)
@@ -76,6 +78,8 @@ def prepare_hook_process(seed: int) -> None:
 
 def prepare_simulation() -> None:
     """Gives actors their own random streams. Other code still draws from the process's."""
+    align_arrays()
+    reset_row_checks()
     if not replaced_generators:
         _install_streams()
     elif "torch" not in replaced_generators and (torch := sys.modules.get("torch")):

@@ -7,6 +7,7 @@ import contextlib
 import copy
 import functools
 import io
+import operator
 import pickle
 import sys
 from collections import defaultdict
@@ -16,7 +17,14 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from seqmail._native import Context, EventSourced, EventSourcedStack, StackContext, StackedVotes
+from seqmail._native import (
+    Address,
+    Context,
+    EventSourced,
+    EventSourcedStack,
+    StackContext,
+    StackedVotes,
+)
 from seqmail._stacks import StackDeclaration
 
 # A library may round differently for another number of rows.
@@ -30,8 +38,10 @@ _EXACT_ROW_COUNT = 32
 _READ_NAMES = frozenset({"address", "get_result", "get_votes", "key", "step"})
 _EXCEPTION_NAME = "the absence of an exception"
 
-# The state and the sent values of one call, by their descriptions
-Outputs = dict[str, NDArray[Any] | list[NDArray[Any]]]
+# The parts of one actor's effects
+Row = list[NDArray[Any]]
+# The state and the effects of one call, by their descriptions
+Outputs = dict[str, NDArray[Any] | list[Row]]
 
 
 def call_and_check_rows(
@@ -86,12 +96,12 @@ class _CheckedCall:
             name: it.function for name, it in values.items() if type(it) is EventSourcedStack
         }
         self._old_votes = votes._select_rows(all_rows)
-        self._old_generators: dict[int, Any] = {}
+        self._reads = _SharedReads(context, self._old_votes)
         self._outputs: Outputs = {}
         self._repeatability: dict[str, bool] = {}
 
     def run(self, state: Any, votes: StackedVotes) -> object:
-        context = _RecordingContext(self._context, self._old_generators)
+        context = _RecordingContext(self._context, self._reads, list(range(len(self._context))))
         result = self._declaration.handler(context, state, votes)
         self._outputs = self._detach_state(state) | context.collect_outputs()
         return result
@@ -132,7 +142,7 @@ class _CheckedCall:
             if function := self._event_functions.get(name):
                 stack = EventSourcedStack._from_values([EventSourced(it, function) for it in stack])
             setattr(state, name, stack)
-        context = _RepeatingContext(self._context, self._old_generators, rows)
+        context = _RepeatingContext(self._context, self._reads, rows)
         try:
             self._declaration.handler(context, state, self._old_votes._select_rows(rows))
         except Exception:
@@ -182,66 +192,104 @@ class _CallLog(pickle.Pickler):
         return array.shape, array.tolist() if array.dtype.hasobject else array.tobytes()
 
 
-class _ContextProxy:
-    """Forwards to the real context, and records the arrays that the handler sends."""
+class _SharedReads:
+    """What a call and its repetitions read from the actors, before the call changes it."""
 
-    def __init__(self, context: StackContext, generators: dict[int, Any]) -> None:
-        self._context, self._generators = context, generators
-        self._outputs: Outputs = {}
+    def __init__(self, context: StackContext, votes: StackedVotes) -> None:
+        self._context, self._votes = context, votes
+        self._keys: dict[tuple[str, int], list[list[int]]] = {}
+        self.generators: dict[int, Any] = {}
+
+    def list_keys(self, name: str, update_count: int) -> list[list[int]]:
+        """`update_count` is the number of earlier calls of `update_edges`."""
+        if (name, update_count) not in self._keys:
+            self._keys[name, update_count] = self._context._list_keys(name)
+        return self._keys[name, update_count]
+
+    @functools.cached_property
+    def voters(self) -> list[set[tuple[int, int]]]:
+        """The group and the key of each row's voters"""
+        votes, voters = self._votes, list(map(set, self._context._list_other_voters()))
+        for row, groups, keys, count in zip(
+            voters, votes.groups.tolist(), votes.keys.tolist(), votes.counts, strict=True
+        ):
+            row.update(zip(groups[:count], keys[:count], strict=True))
+        for index, group, key in votes.empty_senders.tolist():
+            voters[index].add((group, key))
+        return voters
+
+
+class _ContextProxy:
+    """Forwards to the real context, and records each row's effects, whichever calls have them."""
+
+    def __init__(self, context: StackContext, reads: _SharedReads, rows: list[int]) -> None:
+        self._context, self._reads, self._rows = context, reads, rows
         self._call_logs: defaultdict[int, _CallLog] = defaultdict(_CallLog)
+        # The recipient's group and key, the step or -1, and the value
+        self._votes: list[list[tuple[tuple[int, int, int], Row]]] = [[] for _ in rows]
+        self._contributions: list[list[tuple[tuple[int], Row]]] = [[] for _ in rows]
+        # `None` while they are those of this step
+        self._voters: list[list[tuple[int, int]] | None] = [None] * len(rows)
+        self._update_count = 0
 
     def __len__(self) -> int:
-        return len(self._context)
+        return len(self._rows)
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._context, name)
 
     def collect_outputs(self) -> Outputs:
         logs = [self._call_logs[row] for row in range(len(self))]
-        calls = [np.array(log.buffer.getvalue()) for log in logs]
-        floats = [np.concatenate(log.floats or [np.empty(0)]) for log in logs]
-        return self._outputs | {
-            "a call of a context method": calls,
-            "a float argument of a context method": floats,
+        vote_keys, votes = _sort_effects(self._votes)
+        reductions, contributions = _sort_effects(self._contributions)
+        return {
+            "the list of recipients of context.send_vote": vote_keys,
+            "the value for context.send_vote": votes,
+            "the list of reductions of context.contribute": reductions,
+            "the value for context.contribute": contributions,
+            "the result of context.set_voters": [[_convert_keys(it)] for it in self._voters],
+            "a call of a context method": [[np.array(log.buffer.getvalue())] for log in logs],
+            "a float argument of a context method": [
+                [np.concatenate(log.floats or [np.empty(0)])] for log in logs
+            ],
         }
-
-    def _record(self, description: str, values: Any, is_empty: Any = None) -> None:
-        """`values` has an element for each row. Those of the empty rows are arbitrary."""
-        if not isinstance(values, str):
-            mask = [False] * len(values) if is_empty is None else is_empty
-            rows = [_convert_row(None if it else row) for row, it in zip(values, mask, strict=True)]
-            self._outputs[f"{description} (argument {len(self._outputs) + 1})"] = rows
 
     def send_vote(self, actor_type: Any, keys: Any, votes: Any, **options: Any) -> None:
         keys = _list_key_rows(keys)
         self._forward("send_vote", actor_type, keys, votes, **options)
-        self._record("the value for context.send_vote", votes, options.get("is_empty"))
-        self._record("the keys for context.send_vote", keys)
-        name = keys if isinstance(keys, str) else None
-        for row in range(len(self)):
-            if name or len(keys[row]):
-                self._call_logs[row].record_call("send_vote", actor_type, name, options.get("step"))
+        group, step = Address(actor_type, 0).group, options.get("step")
+        step = -1 if step is None else int(step)
+        values = _convert_rows(votes, options.get("is_empty"))
+        for effects, row, value in zip(self._votes, self._resolve_keys(keys), values, strict=True):
+            effects += [((group, key, step), value) for key in row]
 
     def contribute(self, reduction: Any, values: Any, **options: Any) -> None:
         self._forward("contribute", reduction, values, **options)
-        self._record("the value for context.contribute", values, options.get("is_empty"))
-        self._record_call("contribute", id(reduction))
+        rows = _convert_rows(values, options.get("is_empty"))
+        for effects, value in zip(self._contributions, rows, strict=True):
+            effects.append(((reduction.group,), value))
 
     def set_voters(self, voters: Any, **options: Any) -> None:
         voters = {actor_type: _list_key_rows(keys) for actor_type, keys in voters.items()}
         self._forward("set_voters", voters, **options)
-        for keys in voters.values():
-            self._record("the keys for context.set_voters", keys)
-        names = [(cls, keys if isinstance(keys, str) else None) for cls, keys in voters.items()]
-        self._record_call("set_voters", names, list(map(id, options.get("reductions") or ())))
+        keys = {Address(cls, 0).group: self._resolve_keys(rows) for cls, rows in voters.items()}
+        for index, row in enumerate(self._rows):
+            new_voters = {(group, key) for group, rows in keys.items() for key in rows[index]}
+            new_voters |= {(reduction.group, 0) for reduction in options.get("reductions") or ()}
+            is_changed = new_voters != self._reads.voters[row]
+            self._voters[index] = sorted(new_voters) if is_changed else None
 
     def update_edges(self, reduction: Any, name: str) -> None:
         self._forward("update_edges", reduction, name)
-        self._record_call("update_edges", id(reduction), name)
-
-    def _record_call(self, method: str, *arguments: Any) -> None:
+        self._update_count += 1
         for row in range(len(self)):
-            self._call_logs[row].record_call(method, *arguments)
+            self._call_logs[row].record_call("update_edges", id(reduction), name)
+
+    def _resolve_keys(self, keys: Any) -> list[list[int]]:
+        if isinstance(keys, str):
+            rows = self._reads.list_keys(keys, self._update_count)
+            return [rows[row] for row in self._rows]
+        return [list(map(int, row)) for row in keys]
 
     def _forward(self, method: str, *arguments: Any, **options: Any) -> None:
         """Only the real call has effects."""
@@ -250,26 +298,24 @@ class _ContextProxy:
 class _RecordingContext(_ContextProxy):
     def __getitem__(self, index: int) -> Any:
         context, log = self._context[index], self._call_logs[range(len(self))[index]]
-        return _RecordingActorContext(context, self._generators, log)
+        return _RecordingActorContext(context, self._reads.generators, log)
 
     def _forward(self, method: str, *arguments: Any, **options: Any) -> None:
         getattr(self._context, method)(*arguments, **options)
 
 
 class _RepeatingContext(_ContextProxy):
-    def __init__(self, context: StackContext, generators: dict[int, Any], rows: list[int]) -> None:
-        super().__init__(context, generators)
-        self._rows, self.keys = rows, context.keys[rows]
+    def __init__(self, context: StackContext, reads: _SharedReads, rows: list[int]) -> None:
+        super().__init__(context, reads, rows)
+        self.keys = context.keys[rows]
         self._actor_contexts: dict[int, _RepeatingActorContext] = {}
-
-    def __len__(self) -> int:
-        return len(self._rows)
 
     def __getitem__(self, index: int) -> Any:
         index = range(len(self))[index]
         if index not in self._actor_contexts:
             context, log = self._context[self._rows[index]], self._call_logs[index]
-            self._actor_contexts[index] = _RepeatingActorContext(context, self._generators, log)
+            generators = self._reads.generators
+            self._actor_contexts[index] = _RepeatingActorContext(context, generators, log)
         return self._actor_contexts[index]
 
     def get_votes(self, actor_type: Any) -> StackedVotes:
@@ -312,12 +358,44 @@ def _list_key_rows(keys: Any) -> Any:
     return [list(row) if isinstance(row, Iterator) else row for row in keys]
 
 
-def _convert_row(value: Any) -> NDArray[Any]:
-    """Returns a copy, or a constant for an empty vote and for an object that forms no array."""
+def _convert_rows(values: Any, is_empty: Any) -> list[Row]:
+    """The values of the empty rows are arbitrary."""
+    mask = [False] * len(values) if is_empty is None else is_empty
+    return [[] if it else _convert_value(value) for value, it in zip(values, mask, strict=True)]
+
+
+def _convert_value(value: Any) -> Row:
+    """Returns a copy of an array of numbers, or else the pickle and the floats of `value`."""
     with contextlib.suppress(Exception):
-        if not (array := np.asarray(value)).dtype.hasobject:
-            return array.copy()
-    return np.array(value is None)
+        if (array := np.asarray(value)).dtype.kind in "biufcV" and not array.dtype.hasobject:
+            return [array.copy()]
+    (log := _CallLog()).record_call("", value)
+    return [np.array(log.buffer.getvalue()), *log.floats]
+
+
+def _convert_keys(keys: Any) -> NDArray[Any]:
+    """As bytes, to which no tolerance applies."""
+    return np.array(repr(keys).encode())
+
+
+def _sort_effects(rows: list[list[Any]]) -> tuple[list[Row], list[Row]]:
+    """Returns each row's destinations and values. Only the order for one destination counts."""
+    destinations, values = [], []
+    for effects in rows:
+        effects.sort(key=operator.itemgetter(0))
+        destinations.append([_convert_keys([destination for destination, _ in effects])])
+        row: Row = []
+        indexes, previous = [], None
+        for index, (_, value) in enumerate(effects):
+            # Many recipients get one value.
+            if previous is None or not (
+                value is previous or _list_bytes([value]) == _list_bytes([previous])
+            ):
+                indexes.append((index, len(value)))
+                row += value
+            previous = value
+        values.append([_convert_keys(indexes), *row])
+    return destinations, values
 
 
 def _count_rows(output: Any) -> int:
@@ -325,7 +403,9 @@ def _count_rows(output: Any) -> int:
 
 
 def _list_bytes(output: Any) -> list[bytes]:
-    return [row.tobytes() for row in output] if isinstance(output, list) else [output.tobytes()]
+    if isinstance(output, list):
+        return [array.tobytes() for row in output for array in row]
+    return [output.tobytes()]
 
 
 def _read_stack(stack: Any) -> Any:
@@ -334,6 +414,10 @@ def _read_stack(stack: Any) -> Any:
 
 def _are_close(actual: Any, expected: Any, old: Any, tolerance: float) -> bool:
     """A state is judged by its change from `old`, which can be much smaller than its values."""
+    if isinstance(actual, list):
+        return len(actual) == len(expected) and all(
+            _are_close(*parts, None, tolerance) for parts in zip(actual, expected, strict=True)
+        )
     if actual.shape != expected.shape or actual.dtype != expected.dtype:
         return False
     if actual.tobytes() == expected.tobytes():

@@ -21,13 +21,17 @@ from seqmail._streams import Streams
 
 @dataclasses.dataclass(frozen=True)
 class StackDeclaration:
-    handler: Callable[..., object]
+    actor_class: Any
     names: tuple[str, ...]
     # Its slots are `names`, so that an assignment to any other attribute fails.
     state_class: type
     has_own_getstate: bool
     should_pad_votes: bool
     allows_rounding: bool
+
+    @property
+    def handler(self) -> Callable[..., object]:
+        return self.actor_class.handle_steps  # type: ignore[no-any-return]
 
 
 def declare_stack(
@@ -68,7 +72,7 @@ def declare_stack(
     state_class = type(f"stacked state of {name}", (), {"__slots__": names})
     has_own_getstate = actor_class.__getstate__ is not object.__getstate__
     return StackDeclaration(
-        handler, names, state_class, has_own_getstate, pad_votes, allow_rounding
+        actor_class, names, state_class, has_own_getstate, pad_votes, allow_rounding
     )
 
 
@@ -122,16 +126,17 @@ def list_values(values: Any, count: int) -> list[Any]:
     return list(values)
 
 
-def check_unused_streams(streams: Streams) -> None:
-    """Streams and settings belong to one actor, which a stack does not have."""
+def check_unused_streams(streams: Streams, old_settings: dict[str, Any] | None) -> None:
+    """Streams and changes of settings belong to one actor, which a stack does not have."""
     if streams or any(streams.entropy_counts.values()):
         raise RuntimeError(
             "handle_steps has used a global or unseeded random generator, whose numbers would "
-            "depend on which actors share the call; use context[i].random"
+            "depend on which actors share the call; use context[i].random, or pass a seed"
         )
-    if streams.settings:
+    old, new = old_settings or {}, streams.settings
+    if names := [name for name in old | new if repr(old.get(name)) != repr(new.get(name))]:
         raise RuntimeError(
-            f"handle_steps has changed settings of {', '.join(streams.settings)}; change them in "
+            f"handle_steps has changed settings of {', '.join(names)}; change them in "
             "the script, or only within a with statement"
         )
 

@@ -53,3 +53,48 @@ def test_failed_step_is_repeated_without_changing_the_run(
         assert "no message, due timer or complete step" in output
         assert client.get_failures() == failures
         assert client.read(Address(Cell, 5)).step_count == 9
+
+
+CACHING_MODEL = """
+import functools, sys
+import numpy as np
+import seqmail
+from seqmail.testing import LocalCluster
+
+app = seqmail.App("caching")
+
+@functools.cache
+def draw_number(index):
+    return np.random.default_rng().random()
+
+@app.actor(1)
+class Cell:
+    def __init__(self, key):
+        pass
+
+    def handle(self, context, sender, message):
+        raise ArithmeticError(draw_number(0))
+
+if __name__ == "__main__":
+    if sys.argv[1] != "test":
+        app.main()
+    with LocalCluster(app, 2) as cluster:
+        client = cluster.connect()
+        client.send(seqmail.Address(Cell, 0), None)
+        print(*cluster.wait_until(client.get_failures, allow_failures=True).values())
+        print(client.write_checkpoint("."))
+"""
+
+
+def test_cached_function_draws_the_numbers_of_the_nodes(tmp_path: Path) -> None:
+    def run_model(*arguments: str) -> str:
+        command = [sys.executable, "model.py", *arguments]
+        result = subprocess.run(
+            command, cwd=tmp_path, input="quit\n", capture_output=True, text=True, timeout=120
+        )
+        return result.stderr + result.stdout
+
+    (tmp_path / "model.py").write_text(CACHING_MODEL)
+    output = run_model("test")
+    error = re.findall(r"ArithmeticError: 0\.\d+", output)[0]
+    assert error in run_model("debug", "Cell/0", f"--checkpoint={output.splitlines()[-1]}")

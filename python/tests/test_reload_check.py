@@ -150,3 +150,54 @@ def test_values_are_compared_by_their_content(create: Any) -> None:
 def test_run_without_handler_calls_does_not_pass(tmp_path: Path) -> None:
     status, output = check_model(tmp_path, "--", sys.executable, "-c", "pass")
     assert (status, "no handler was called" in output) == (1, True)
+
+
+STACKED_MODEL = """
+import numpy as np
+import seqmail
+
+app, RATES = seqmail.App("stacked"), {{}}
+seqmail.declare_cache("RATES")
+
+def add(value, change):
+    value += change
+
+@app.actor(1, vote=seqmail.Array(np.float64, ()), stacked=["value", "total", "step_count"])
+class Cell:
+    def __init__(self, key):
+        self.value, self.step_count = float(key), 0
+        self.total = seqmail.EventSourced(np.zeros(2), add)
+
+    def handle_start(self, context, start):
+        return 1.0
+
+    @staticmethod
+    def handle_steps(context, state, votes):
+        state.value += votes.values.sum(axis=1) * votes.counts + context[0].random.random()
+        state.total.apply(state.value[:, None] * {rate})
+        state.step_count += 1
+        context[0].emit("out", context[0].key)
+        if context.step < 3:
+            context.send_vote(Cell, (iter([key]) for key in context.keys), state.value)
+
+app.on_start(lambda run: run.start_model(Cell, [(0, 0), (1, 1)]))
+app.finish_when(
+    lambda run: all(it and it.step_count == 4 for it in run.client.read_many(Cell, [0, 1]))
+)
+app.main()
+"""
+
+
+@pytest.mark.parametrize(
+    ("rate", "expected"),
+    [
+        ("2", "Compared 10 handler calls of 2 actors with and without a reload.\nNo call differs"),
+        ("RATES.setdefault(0, context.step)", "in handle_steps at step 1: self.total"),
+    ],
+)
+def test_stacked_steps_are_compared(tmp_path: Path, rate: str, expected: str) -> None:
+    (tmp_path / "model.py").write_text(STACKED_MODEL.format(rate=rate))
+    command = [sys.executable, "model.py", "check-reloads", "--timeout", "600"]
+    result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=False)
+    assert expected in result.stdout, result.stdout + result.stderr
+    assert result.returncode == (rate != "2")

@@ -285,7 +285,7 @@ class StrictRounding(Clocked):
 class MixingVotes(Clocked):
     @staticmethod
     def handle_steps(context: StackContext, state: Any, votes: StackedVotes) -> None:
-        keys, next_votes = [range(0)] * len(context), state.value - state.value.mean(axis=0)
+        keys, next_votes = context.keys[:, None], state.value - state.value.mean(axis=0)
         context.send_vote(MixingVotes, keys, next_votes, is_empty=context.keys == 0)
 
 

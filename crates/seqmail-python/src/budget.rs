@@ -26,6 +26,11 @@ impl Budget {
         Self { factor, due_micros: AtomicU64::new(0) }
     }
 
+    /// Makes the next check due at once.
+    pub fn reset(&self) {
+        self.due_micros.store(0, Ordering::Relaxed);
+    }
+
     /// Returns the `now_micros` of `run_if_due`.
     #[inline]
     pub fn read_clock() -> u64 {

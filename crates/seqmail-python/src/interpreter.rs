@@ -7,6 +7,7 @@ use pyo3::ffi;
 use pyo3::prelude::*;
 use pyo3::types::{PyFloat, PyInt};
 
+use crate::allocator::align_new_arrays;
 use crate::simulation::check_simulated_failure;
 use crate::turn_lock::run_exclusively;
 
@@ -25,7 +26,11 @@ pub(crate) use import_cached;
 #[inline]
 pub fn attach_worker<R>(run: impl FnOnce(Python<'_>) -> R) -> R {
     thread_local!(static RETAINED: RetainedThreadState = Python::attach(|_| RetainedThreadState::new()));
-    RETAINED.with(|_| run_exclusively(|| Python::attach(run)))
+    let align_and_run = |py: Python<'_>| {
+        align_new_arrays(py).unwrap_or_else(|error| error.write_unraisable(py, None));
+        run(py)
+    };
+    RETAINED.with(|_| run_exclusively(|| Python::attach(align_and_run)))
 }
 
 /// Runs a blocking client call without the lock. An exception from a signal handler, such as

@@ -2,6 +2,7 @@
 
 mod actor;
 mod address;
+mod allocator;
 mod application;
 mod array;
 mod batch;
@@ -42,6 +43,8 @@ mod _native {
     #[pymodule_export]
     use crate::address::Address;
     #[pymodule_export]
+    use crate::allocator::align_new_arrays;
+    #[pymodule_export]
     use crate::application::{Application, run_vote_mesh};
     #[pymodule_export]
     use crate::array::create_view;
@@ -72,7 +75,7 @@ mod _native {
     #[pymodule_export]
     use crate::simulation::{Simulation, capture_handler_exception};
     #[pymodule_export]
-    use crate::stack::{StackContext, StackedVotes};
+    use crate::stack::{StackContext, StackedVotes, reset_row_checks};
     #[pymodule_export]
     use crate::state::{
         EventSourced, EventSourcedStack, StateRecorder, add_global_containers, apply_set_layout,
@@ -80,7 +83,7 @@ mod _native {
     };
     #[pymodule_export]
     use crate::streams::{
-        StreamMethod, StreamScope, call_with_streams, clear_streams, get_streams,
+        StreamMethod, StreamScope, call_with_streams, clear_streams, get_streams, retract_draw,
     };
     #[pymodule_export]
     use crate::topology::{

@@ -30,6 +30,12 @@ pub fn get_draw_count() -> u64 {
     DRAW_COUNT.get()
 }
 
+/// Takes back the last draw, whose numbers a generator's constructor has discarded.
+#[pyfunction]
+pub fn retract_draw() {
+    DRAW_COUNT.set(DRAW_COUNT.get().saturating_sub(1));
+}
+
 /// Runs code of `actor`. Its first draw or library setting creates `streams`.
 #[inline]
 pub fn lend_streams<R>(

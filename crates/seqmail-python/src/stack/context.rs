@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use numpy::{PyArray1, PyArrayMethods};
 use pyo3::exceptions::{PyIndexError, PyRuntimeError, PyTypeError, PyValueError};
+use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyString};
 use seqmail::{ActorId, SendError};
@@ -209,6 +210,28 @@ impl StackContext {
         let bytes = result.map_err(PyValueError::new_err)?;
         bytes.map(|bytes| reduction.format.decode(py, &bytes)).transpose()
     }
+
+    /// Returns the keys in each actor's attribute `name`.
+    fn _list_keys(&self, name: &Bound<'_, PyString>) -> PyResult<Vec<Vec<u64>>> {
+        let keys = self.extract_key_rows(name)?;
+        Ok((0..self.keys.len()).map(|row| keys.iter_row(row).collect()).collect())
+    }
+
+    /// Returns the group and the key of each actor's voters that the argument `votes` lacks. A
+    /// reduction has the key 0.
+    fn _list_other_voters(&self) -> PyResult<Vec<Vec<(GroupId, u64)>>> {
+        let typed_formats = &self.get_declarations()?.0.typed_vote_formats;
+        let list_voters = |turn: &mut Turn| {
+            let context = &*turn.get_context();
+            let actors = typed_formats.iter().flat_map(|(&group, _)| {
+                context.get_encoded_votes(group).map(move |(key, _)| (group, key))
+            });
+            let groups = self.registry.reductions.iter().map(|it| it.groups.reducers);
+            let groups = groups.filter(|group| context.get_encoded_result(*group).is_ok());
+            actors.chain(groups.map(|group| (group, 0))).collect()
+        };
+        self.use_turns(|turns| turns.iter_mut().map(list_voters).collect())
+    }
 }
 
 impl StackContext {
@@ -267,7 +290,12 @@ impl StackContext {
         let length = self.keys.len();
         let Some(is_empty) = is_empty else { return Ok(vec![false; length]) };
         let mask = match is_empty.cast_exact::<PyArray1<bool>>() {
-            Ok(array) => Some(array.readonly().as_array().to_vec()),
+            // NumPy takes any byte but 0 for true, and Rust only 1.
+            Ok(array) => {
+                let bytes = array.call_method1(intern!(array.py(), "view"), ("u1",))?;
+                let bytes = bytes.cast_into::<PyArray1<u8>>()?.readonly();
+                Some(bytes.as_array().iter().map(|byte| *byte != 0).collect())
+            }
             Err(_) => is_empty.extract::<Vec<bool>>().ok(),
         };
         mask.filter(|mask| mask.len() == length).ok_or_else(|| {

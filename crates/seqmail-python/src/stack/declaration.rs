@@ -1,9 +1,10 @@
 //! A class's `handle_steps`, and the sampled check that its rows are independent.
 
-use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use pyo3::exceptions::PyRuntimeError;
+use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::PyString;
 use seqmail_core::turn::SPLIT_REQUEST;
@@ -16,7 +17,9 @@ use crate::interpreter::import_cached;
 pub struct StackDeclaration {
     /// The `StackDeclaration` of `seqmail/_stacks.py`.
     declaration: Py<PyAny>,
-    handler: Py<PyAny>,
+    actor_class: Py<PyAny>,
+    /// No Python code may run while it is locked.
+    handler: Mutex<Handler>,
     state_class: Py<PyAny>,
     /// The stacked attributes.
     pub names: Vec<Py<PyString>>,
@@ -24,10 +27,26 @@ pub struct StackDeclaration {
     pub has_own_getstate: bool,
     should_pad_votes: bool,
     check_budget: Budget,
-    /// Set once the handler has mixed rows. Smaller stacks would hide that, so every later call fails.
-    row_error: OnceLock<String>,
+    /// For `check-reloads`, which repeats the call of one actor.
+    should_record_calls: bool,
     needs_single_rows: AtomicBool,
     has_reported_failure: AtomicBool,
+}
+
+/// The method as of the last `update_handler`.
+struct Handler {
+    function: Py<PyAny>,
+    reset_count: u64,
+    /// Set once it has mixed rows. Smaller stacks would hide that, so every later call fails.
+    row_error: Option<String>,
+}
+
+static RESET_COUNT: AtomicU64 = AtomicU64::new(0);
+
+/// Has every class checked anew. A new simulation may follow an edit of any function.
+#[pyfunction]
+pub fn reset_row_checks() {
+    RESET_COUNT.fetch_add(1, Ordering::Relaxed);
 }
 
 impl StackDeclaration {
@@ -37,23 +56,40 @@ impl StackDeclaration {
         }
         let names: Vec<String> = declaration.getattr("names")?.extract()?;
         let names = names.iter().map(|name| PyString::intern(declaration.py(), name).unbind());
+        let function = declaration.py().None();
         Ok(Some(Self {
-            handler: declaration.getattr("handler")?.unbind(),
+            actor_class: declaration.getattr("actor_class")?.unbind(),
+            handler: Mutex::new(Handler { function, reset_count: 0, row_error: None }),
             state_class: declaration.getattr("state_class")?.unbind(),
             names: names.collect(),
             has_own_getstate: declaration.getattr("has_own_getstate")?.extract()?,
             should_pad_votes: declaration.getattr("should_pad_votes")?.extract()?,
             check_budget: Budget::new(100),
-            row_error: OnceLock::new(),
+            should_record_calls: std::env::var_os("SEQMAIL_CALL_RECORDING").is_some(),
             needs_single_rows: AtomicBool::new(false),
             has_reported_failure: AtomicBool::new(false),
             declaration: declaration.unbind(),
         }))
     }
 
-    /// Whether the handler's results have depended on the number of rows.
+    /// Looks up `handle_steps`, which the user of a simulation may have replaced.
+    pub fn update_handler(&self, py: Python<'_>) -> PyResult<()> {
+        let function = self.actor_class.bind(py).getattr(intern!(py, "handle_steps"))?;
+        let reset_count = RESET_COUNT.load(Ordering::Relaxed);
+        let was_reset = self.lock_handler().reset_count != reset_count;
+        // Each lookup of a classmethod creates an object.
+        if was_reset || function.ne(self.get_handler(py))? {
+            let handler = Handler { function: function.unbind(), reset_count, row_error: None };
+            let _old = std::mem::replace(&mut *self.lock_handler(), handler);
+            self.needs_single_rows.store(false, Ordering::Relaxed);
+            self.check_budget.reset();
+        }
+        Ok(())
+    }
+
+    /// Whether the handler's results have depended on the number of rows, or its calls are recorded.
     pub fn needs_single_rows(&self) -> bool {
-        self.needs_single_rows.load(Ordering::Relaxed)
+        self.should_record_calls || self.needs_single_rows.load(Ordering::Relaxed)
     }
 
     /// Takes and returns the number and the bytes of an actor's votes that are not empty. The result
@@ -82,6 +118,10 @@ impl StackDeclaration {
     ) -> PyResult<Bound<'py, PyAny>> {
         let (py, mut checked_result) = (context.py(), None);
         self.check_row_error()?;
+        if self.should_record_calls {
+            let record = import_cached!(py, "seqmail._stack_records", "call_and_record")?;
+            return record.call1((&self.declaration, context, state, votes));
+        }
         if context.len()? > 1 {
             if self.needs_single_rows() {
                 return Err(build_row_count_error());
@@ -92,7 +132,7 @@ impl StackDeclaration {
                     check.call1((&self.declaration, context, state, votes))?.extract()?;
                 checked_result = Some(result);
                 if let Some(error) = error {
-                    self.row_error.get_or_init(|| error);
+                    self.lock_handler().row_error.get_or_insert(error);
                 }
                 if needs_single_rows {
                     self.needs_single_rows.store(true, Ordering::Relaxed);
@@ -101,7 +141,7 @@ impl StackDeclaration {
                 self.check_row_error()
             })?;
         }
-        checked_result.map_or_else(|| self.handler.bind(py).call1((context, state, votes)), Ok)
+        checked_result.map_or_else(|| self.get_handler(py).call1((context, state, votes)), Ok)
     }
 
     /// No actor is suspended for an error that needs several actors, so only the log shows it.
@@ -111,14 +151,25 @@ impl StackDeclaration {
         crate::simulation::retain_exception(py, &description, &error);
         if !self.has_reported_failure.swap(true, Ordering::Relaxed) {
             import_cached!(py, "seqmail._stacks", "report_stack_failure")
-                .and_then(|report| report.call1((&self.handler, actor_count, error.into_value(py))))
+                .and_then(|report| {
+                    report.call1((self.get_handler(py), actor_count, error.into_value(py)))
+                })
                 .map_or_else(|error| error.write_unraisable(py, None), drop);
         }
         description
     }
 
     fn check_row_error(&self) -> PyResult<()> {
-        self.row_error.get().map_or(Ok(()), |error| Err(PyRuntimeError::new_err(error.clone())))
+        let error = self.lock_handler().row_error.clone();
+        error.map_or(Ok(()), |error| Err(PyRuntimeError::new_err(error)))
+    }
+
+    fn get_handler<'py>(&self, py: Python<'py>) -> Bound<'py, PyAny> {
+        self.lock_handler().function.bind(py).clone()
+    }
+
+    fn lock_handler(&self) -> MutexGuard<'_, Handler> {
+        self.handler.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 

@@ -11,12 +11,13 @@ mod votes;
 use std::any::Any;
 
 use pyo3::exceptions::PyTypeError;
+use pyo3::intern;
 use pyo3::prelude::*;
 use seqmail::{ActorId, DynamicTurn, Votes};
 use smallvec::SmallVec;
 
 pub use self::context::StackContext;
-pub use self::declaration::StackDeclaration;
+pub use self::declaration::{StackDeclaration, reset_row_checks};
 pub use self::votes::StackedVotes;
 use self::votes::VoteRows;
 use crate::actor::{CHECKING_GLOBALS, DECODING, Failure, Loader, PythonActor, RECORDING};
@@ -50,6 +51,8 @@ struct Signature {
     /// The padded number and bytes of the votes that are not empty, and then those of each voter group
     /// with its own format.
     vote_sizes: SmallVec<[(usize, usize); 3]>,
+    /// The result of `describe_settings`.
+    settings: Option<String>,
 }
 
 /// The members that may share a stack.
@@ -66,6 +69,7 @@ pub fn run_steps(
     turns: &mut [StepTurn<'_>],
 ) -> Result<(), String> {
     let stack = loader.get_type().stack.as_ref().expect("only a class with a stack has batches");
+    stack.update_handler(py).map_err(|error| format!("cannot find handle_steps: {error}"))?;
     let mut failures = Vec::new();
     let votes = VoteRows::collect(turns.iter_mut().map(|turn| &mut turn.input));
     for mut partition in partition_turns(py, loader, stack, turns, &votes, &mut failures) {
@@ -110,8 +114,10 @@ fn partition_turns<'t, 'a>(
         let PythonActor { key, state, .. } = actor.expect("the loader has built the actor");
         let (key, context) = (*key, &mut turn.context);
         let step = context.get_step().unwrap_or(state.get_step_count());
-        let state_bytes = match state.prepare_rows(py, stack) {
-            Ok(byte_count) => byte_count,
+        let prepared = state.prepare_rows(py, stack);
+        let prepared = prepared.and_then(|count| Ok((count, describe_settings(py, state)?)));
+        let (state_bytes, settings) = match prepared {
+            Ok(prepared) => prepared,
             Err(error) => {
                 let failure = Failure::new("stacking its state", error);
                 failures.push((turn_index, loader.describe_failure(py, key, step, failure)));
@@ -126,7 +132,7 @@ fn partition_turns<'t, 'a>(
         });
         let size = stack.pad_vote_size(&loader.get_type().vote_format, votes.get_size(turn_index));
         let vote_sizes = std::iter::once(size).chain(typed_sizes).collect();
-        let signature = Signature { step, vote_sizes };
+        let signature = Signature { step, vote_sizes, settings };
         let partition = partitions.iter_mut().find(|partition| {
             partition.signature == signature && state.unify_layouts(py, partition.members[0].state)
         });
@@ -141,6 +147,37 @@ fn partition_turns<'t, 'a>(
         }
     }
     partitions
+}
+
+/// Returns `None` unless the actor has saved library settings. Unlike `==`, the text tells 1 from 1.0.
+#[inline]
+fn describe_settings(py: Python<'_>, state: &ActorState) -> PyResult<Option<String>> {
+    let Some(streams) = &state.streams else { return Ok(None) };
+    let settings = streams.bind(py).getattr(intern!(py, "settings"))?;
+    settings.is_truthy()?.then(|| Ok(settings.repr()?.to_string())).transpose()
+}
+
+/// Returns new streams with the settings of `state`, and those settings, if it has any.
+fn copy_settings(
+    py: Python<'_>,
+    seed: u64,
+    actor: ActorId,
+    state: &ActorState,
+) -> PyResult<[Option<Py<PyAny>>; 2]> {
+    let (name, Some(own_streams)) = (intern!(py, "settings"), &state.streams) else {
+        return Ok([None, None]);
+    };
+    let settings = own_streams.bind(py).getattr(name)?;
+    if !settings.is_truthy()? {
+        return Ok([None, None]);
+    }
+    let streams = import_cached!(py, "seqmail._streams", "Streams")?;
+    let streams = streams.call1((seed, (actor.group, actor.key)))?;
+    streams.setattr(name, settings)?;
+    // A turn drops the settings that a later version of the script has too.
+    lend_streams(py, seed, actor, &mut Some(streams.clone().unbind()), || Ok(()))?;
+    let settings = streams.getattr(name)?.unbind();
+    Ok([Some(streams.unbind()), Some(settings)])
 }
 
 fn run_stack(
@@ -189,7 +226,7 @@ fn call_handler<'py>(
     let gathered = (0..stack.names.len()).map(|index| ActorState::gather_stack(py, &states, index));
     let gathered: Vec<_> = gathered.collect::<PyResult<_>>()?;
     stack.names.iter().zip(&gathered).try_for_each(|(name, value)| state.setattr(name, value))?;
-    let mut streams = None;
+    let [mut streams, settings] = copy_settings(py, registry.seed, first_actor, members[0].state)?;
     let result = lend_streams(py, registry.seed, first_actor, &mut streams, || {
         StackContext::lend(py, (registry, group, step), members, |context| {
             call_in_parent(py, || stack.call_handler(context, &state, votes))
@@ -202,7 +239,8 @@ fn call_handler<'py>(
         )));
     }
     if let Some(streams) = streams {
-        import_cached!(py, "seqmail._stacks", "check_unused_streams")?.call1((streams,))?;
+        import_cached!(py, "seqmail._stacks", "check_unused_streams")?
+            .call1((streams, settings))?;
     }
     let mut states: Vec<_> = members.iter_mut().map(|member| &mut *member.state).collect();
     for (index, name) in stack.names.iter().map(|name| name.bind(py)).enumerate() {

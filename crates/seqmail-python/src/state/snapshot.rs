@@ -109,7 +109,7 @@ pub struct Segment {
     /// Where the memory was at the last save, or 0 after a load.
     #[serde(skip)]
     pub address: usize,
-    /// The address modulo `ALIGNMENT_BYTES`. An owner is allocated by NumPy instead.
+    /// The address modulo `ALIGNMENT_BYTES`. NumPy allocates an owner, always aligned.
     pub misalignment: u8,
     pub bytes: TrackedBuffer,
     #[serde(skip)]

@@ -36,8 +36,8 @@ pub struct StackedValues {
 pub struct ReplacedArrays(Vec<(usize, Py<PyUntypedArray>)>);
 
 struct StackedValue {
-    /// An `EventSourced`, or a C-contiguous array that only the attribute refers to. `None` until
-    /// the attribute is set.
+    /// An `EventSourced`, or a writeable C-contiguous array that only the attribute and unsaved parts
+    /// of the actor refer to. `None` until the attribute is set.
     object: Option<Py<PyAny>>,
     extent: Range<usize>,
     /// Only for an array.
@@ -251,7 +251,7 @@ impl ActorState {
         let stacked = self.stacked.as_ref().expect("`prepare_rows` has run");
         let value = &stacked.values[index];
         #[allow(unsafe_code)]
-        // SAFETY: the value holds its array, which is writeable and which nothing else refers to.
+        // SAFETY: the value holds its array, which is writeable.
         // The thread is attached, and runs no Python code.
         let memory = unsafe { array::get_memory_mut(value.extent.clone()) };
         if memory == row {
@@ -328,9 +328,36 @@ impl ReplacedArrays {
         }
         // Many messages can precede a save, so unreachable memory is freed at once.
         let new_arrays = self.0.split_off(old_count);
-        self.0.extend(new_arrays.into_iter().filter(|(_, array)| is_reachable(array.bind(py))));
+        for (index, array) in new_arrays.into_iter().filter(|it| is_reachable(it.1.bind(py))) {
+            if !keep_viewed_array(actor, stack, index, array.bind(py))? {
+                self.0.push((index, array));
+            }
+        }
         Ok(())
     }
+}
+
+/// Puts the replaced `array` back if a part of the actor that is not saved refers to its memory, such
+/// as a view that `__setstate__` creates. The steps must change that part too.
+#[cold]
+fn keep_viewed_array(
+    actor: &Bound<'_, PyAny>,
+    stack: &StackDeclaration,
+    index: usize,
+    array: &Array<'_>,
+) -> PyResult<bool> {
+    let py = actor.py();
+    let has_view = import_cached!(py, "seqmail._stacked_views", "has_view")?;
+    if !has_view.call1((actor, array))?.is_truthy()? {
+        return Ok(false);
+    }
+    // The save reports a state that cannot be pickled, and names the attribute.
+    let Ok(extents) = Pickler::list_extents(actor) else { return Ok(false) };
+    if extents.iter().any(|other| overlaps(other, &array::get_extent(array))) {
+        return Err(build_sharing_error(stack, index));
+    }
+    let restore = import_cached!(py, "seqmail._stacked_views", "restore_attribute")?;
+    restore.call1((actor, &stack.names[index], array)).map(|_| true)
 }
 
 impl StackedValues {

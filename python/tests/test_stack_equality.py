@@ -1,0 +1,272 @@
+"""Stacked steps give the result of one plain call for each actor."""
+
+import contextvars
+import functools
+import pickle
+from typing import Any
+
+import numpy as np
+import pytest
+import scipy.sparse
+
+import seqmail
+from seqmail import Address, Context, StackContext, StackedVotes, Start
+from seqmail.testing import LocalCluster, Simulation
+
+app = seqmail.App("stack-equality")
+VOTE = seqmail.Array(np.float64, ())
+KEYS = range(300)
+LOOPS = [(key, key) for key in KEYS]
+GAIN = contextvars.ContextVar("gain", default=1.0)
+INITIAL_WEIGHTS = np.zeros(6)
+
+VIEWS: dict[str, Any] = {
+    "reshape": lambda weights: weights.reshape(2, 3).sum,
+    "buffer": lambda weights: functools.partial(sum, weights.data),
+    "sparse": lambda weights: scipy.sparse.csr_array((weights, range(6), [0, 6])).sum,
+    "closure": lambda weights: lambda: weights.sum(),
+}
+
+
+class Predictor:
+    def __init__(self, kind: str, weights: Any) -> None:
+        self.__setstate__((kind, weights))
+
+    def __getstate__(self) -> Any:
+        return self.kind, self.weights
+
+    def __setstate__(self, state: Any) -> None:
+        self.kind, self.weights = state
+        self.predict = VIEWS[self.kind](self.weights)
+
+
+@app.actor(1, vote=VOTE, stacked=["weights"])
+class Viewer(Predictor):
+    def __init__(self, key: int) -> None:
+        super().__init__(list(VIEWS)[key % 4], INITIAL_WEIGHTS if key == 7 else np.zeros(6))
+
+    def handle_start(self, context: Context, start: Start) -> float:
+        return 1.0
+
+    def handle_request(self, context: Context, reply_to: Any, message: None) -> None:
+        context.reply(reply_to, float(self.predict()))
+
+    @classmethod
+    def handle_steps(cls, context: StackContext, state: Any, votes: StackedVotes) -> None:
+        state.weights += votes.values
+        context.send_vote(cls, context.keys[:, None], votes.values[:, 0])
+
+
+def test_unsaved_view_follows_its_stacked_attribute() -> None:
+    with Simulation(app) as simulation:
+        simulation.start_model(Viewer, LOOPS[:8])
+        for step in 2, 5:
+            simulation.run_to_step(step)
+            replies = [simulation.request(Address(Viewer, key), None) for key in range(4)]
+            assert replies == [6 * step] * 4
+    assert not INITIAL_WEIGHTS.any()
+
+
+@app.actor(2, vote=VOTE, stacked=["total", "is_raising"])
+class Amplifier:
+    def __init__(self, key: int) -> None:
+        self.total, self.is_raising = 0.0, False
+
+    def handle_start(self, context: Context, start: Start) -> float:
+        if context.key % 3:
+            GAIN.set(float(context.key % 3 + 1))
+        if context.key % 2:
+            np.seterr(over="raise")
+        return 1.0
+
+    @classmethod
+    def handle_steps(cls, context: StackContext, state: Any, votes: StackedVotes) -> None:
+        state.total += GAIN.get()
+        state.is_raising[:] = np.geterr()["over"] == "raise"
+        context.send_vote(cls, context.keys[:, None], votes.values[:, 0])
+
+
+@app.actor(3)
+class Aligned:
+    def __init__(self, key: int) -> None:
+        self.weights = np.ones(key + 1, np.float32)
+
+    def handle_request(self, context: Context, reply_to: Any, message: Any) -> None:
+        arrays = self.weights, self.weights + 1, message
+        context.reply(reply_to, {array.ctypes.data % 64 for array in arrays})
+
+
+def test_nodes_keep_settings_and_alignment_through_a_failover() -> None:
+    with LocalCluster(app) as cluster:
+        client = cluster.connect()
+        client.set_step_limit(0)
+        client.start_model(Amplifier, LOOPS)
+        for step in 2, 4:
+            client.run_to_step(step)
+            actors: list[Any] = client.read_many(Amplifier, KEYS)
+            assert [it.total for it in actors] == [step * (key % 3 + 1) for key in KEYS]
+            assert [it.is_raising for it in actors] == [key % 2 for key in KEYS]
+            for key in range(30):
+                assert client.request(Address(Aligned, key), np.ones(key + 1)) == {0}
+            if step == 2:
+                cluster.kill(0)
+
+
+def test_aligned_array_keeps_its_elements_when_it_is_resized() -> None:
+    array = np.arange(3, dtype=np.uint8)
+    for length in 40, 1000, 5000, 1 << 20, 1 << 23, 7:
+        expected = array.tobytes()[:length]
+        array.resize(length, refcheck=False)
+        assert array.ctypes.data % 64 == 0
+        assert array.tobytes() == expected.ljust(length, b"\0")
+        array[:] = np.arange(length) % 251
+    with pytest.raises(MemoryError):
+        np.zeros(2**63 - 1, np.uint8)
+
+
+def test_unpickled_array_keeps_its_flags_and_an_outside_buffer() -> None:
+    Simulation(app).close()
+    array = np.arange(4.0)
+    buffers: list[Any] = []
+    pickled = pickle.dumps(array, 5, buffer_callback=buffers.append)
+    assert np.shares_memory(pickle.loads(pickled, buffers=buffers), array)
+    for is_writeable in True, False:
+        array.flags.writeable = is_writeable
+        assert pickle.loads(pickle.dumps(array, 5)).flags.writeable == is_writeable
+
+
+@app.actor(4, vote=VOTE, stacked=["value", "delays"])
+class Cell:
+    """Each test assigns its `handle_steps`."""
+
+    def __init__(self, key: int) -> None:
+        self.value, self.delays = float(key), 1 + key % 3
+        self.outputs = [key] if key % 7 == 0 else []
+
+    def handle_start(self, context: Context, start: Start) -> float:
+        return 0.0
+
+    @staticmethod
+    def handle_steps(context: StackContext, state: Any, votes: StackedVotes) -> None:
+        raise ZeroDivisionError
+
+
+@app.actor(5, voter_groups=[4])
+class Sink:
+    def __init__(self, key: int) -> None:
+        pass
+
+    def handle_step(self, context: Context, votes: Any) -> None:
+        pass
+
+
+def run_cells(monkeypatch: pytest.MonkeyPatch, handler: Any) -> list[Any]:
+    monkeypatch.setattr(Cell, "handle_steps", staticmethod(handler))
+    with Simulation(app) as simulation:
+        simulation.start_model(Cell, LOOPS)
+        simulation.run_to_step(1)
+        cells: list[Any] = simulation.read_many(Cell, KEYS)
+    return [float(cell.value) for cell in cells]
+
+
+@pytest.mark.parametrize(
+    "build_vote",
+    [
+        lambda value: {"score": value},
+        lambda value: ("score", [1, int(value)]),
+        lambda value: scipy.sparse.csr_array([[value]]),
+    ],
+)
+def test_pickled_vote_that_mixes_rows_fails(
+    monkeypatch: pytest.MonkeyPatch, build_vote: Any
+) -> None:
+    def send_sums(context: StackContext, state: Any, votes: StackedVotes) -> None:
+        sums = [build_vote(state.value.sum())] * len(context)
+        context.send_vote(Sink, context.keys[:, None], sums)
+
+    with pytest.raises(RuntimeError, match=r"value for context\.send_vote of one actor depends"):
+        run_cells(monkeypatch, send_sums)
+
+
+def test_set_of_keys_that_mixes_rows_fails(monkeypatch: pytest.MonkeyPatch) -> None:
+    def send_to_sum(context: StackContext, state: Any, votes: StackedVotes) -> None:
+        context.send_vote(Sink, [{int(state.value.sum())}] * len(context), list(state.value))
+
+    with pytest.raises(RuntimeError, match=r"recipients of context\.send_vote of one actor"):
+        run_cells(monkeypatch, send_to_sum)
+
+
+def send_for_each_delay(context: StackContext, state: Any, votes: StackedVotes) -> None:
+    for delay in np.unique(state.delays):
+        rows = zip(context.keys, state.delays, strict=True)
+        keys = [[key] * int(own_delay == delay) for key, own_delay in rows]
+        context.send_vote(Sink, keys, list(state.value + delay), step=int(delay))
+
+
+def send_if_any_has_outputs(context: StackContext, state: Any, votes: StackedVotes) -> None:
+    if (context.keys % 7 == 0).any():
+        context.send_vote(Sink, "outputs", list(state.value), step=5)
+    context.send_vote(Cell, context.keys[:, None], list(-state.value))
+
+
+def set_voters_if_any_changes(context: StackContext, state: Any, votes: StackedVotes) -> None:
+    if (has_changed := context.keys % 7 == 0).any():
+        context.set_voters({Cell: (context.keys + has_changed)[:, None]})
+
+
+@pytest.mark.parametrize(
+    "handler", [send_for_each_delay, send_if_any_has_outputs, set_voters_if_any_changes]
+)
+def test_calls_without_an_effect_for_a_row_pass(
+    monkeypatch: pytest.MonkeyPatch, capfd: pytest.CaptureFixture[str], handler: Any
+) -> None:
+    assert run_cells(monkeypatch, handler) == list(KEYS)
+    assert "warning" not in capfd.readouterr().err
+
+
+def test_replaced_handler_runs_and_is_checked(monkeypatch: pytest.MonkeyPatch) -> None:
+    def add_sum(context: StackContext, state: Any, votes: StackedVotes) -> None:
+        state.value += state.value.sum()
+
+    def add_one(context: StackContext, state: Any, votes: StackedVotes) -> None:
+        state.value += 1
+
+    with Simulation(app) as simulation:
+        simulation.start_model(Cell, LOOPS)
+        for error, handler in (ZeroDivisionError, add_sum), (RuntimeError, add_one):
+            with pytest.raises(error):
+                simulation.run_to_step(1)
+            monkeypatch.setattr(Cell, "handle_steps", staticmethod(handler))
+        simulation.run_to_step(1)
+        cells: list[Any] = simulation.read_many(Cell, KEYS)
+        assert [cell.value for cell in cells] == [key + 1 for key in KEYS]
+
+
+def draw_keyed_number(key: int) -> float:
+    return np.random.Generator(np.random.Philox(key=key, counter=3)).random()
+
+
+def test_keyed_generator_passes_and_unseeded_one_fails(monkeypatch: pytest.MonkeyPatch) -> None:
+    def draw_keyed(context: StackContext, state: Any, votes: StackedVotes) -> None:
+        state.value[:] = [draw_keyed_number(int(key)) for key in context.keys]
+
+    def draw_unseeded(context: StackContext, state: Any, votes: StackedVotes) -> None:
+        np.random.Philox(counter=3)
+
+    assert run_cells(monkeypatch, draw_keyed) == list(map(draw_keyed_number, KEYS))
+    with pytest.raises(RuntimeError, match="global or unseeded"):
+        run_cells(monkeypatch, draw_unseeded)
+
+
+def test_any_byte_but_0_marks_an_empty_vote(monkeypatch: pytest.MonkeyPatch) -> None:
+    def count_votes(context: StackContext, state: Any, votes: StackedVotes) -> None:
+        state.value[:] = votes.counts
+        is_empty = (context.keys % 4).astype(np.uint8).view(bool)
+        context.send_vote(Cell, context.keys[:, None], list(state.value), is_empty=is_empty)
+
+    monkeypatch.setattr(Cell, "handle_steps", staticmethod(count_votes))
+    with Simulation(app) as simulation:
+        simulation.start_model(Cell, LOOPS)
+        simulation.run_to_step(2)
+        cells: list[Any] = simulation.read_many(Cell, KEYS)
+        assert [cell.value for cell in cells] == [key % 4 == 0 for key in KEYS]
