@@ -31,7 +31,7 @@ from seqmail._process import (
 from seqmail._reduction import Reduction
 from seqmail._stacks import StackDeclaration, declare_stack
 from seqmail._startup_files import StartupFiles
-from seqmail._turn_settings import capture_script_context
+from seqmail._turn_settings import capture_script_context, capture_simulation_settings
 from seqmail._user_code import application_packages
 
 ActorClass = TypeVar("ActorClass", bound=type)
@@ -288,6 +288,7 @@ class App:
         run = functools.partial(application.run, self._hooks, code, *commands, arguments)
         if sys.argv[1:2] == ["debug"]:
             prepare_simulation()
+            capture_simulation_settings()
             run_command(lambda: run_with_post_mortem(run))
         tune_for_handlers()
         run_command(run)

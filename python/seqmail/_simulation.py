@@ -20,6 +20,7 @@ from seqmail._handler_process import prepare_simulation
 from seqmail._native import Address, Client, Received
 from seqmail._parameters import NONE_TABLE
 from seqmail._recorders import Recording, read_recording
+from seqmail._turn_settings import capture_simulation_settings
 
 Value = TypeVar("Value")
 StepLimit = int | dict[type, int]
@@ -77,6 +78,7 @@ class Simulation:
             application, hooks, text, overrides, checkpoint, self.results_directory
         )
         self._close = weakref.finalize(self, self._simulation.close)
+        self._release_settings = weakref.finalize(self, capture_simulation_settings())
         self.client: Client = self._simulation.create_client()
         try:
             self._simulation.wait_for_start()
@@ -178,6 +180,7 @@ class Simulation:
 
     def close(self) -> None:
         self._close()
+        self._release_settings()
         self._remove_results()
 
     def __enter__(self) -> Self:

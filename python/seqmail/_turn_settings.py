@@ -124,6 +124,8 @@ _script_context = contextvars.Context()
 # What a copy of `_script_context` does not provide
 _script_context_values: dict[str, Values] = {}
 _script_torch_modes: tuple[object, ...] | None = None
+# One for each open simulation
+_simulation_tokens: set[object] = set()
 
 
 def capture_script_context() -> None:
@@ -148,6 +150,29 @@ def capture_script_settings() -> None:
         install_setter_guards(module_name)
     _add_libraries(set(sys.modules), contextvars.copy_context())
     _publish_context(dict(contextvars.copy_context()))
+
+
+def capture_simulation_settings() -> Callable[[], None]:
+    """The current settings count as the script's, until each simulation has called its result."""
+    _clear_script_settings()
+    _add_libraries(set(sys.modules), contextvars.copy_context())
+    _publish_context(dict(contextvars.copy_context()))
+    _simulation_tokens.add(token := object())
+
+    def release_settings() -> None:
+        _simulation_tokens.discard(token)
+        if not _simulation_tokens:
+            _clear_script_settings()
+
+    return release_settings
+
+
+def _clear_script_settings() -> None:
+    global _context
+    set_turn_context(None, False)
+    _context = contextvars.Context()
+    _script_values.clear()
+    _explicit_names.clear()
 
 
 def accept_settings_of_import(spec: Any, import_module: Callable[[], Any]) -> Any:
@@ -218,7 +243,7 @@ def enter_script_settings() -> contextlib.ExitStack:
 
 
 def call_with_script_settings(function: Callable[[], Any]) -> Any:
-    """Only a node has captured them. Elsewhere `function` gets the settings in effect."""
+    """Only a node or a simulation has captured them. Elsewhere it uses those in effect."""
 
     def call_function() -> Any:
         with enter_script_settings():

@@ -181,15 +181,14 @@ class Padded(StackedBase):
     pass
 
 
-def generate_model(generator: random.Random, seed: int, has_nodes: bool) -> Model:
+def generate_model(generator: random.Random, seed: int) -> Model:
     return Model(
         seed,
         generator.choices(range(len(OPERATIONS)), k=generator.randint(2, 8)),
         generator.sample([1, 3, 16, 65, 700], generator.randint(1, 2)),
         generator.sample(["f4", "f8"], generator.randint(1, 2)),
         is_event_sourced=generator.random() < 0.6,
-        # A `Simulation` does not keep settings for each actor.
-        gains=[None, 0.5, 1.5] if has_nodes else [None],
+        gains=generator.sample([None, 0.5, 1.5], generator.randint(1, 3)),
         call_count=generator.randint(1, 3),
     )
 
@@ -199,7 +198,7 @@ def test_model_equals_one_plain_call_for_each_actor(
     seed: int, capfd: pytest.CaptureFixture[str]
 ) -> None:
     generator, has_nodes = random.Random(seed), seed % 8 == 0
-    model, keys = generate_model(generator, seed, has_nodes), range(generator.randint(2, 120))
+    model, keys = generate_model(generator, seed), range(generator.randint(2, 120))
     edges = {(key, generator.choice(keys)) for key in keys for _ in range(generator.randint(1, 3))}
     edges |= {(target, source) for source, target in edges}
     classes: list[Any] = [Plain, Single, Stacked, Padded]

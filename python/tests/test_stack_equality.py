@@ -112,6 +112,18 @@ def test_nodes_keep_settings_and_alignment_through_a_failover() -> None:
                 cluster.kill(0)
 
 
+def test_simulation_keeps_settings_for_each_actor() -> None:
+    for script_gain in 7.0, 1.0:
+        GAIN.set(script_gain)
+        with Simulation(app) as simulation:
+            simulation.start_model(Amplifier, LOOPS[:6])
+            simulation.run_to_step(1)
+            actors: list[Any] = simulation.read_many(Amplifier, range(6))
+        assert [it.total for it in actors] == [script_gain, 2, 3] * 2
+        assert [it.is_raising for it in actors] == [False, True] * 3
+        assert (GAIN.get(), np.geterr()["over"]) == (script_gain, "warn")
+
+
 def test_aligned_array_keeps_its_elements_when_it_is_resized() -> None:
     array = np.arange(3, dtype=np.uint8)
     for length in 40, 1000, 5000, 1 << 20, 1 << 23, 7:

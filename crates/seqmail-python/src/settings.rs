@@ -34,11 +34,12 @@ unsafe extern "C" {
 static TEMPLATE: Mutex<Option<(Py<PyAny>, bool)>> = Mutex::new(None);
 
 /// Each turn gets a copy of the `contextvars.Context`. Without `needs_hooks`, a turn that leaves
-/// its copy unchanged calls no Python code.
+/// its copy unchanged calls no Python code. With `None`, turns use the settings of their thread.
 #[pyfunction]
-pub fn set_turn_context(context: Py<PyAny>, needs_hooks: bool) {
+pub fn set_turn_context(context: Option<Py<PyAny>>, needs_hooks: bool) {
+    let template = context.map(|context| (context, needs_hooks));
     let _old =
-        TEMPLATE.lock().unwrap_or_else(PoisonError::into_inner).replace((context, needs_hooks));
+        std::mem::replace(&mut *TEMPLATE.lock().unwrap_or_else(PoisonError::into_inner), template);
 }
 
 #[inline]
