@@ -428,6 +428,7 @@ impl Controller {
         {
             return;
         }
+        self.rebalancer.handle_reports(now, table, &reports);
         let moves = self.rebalancer.decide_moves(now, table, &config.timeouts);
         let is_disk_hung = storage
             .get_write_started_at()

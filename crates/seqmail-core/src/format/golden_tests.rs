@@ -281,6 +281,7 @@ impl Listing {
             ShardReport::WitnessReleased { change_version: 1, floor: BASE },
             ShardReport::Pinned,
             ShardReport::Unpinned,
+            ShardReport::LongTurn,
         ]);
         let mark = DiskMark { table_version: 1, durable_end: Lsn(2) };
         self.add_enum(&[

@@ -304,6 +304,8 @@ pub enum ShardReport {
     Pinned,
     /// No committed state has such events any longer.
     Unpinned,
+    /// A turn has been running since the primary's first seconds, and a move would discard it again.
+    LongTurn,
 }
 
 impl ControlReport {

@@ -9,6 +9,7 @@ use super::partial_flush::PendingInputs;
 use super::state_conversions::build_actor_filter;
 use crate::controller::SpeedInput;
 use crate::controller::reporter::ReportInput;
+use crate::format::peer::ShardReport;
 use crate::id::ShardId;
 use crate::metrics::Work;
 use crate::outbox::ChunkChange;
@@ -125,6 +126,7 @@ impl Node {
             let is_committing = local.is_committing;
             let Some((host, log)) = local.get_host() else { continue };
             host.decay_traffic();
+            host.check_long_turns(now);
             host.overload_time = overload_time;
             if is_committing && let Some(admission) = &self.admission {
                 // If no thread is free for turns, messages must still reach parking.
@@ -275,7 +277,11 @@ impl Node {
             self.reporter.set_lost_records(find_lost_records(node_id, table, floors, copies));
         }
         let shards = self.shards.iter().flat_map(|local| self.list_shard_reports(local));
-        let shards = shards.chain(self.build_overload_report(table)).collect();
+        let long_turns = self.shards.iter().filter_map(|local| {
+            let host = local.host.as_ref().filter(|host| host.has_inherited_long_turn())?;
+            Some((local.id, table.get_assignment(host.shard)?.epoch, ShardReport::LongTurn))
+        });
+        let shards = shards.chain(long_turns).chain(self.build_overload_report(table)).collect();
         let input = ReportInput {
             is_joined: self.is_joined,
             is_table_durable: self.storage.is_table_durable(),

@@ -19,6 +19,7 @@ mod inbound_lane;
 mod inbox;
 mod inputs;
 mod inspection;
+mod long_turns;
 mod mailbox;
 mod overdue_votes;
 mod pacing;
@@ -70,6 +71,7 @@ use self::failures::Failures;
 use self::flow::FlowControl;
 use self::inbox::{Inbox, LaneSection};
 use self::inputs::ActorInputs;
+use self::long_turns::LongTurns;
 use self::pacing::RoomWaiters;
 use self::recipients::Recipients;
 use self::reclamation::Reclamation;
@@ -141,6 +143,7 @@ pub(crate) struct ShardHost {
     next_parking_scan_at: Instant,
     room_waiters: RoomWaiters,
     reclamation: Reclamation,
+    long_turns: LongTurns,
     application: Arc<Application>,
     scratch_indexes: Vec<u32>,
     /// By (sender, recipient).
@@ -225,6 +228,7 @@ impl ShardHost {
             overload_time: Duration::ZERO,
             votes_parked_at: None,
             next_parking_scan_at: Instant(0),
+            long_turns: LongTurns::default(),
             room_waiters: RoomWaiters::default(),
             reclamation: Reclamation::new(now, table_version),
             application,

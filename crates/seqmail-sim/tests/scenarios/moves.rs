@@ -251,3 +251,29 @@ fn restarts_faster_than_recovery_cause_no_storm_and_evict_no_healthy_node() {
         assert!(report.result.is_ok(), "{report}");
     }
 }
+
+#[test]
+fn long_turn_commits_although_its_home_keeps_failing() {
+    let report = seqmail_sim::run_scenario(build_five_machines(1), |world| {
+        world.create_cluster()?;
+        let subject = world.add_subject_apart_from_client();
+        world.inject(Fault::SlowActor(subject.actor, seconds(38)))?;
+        let message = world.send(0, &[subject.actor, world.get_client_actor(0)]);
+        for _ in 0..3 {
+            world.run_for(seconds(15))?;
+            world.inject(Fault::Pause(subject.primary))?;
+            world.run_for(seconds(1))?;
+            world.lift(&Fault::Pause(subject.primary))?;
+        }
+        world.run_for(seconds(10))?;
+        assert_eq!(
+            list_handlers(world, message),
+            [(subject.primary, false), (subject.backup, true)]
+        );
+        world.run_until("the shard returns", |it| {
+            it.get_primary(subject.actor) == subject.primary
+        })?;
+        world.check_convergence()
+    });
+    assert!(report.result.is_ok(), "{report}");
+}

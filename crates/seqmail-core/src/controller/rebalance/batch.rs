@@ -95,7 +95,9 @@ impl Batch {
                         entry.witnesses.change_version == Some(change_version)
                     }
                     ShardReport::Unpinned => entry.is_pinned,
-                    ShardReport::Overloaded { .. } | ShardReport::Pinned => false,
+                    ShardReport::Overloaded { .. }
+                    | ShardReport::Pinned
+                    | ShardReport::LongTurn => false,
                     ShardReport::Unconfirmed { .. } | ShardReport::Stale { .. } => return None,
                 };
                 reported.extend(is_new.then_some(shard));

@@ -11,6 +11,7 @@ mod batch_cost;
 mod congestion;
 mod history;
 mod homes;
+mod long_turns;
 mod persistence;
 #[cfg(test)]
 mod pin_tests;
@@ -30,6 +31,7 @@ use std::time::Duration;
 use self::arrivals::Arrivals;
 use self::batch::Batch;
 pub(super) use self::homes::{accept_overload_report, update_homes};
+use self::long_turns::LongTurns;
 use self::primaries::choose_primaries;
 pub(crate) use self::speed_planner::SpeedInput;
 use self::speed_planner::{SpeedPlan, SpeedPlanner};
@@ -56,6 +58,7 @@ pub(super) struct Rebalancer {
     arrivals: Arrivals,
     speed_planner: SpeedPlanner,
     batch: Batch,
+    long_turns: LongTurns,
     last_change_at: Instant,
 }
 
@@ -71,6 +74,8 @@ pub(super) struct MoveDecision {
     pub is_membership_stable: bool,
     /// Nodes that have just returned. They keep their roles, and get others only as a last resort.
     pub delayed_nodes: BTreeSet<NodeId>,
+    /// The shards that keep their primary unless it drains, in ascending order.
+    pub long_turn_shards: Vec<ShardId>,
 }
 
 impl Rebalancer {
@@ -91,6 +96,11 @@ impl Rebalancer {
         self.speed_planner.handle_tick(now, table, input, timeouts.overload);
     }
 
+    /// Call before each plan.
+    pub fn handle_reports(&mut self, now: Instant, table: &Table, reports: &[&ControlReport]) {
+        self.long_turns.handle_reports(now, table, reports);
+    }
+
     pub fn decide_moves(&self, now: Instant, table: &Table, timeouts: &Timeouts) -> MoveDecision {
         let (member_count, delay) = (table.members.len(), timeouts.rebalance_delay);
         // A change of the members would restart the query for an unconfirmed replica.
@@ -102,6 +112,7 @@ impl Rebalancer {
             may_move: speed_plan.is_some() || (is_quiet && !is_batch_running),
             paused_shards: self.iter_paused_shards(now, table).collect(),
             speed_plan,
+            long_turn_shards: self.long_turns.list_waiting_shards(now),
             is_membership_stable: !self.arrivals.is_membership_changing(now, delay),
             delayed_nodes: self.arrivals.list_delayed_nodes(now, timeouts),
         }
@@ -200,6 +211,9 @@ fn list_steps(assignments: &[Assignment], ring: &Ring, decision: &MoveDecision) 
         let may_take_role = |node_id, role: usize| {
             !decision.is_delayed(node_id) || current[..=role].contains(&Some(node_id))
         };
+        let has_long_turn = decision.long_turn_shards.binary_search(&shard).is_ok();
+        let primary =
+            assignment.primary.filter(|id| has_long_turn && ring.is_eligible(*id)).or(primary);
         let planned = ring.choose_replicas(shard, assignment.home, primary, may_take_role);
         if planned == current {
             continue;
