@@ -8,7 +8,8 @@ use seqmail::{
 };
 
 use super::report::{
-    NodeRow, NodeState, Replica, Report, ShardState, SuspendedActor, describe_unknown_step,
+    NodeRow, NodeState, Replica, Report, ShardState, SuspendedActor, UnavailableShard,
+    describe_unknown_step,
 };
 use super::step_limits::check_step_limits;
 use super::verdict::{Finding, Health, Verdict, format_names};
@@ -311,13 +312,36 @@ fn check_unavailable_shards(report: &Report, cluster: &ClusterStatus) -> Vec<Fin
     );
     let counts = format!("{} of {}", shards.len(), report.shard_counts.values().sum::<usize>());
     let is_unconfirmed = shards.iter().all(|entry| entry.state == ShardState::Unreachable);
-    let finding = if is_unconfirmed && may_be_running_unseen(cluster) {
+    let finding = if report.controller_leader.is_some()
+        && shards.iter().all(|it| is_moving(it, cluster))
+    {
+        Finding::new(Health::Degraded, format!("{counts} shards are moving"))
+    } else if is_unconfirmed && may_be_running_unseen(cluster) {
         let names = format_names(&machines);
         Finding::new(Health::Unknown, format!("{counts} shards cannot be checked without {names}"))
     } else {
         Finding::new(Health::Stalled, format!("{counts} shards are not serving"))
     };
     vec![finding.with_location(None, machines).with_details(details)]
+}
+
+/// Whether a shard only waits for nodes that are up and answer. If that lasts, its work's delays show it.
+fn is_moving(shard: &UnavailableShard, cluster: &ClusterStatus) -> bool {
+    let Some(table) = &cluster.table else { return false };
+    let entry = &table.assignments[shard.shard.to_index()];
+    let find_status = |node_id| {
+        let mut statuses = cluster.nodes.iter().flat_map(|node| &node.status);
+        statuses
+            .find(|status| status.node_id == node_id && status.is_joined && table.is_up(node_id))
+    };
+    // The primary may have answered just before the move's last table.
+    let is_primary_behind =
+        || entry.primary.and_then(find_status).is_some_and(|it| it.table_version < table.version);
+    (shard.state == ShardState::Recovering
+        || (shard.state == ShardState::Unreachable && is_primary_behind()))
+        && entry.unconfirmed_position.is_none()
+        && entry.get_current_replicas().is_some()
+        && entry.iter_replicas().all(|node_id| find_status(node_id).is_some())
 }
 
 fn check_suspended_actors(report: &Report, _: &ClusterStatus) -> Vec<Finding> {

@@ -145,6 +145,21 @@ fn a_table_that_the_nodes_do_not_confirm_is_not_serving() {
 }
 
 #[test]
+fn a_move_is_no_stall_while_its_nodes_answer() {
+    let mut fixture = Fixture::new(5);
+    let entry = &mut fixture.table.assignments[0];
+    (entry.primary, entry.backup) = (entry.backup, entry.primary);
+    entry.epoch.0 += 1;
+    let primary = entry.primary.unwrap();
+    let report = fixture.build_report();
+    assert_eq!(report.verdict.state, Health::Degraded);
+    assert_contains(&report.to_string(), &["1 of 40 shards are moving"]);
+    let index = (0..5).find(|index| fixture.get_node(*index).node_id == primary).unwrap();
+    fixture.get_node(index).is_joined = false;
+    assert_eq!(fixture.build_report().verdict.state, Health::Stalled);
+}
+
+#[test]
 fn a_stopped_run_is_shown_and_fails_the_command() {
     let mut fixture = Fixture::new(3);
     fixture.table.run.phase = seqmail::RunPhase::Stopped;
