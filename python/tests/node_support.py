@@ -8,8 +8,7 @@ from typing import Any, NamedTuple
 from seqmail import Address, App, Context, ReplyTo
 from seqmail.testing import LocalCluster
 
-# A cluster of five or more would move a test's actor off a node that a busy host slows down.
-MACHINE_COUNT = 4
+MACHINE_COUNT = 6
 
 
 class Evaluator:
