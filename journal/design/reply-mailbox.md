@@ -16,4 +16,6 @@ Replies still commit, and so survive a failover. They no longer take the outputs
 A client that closes with requests outstanding says so, and the mailbox then discards on arrival. Otherwise the primary cannot tell an exit from a partition, and a live client's `wait`
 can be repeated. So it discards only once the mailbox holds back a sender, and the client has been disconnected for 10 s or silent for 30 s. Only time in which the shard commits counts.
 
+The fault harness first reported inconsistent cuts, because its reads left out the mailboxes' counters. It now finds them among the workers' recipients.
+
 **Costs.** A killed monitor with more than `client_backlog_bytes` of replies stops their senders for 10 s. A client that is cut off for 30 s with that much outstanding loses those replies, and its waits time out.

@@ -111,7 +111,7 @@ class Worker:
                 _add_send(event, sender, is_refused=True)
             else:
                 _add_send(event, sender, is_refused=False)
-                self.client_send_counts[sender.key] += 1
+                self.client_send_counts[sender.key] += reply_to is None
         if message.hop_count > 0:
             self._relay_message(context, event, message.hop_count - 1)
             self._change_timer(context, event)

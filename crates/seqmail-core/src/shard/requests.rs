@@ -297,7 +297,9 @@ impl ShardHost {
         Some(match kind {
             ReadKind::State => Bytes::copy_from_slice(actor.load_state()?),
             ReadKind::PairCounts => {
-                (actor.state.is_some() || actor.is_removed()).then_some(())?;
+                // A reply mailbox has no state.
+                let is_used_mailbox = id.group == CLIENT_GROUP && actor.handled_total > 0;
+                (actor.state.is_some() || actor.is_removed() || is_used_mailbox).then_some(())?;
                 let has_client =
                     |(peer, _): &(ActorId, u64)| [peer.group, id.group].contains(&CLIENT_GROUP);
                 let counts = PairCounts {

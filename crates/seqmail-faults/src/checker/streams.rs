@@ -27,7 +27,7 @@ fn check_stream<'a>(name: &str, entries: &'a [Entry], report: &mut Report) -> St
     let mut previous_number: Option<u64> = None;
     for entry in entries {
         match &entry.record {
-            Record::Connected { .. } => previous_number = None,
+            Record::Connected { .. } => (previous_number, reply_number) = (None, 0),
             Record::AcknowledgeStarted { number } => {
                 maybe_acknowledged = maybe_acknowledged.max(*number);
             }

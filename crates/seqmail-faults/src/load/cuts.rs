@@ -1,5 +1,6 @@
 //! The client that takes audits and checkpoints. It decodes no state, so it serves both languages.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -78,14 +79,18 @@ pub fn tolerate_faults<T>(result: Result<T, CheckpointError>) -> Result<Option<T
     }
 }
 
-/// Sums the counters of every actor and named client, by ordinary reads.
+/// Sums the counters of every actor, named client and reply mailbox, by ordinary reads.
 fn read_totals(client: &Client) -> Result<Totals> {
     let mut ids = list_worker_ids();
     ids.extend((0..CELL_COUNT).map(|key| ActorId::from(Address::<Cell>::new(key))));
     let clients =
         CLIENTS.iter().filter(|(_, role, _)| role.has_session() || *role == Role::Stepper);
     ids.extend(clients.map(|(name, ..)| ActorId::for_client(name)));
-    let counts = retry_until(None, || client.get_many_pair_counts(&ids))?;
+    let mut counts = retry_until(None, || client.get_many_pair_counts(&ids))?;
+    // A restore to another number of shards gives a name another reply mailbox.
+    let recipients = counts.iter().flat_map(|counts| &counts.accepted).map(|(peer, _)| *peer);
+    let mailboxes = Vec::from_iter(&BTreeSet::from_iter(recipients) - &BTreeSet::from_iter(ids));
+    counts.extend(retry_until(None, || client.get_many_pair_counts(&mailboxes))?);
     Ok(Totals {
         accepted: counts.iter().map(|counts| counts.accepted_total).sum(),
         handled: counts.iter().map(|counts| counts.handled_total).sum(),
