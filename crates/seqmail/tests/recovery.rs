@@ -441,6 +441,22 @@ fn client_that_only_connects_does_not_make_a_generation_displace_accepted_sends(
     assert_eq!(increment_counter(&cluster), 3);
 }
 
+#[test]
+fn discarded_nodes_join_after_one_immediate_restart() {
+    let (mut cluster, halves @ [_, later]) = fork_cluster();
+    halves.into_iter().for_each(|half| _ = run_half(&mut cluster, half, increment_counter));
+    cluster.start_all();
+    let [_, later_generation] = wait_for_conflict(&cluster);
+    let client = connect_anonymously(&cluster);
+    client.discard_generation(later_generation, &[]).unwrap();
+    let status = client.get_status().unwrap();
+    let mut statuses = status.nodes.iter().flat_map(|node| &node.status);
+    assert!(statuses.all(|node| node.get_generation() != later_generation));
+    later.into_iter().for_each(|index| cluster.stop_node(index));
+    later.into_iter().for_each(|index| cluster.start_node(index));
+    assert!(wait_for_merge(&cluster).is_empty());
+}
+
 /// The client's table is that of the later generation, which does not list the lost node.
 #[test]
 fn earlier_generation_is_kept_after_the_declaration_of_its_lost_voter() {

@@ -6,4 +6,6 @@
 
 **Fix.** It also waits until each answering node of the discarded generation has stored it. A node that does not answer must be named with `--lost` and emptied, as before.
 
-**Test.** `machine_that_was_wrongly_declared_lost_keeps_its_commits_and_fails_the_audit`, which had hidden the bug by waiting for that itself.
+**Failed attempt.** The first fix waited only for the nodes that the table already excluded. A model tester showed that there are usually none at that moment, and the author had not rerun the report's script.
+
+**Tests.** `discarded_nodes_join_after_one_immediate_restart`, and `machine_that_was_wrongly_declared_lost_keeps_its_commits_and_fails_the_audit`, which had hidden the bug by waiting for that itself.

@@ -64,7 +64,7 @@ pub struct DriveArguments {
     launch: u32,
     #[arg(long)]
     term: u32,
-    /// Each host that the launcher's command declares lost
+    /// Each host that the launcher's command declares lost, as HOST=START_ID
     #[arg(long = "declare-lost")]
     lost_hosts: Vec<String>,
     #[command(flatten)]

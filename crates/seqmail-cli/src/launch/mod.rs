@@ -202,6 +202,7 @@ impl LaunchArguments {
         let outcome = match prepared {
             Ok((code, (registration, _ports))) => match launch.wait_for_cluster_file(signals)? {
                 Ok(cluster) => {
+                    rendezvous::record_start(&launch.directory, &hosts.own_name)?;
                     let nodes = Nodes::new(
                         &launch,
                         &code,

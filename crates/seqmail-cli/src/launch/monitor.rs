@@ -14,6 +14,7 @@ use super::driver::Driver;
 use super::history::describe_abandoning;
 use super::latest_checkpoint::get_checkpoint_name;
 use super::records::{Status, StopRequest};
+use super::rendezvous::read_host_start;
 use super::shared_file::read_text;
 use super::stalls::StallMonitor;
 use crate::status::{check_serving, describe_unknown_step};
@@ -28,6 +29,8 @@ pub struct Monitor {
     serving_time: Instant,
     /// The hosts that the cluster waits for, and that the user has not declared lost.
     awaited_hosts: BTreeSet<String>,
+    /// The start of each host that the user has declared lost, until it is known to have returned.
+    lost_hosts: BTreeMap<String, String>,
 }
 
 impl Monitor {
@@ -36,8 +39,16 @@ impl Monitor {
         client.set_timeout(STATUS_INTERVAL * 5);
         let (fault_times, serving_time) = (BTreeMap::new(), Instant::now());
         let awaited_hosts = BTreeSet::new();
-        let monitor =
-            Self { driver: driver.clone(), client, fault_times, serving_time, awaited_hosts };
+        let add_host = |start: &String| Some((start.split_once('=')?.0.to_owned(), start.clone()));
+        let lost_hosts = driver.lost_hosts.iter().filter_map(add_host).collect();
+        let monitor = Self {
+            driver: driver.clone(),
+            client,
+            fault_times,
+            serving_time,
+            awaited_hosts,
+            lost_hosts,
+        };
         spawn_final_task("seqmail-monitor", driver, move |_| monitor.watch_cluster())
     }
 
@@ -60,7 +71,7 @@ impl Monitor {
                 self.driver.events.copy_events();
                 return launch.directory.abort(&launch.plan, Status::Failed, message).map(drop);
             }
-            self.handle_awaited_hosts(&status);
+            self.handle_awaited_hosts(&status)?;
             stalls.report_stalls(&status, &self.driver.app);
             self.check_availability(&status)?;
             let Driver { launch, app, hook_activity, .. } = &*self.driver;
@@ -77,11 +88,22 @@ impl Monitor {
     }
 
     /// Repeats the user's declaration while the cluster waits for those hosts, and reports the others.
-    fn handle_awaited_hosts(&mut self, status: &ClusterStatus) {
-        let members = status.list_members();
-        let (lost, others): (Vec<_>, Vec<_>) = (status.list_awaited_nodes().into_iter())
+    fn handle_awaited_hosts(&mut self, status: &ClusterStatus) -> Result<()> {
+        let (members, awaited_nodes) = (status.list_members(), status.list_awaited_nodes());
+        // The disks of a host that has returned may hold commits that the user did not give up.
+        for (_, member) in members.iter().filter(|(node_id, _)| status.has_answer_from(**node_id)) {
+            self.lost_hosts.remove(&member.machine);
+        }
+        for (host, start) in self.lost_hosts.clone() {
+            if !awaited_nodes.is_empty()
+                && read_host_start(&self.driver.launch.directory, &host)? != start
+            {
+                self.lost_hosts.remove(&host);
+            }
+        }
+        let (lost, others): (Vec<_>, Vec<_>) = (awaited_nodes.into_iter())
             .filter_map(|node_id| Some((node_id, members.get(&node_id)?.machine.clone())))
-            .partition(|(_, machine)| self.driver.lost_hosts.contains(machine));
+            .partition(|(_, machine)| self.lost_hosts.contains_key(machine));
         let awaited_hosts = others.into_iter().map(|(_, machine)| machine).collect();
         if mem::replace(&mut self.awaited_hosts, awaited_hosts) != self.awaited_hosts
             && let Some(advice) = self.describe_awaited_hosts()
@@ -90,7 +112,7 @@ impl Monitor {
         }
         let (node_ids, hosts): (Vec<_>, BTreeSet<_>) = lost.into_iter().unzip();
         if node_ids.is_empty() {
-            return;
+            return Ok(());
         }
         tracing::warn!(
             ?hosts,
@@ -100,6 +122,7 @@ impl Monitor {
         if let Err(error) = self.client.declare_lost_with_addresses(&node_ids, &addresses) {
             tracing::warn!("{error}; retrying");
         }
+        Ok(())
     }
 
     fn describe_awaited_hosts(&self) -> Option<String> {
@@ -111,7 +134,7 @@ impl Monitor {
                 "the cluster waits for {}. Launch there too, or if those disks are gone for good, \
                  launch on the other hosts with `--declare-lost {}`",
                 join(self.awaited_hosts.iter().collect()),
-                join(self.awaited_hosts.iter().chain(&self.driver.lost_hosts).collect())
+                join(self.awaited_hosts.iter().chain(self.lost_hosts.keys()).collect())
             )
         })
     }

@@ -9,7 +9,10 @@ use seqmail::{ClusterFile, ClusterFileError};
 use serde::{Deserialize, Serialize};
 
 use super::records::{CLUSTER_FILE_NAME, LaunchDirectory};
-use super::shared_file::{create_directory, list_names, publish_record, publish_text, read_record};
+use super::shared_file::{
+    create_directory, list_names, publish_record, publish_text, read_record, read_text,
+    replace_text,
+};
 use crate::address_list::join_host_and_port;
 use crate::process::ports::{PortReservation, reserve_ports};
 
@@ -99,6 +102,21 @@ impl Registration {
 pub fn publish_error(launch: &LaunchDirectory, host: &str, message: &str) -> Result<()> {
     create_directory(&get_directory(launch))?;
     publish_text(&get_directory(launch).join(format!("{host}.error")), message).map(drop)
+}
+
+/// Gives `host` a new start id. Call it before the host's nodes start.
+pub fn record_start(launch: &LaunchDirectory, host: &str) -> Result<()> {
+    replace_text(&get_start_path(launch, host), &format!("{:016x}", getrandom::u64()?))
+}
+
+/// Returns `host` with the id of its launcher's latest start. A declaration of its loss names that,
+/// and so ends when the host returns.
+pub fn read_host_start(launch: &LaunchDirectory, host: &str) -> Result<String> {
+    Ok(format!("{host}={}", read_text(&get_start_path(launch, host))?.unwrap_or_default()))
+}
+
+fn get_start_path(launch: &LaunchDirectory, host: &str) -> PathBuf {
+    launch.get_path().join(format!("start-{host}"))
 }
 
 pub fn have_all_hosts_joined(launch: &LaunchDirectory, hosts: &[String]) -> Result<bool> {

@@ -14,6 +14,7 @@ use super::lease::{Lease, Terms};
 use super::nodes::{Nodes, PersistentError};
 use super::outage::{OUTAGE_EXIT_STATUS, report_outage};
 use super::records::{Outcome, Status, StopRequest};
+use super::rendezvous::read_host_start;
 use super::saved_code::RunCode;
 use super::signals::{StopSignals, ignore_stop_signals};
 use super::snapshots::StepArguments;
@@ -23,7 +24,7 @@ pub struct Supervisor<'a> {
     launch: &'a Launch,
     code: RunCode,
     lease: Lease,
-    /// From `--declare-lost` of this launcher's command.
+    /// From `--declare-lost` of this launcher's command, each as `read_host_start` returned it then.
     lost_hosts: Vec<String>,
     steps: &'a StepArguments,
     /// The term and the process.
@@ -47,11 +48,13 @@ impl<'a> Supervisor<'a> {
         steps: &'a StepArguments,
     ) -> Result<Self> {
         let timeout = launch.config.get_launch_settings().driver_timeout.0;
+        let lost_hosts =
+            hosts.lost_names.iter().map(|host| read_host_start(&launch.directory, host));
         Ok(Self {
             launch,
             code,
             lease: Lease::new(Terms::open(&launch.directory)?, hosts.own_name.clone(), timeout),
-            lost_hosts: hosts.lost_names.clone(),
+            lost_hosts: lost_hosts.collect::<Result<_>>()?,
             steps,
             driver: None,
             has_requested_stop: false,

@@ -7,6 +7,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use seqmail::testing::{TIMEOUT, allocate_address, wait_until};
 use seqmail::{Address, Client, ClusterFile};
+use seqmail_cli::local_cluster::ChildProcess;
 
 use crate::application::{Module, build_app};
 use crate::harness::{Workspace, start_ring};
@@ -232,21 +233,9 @@ pub fn returned_machine_with_lost_commits_fails_the_cluster() {
 }
 
 pub fn launch_declares_a_host_lost_only_on_request_and_fails_if_it_had_commits() {
-    let mut workspace = Workspace::new(0);
-    workspace.cluster_path = "run/cluster.toml";
-    // Below the default range, so that no other test takes a port while its launcher is down.
-    let settings = "[launch]\ndriver_timeout = 2\nports = '9800-9999'\n";
-    let config = fs::read_to_string(workspace.get_path("config.toml")).unwrap() + settings;
-    fs::write(workspace.get_path("config.toml"), config).unwrap();
-    let hosts = ["127.0.0.2", "127.0.0.3", "127.0.0.4"];
-    let start_host_with = |index: usize, listed: &[&str], options: &str| {
-        workspace.start_command(&format!(
-            "launch --run-dir run --config config.toml --hosts {} --host {} --data-dir data{index}\
-             {options}",
-            listed.join(","),
-            hosts[index]
-        ))
-    };
+    let (workspace, hosts) = (prepare_launch("9800-9999"), HOSTS);
+    let start_host_with =
+        |index, listed: &[&str], options: &str| start_launcher(&workspace, index, listed, options);
     let start_host = |index, listed: &[&str]| start_host_with(index, listed, "");
     let mut launchers = Vec::from([0, 1, 2].map(|index| start_host(index, &hosts)));
     workspace.wait_for_status("healthy", 0);
@@ -289,6 +278,59 @@ pub fn launch_declares_a_host_lost_only_on_request_and_fails_if_it_had_commits()
     assert!(finding.contains("`--abandon 1`"), "{finding}");
     let _launchers = [0, 1, 2].map(|index| start_host_with(index, &hosts, " --abandon 1"));
     workspace.wait_for_status("healthy", 0);
+}
+
+/// Host 2 is declared lost and returns. A power loss without it must then wait for the user again.
+pub fn declaration_of_a_launch_ends_when_its_host_returns() {
+    let workspace = prepare_launch("9600-9799");
+    let launchers = [0, 1, 2].map(|index| start_launcher(&workspace, index, &HOSTS, ""));
+    workspace.wait_for_status("healthy", 0);
+    drop(launchers);
+    let option = " --declare-lost 127.0.0.4";
+    let launchers = [0, 1].map(|index| start_launcher(&workspace, index, &HOSTS[..2], option));
+    workspace.wait_for_status("degraded", 4);
+    let returned_launcher = start_launcher(&workspace, 2, &HOSTS, "");
+    workspace.wait_for_status("healthy", 0);
+    let cluster = ClusterFile::load(&workspace.get_path(workspace.cluster_path)).unwrap();
+    Client::connect_anonymous(&cluster).unwrap().wait_until_redundant().unwrap();
+
+    // The launchers that have the flag restart their nodes and the driver.
+    let children = launchers.iter().flat_map(|launcher| list_children(launcher.get_id()));
+    let children = Vec::from_iter(children.map(|id| Pid::from_raw(id as i32)));
+    children.iter().for_each(|child| _ = kill(*child, Signal::SIGSTOP));
+    drop(returned_launcher);
+    fs::write(workspace.get_path("launch.log"), "").unwrap();
+    children.iter().for_each(|child| _ = kill(*child, Signal::SIGKILL));
+    wait_until("the driver asks for a new declaration", || {
+        let log = fs::read_to_string(workspace.get_path("launch.log")).unwrap();
+        assert!(!log.contains("declaring them lost"), "{log}");
+        log.contains("`--declare-lost 127.0.0.4`").then_some(())
+    });
+}
+
+const HOSTS: [&str; 3] = ["127.0.0.2", "127.0.0.3", "127.0.0.4"];
+
+/// `ports` must be below the default range, so that no other test takes one while its launcher is down.
+fn prepare_launch(ports: &str) -> Workspace {
+    let mut workspace = Workspace::new(0);
+    workspace.cluster_path = "run/cluster.toml";
+    let config = fs::read_to_string(workspace.get_path("config.toml")).unwrap();
+    let config = format!("{config}[launch]\ndriver_timeout = 2\nports = '{ports}'\n");
+    fs::write(workspace.get_path("config.toml"), config).unwrap();
+    workspace
+}
+
+fn start_launcher(
+    workspace: &Workspace,
+    index: usize,
+    listed: &[&str],
+    options: &str,
+) -> ChildProcess {
+    workspace.start_command(&format!(
+        "launch --run-dir run --config config.toml --hosts {} --host {} --data-dir data{index}{options}",
+        listed.join(","),
+        HOSTS[index]
+    ))
 }
 
 fn get_handled_count(client: &Client) -> u64 {

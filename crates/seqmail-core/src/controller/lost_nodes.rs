@@ -197,6 +197,7 @@ impl LostNodes {
                 table,
                 &labels,
                 silent_addresses,
+                &config.seed_addresses,
             ));
         } else if !lost_voters.is_empty() && silent_addresses.is_empty() {
             // The rules for restarted members apply again as soon as a leader has removed the lost voters.

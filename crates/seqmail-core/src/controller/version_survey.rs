@@ -62,6 +62,7 @@ pub fn compute_survey_coverage(
     table: &Table,
     majority_labels: &BTreeSet<Option<&str>>,
     silent_addresses: &[String],
+    seed_addresses: &[String],
 ) -> SurveyCoverage {
     let mut members = Vec::from_iter(&table.members);
     members.sort_by_key(|(_, member)| !member.is_lost);
@@ -69,6 +70,12 @@ pub fn compute_survey_coverage(
     // An address without a member is a machine of its own, in an unknown domain.
     let mut silent_ids =
         Vec::from_iter(silent_addresses.iter().map(|it| node_ids.get(it).copied()));
+    // Unless it stands for a silent member whose address the cluster file has changed or spells differently.
+    let is_unlisted = |it: &&String| node_ids.contains_key(it) && !seed_addresses.contains(it);
+    let alias_count = silent_addresses.iter().filter(is_unlisted).count();
+    if silent_ids.iter().filter(|node_id| node_id.is_none()).count() <= alias_count {
+        silent_ids.retain(Option::is_some);
+    }
     let domains = FailureDomains::new(table);
     let are_within = |node_ids: &[Option<NodeId>], separation| {
         let is_within = |(left, right)| domains.get_separation(left, [right]) <= separation;

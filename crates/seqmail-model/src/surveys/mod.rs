@@ -301,6 +301,7 @@ impl SurveyModel {
             &table,
             majority_labels,
             &Vec::from_iter(silent.into_iter().cloned()),
+            &addresses,
         )
     }
 }

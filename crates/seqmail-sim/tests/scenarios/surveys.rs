@@ -44,6 +44,16 @@ fn empty_disk_joins_beside_a_node_at_a_new_address() {
     );
 }
 
+#[test]
+fn absent_machine_with_two_addresses_counts_once() {
+    assert_scenario(build_five_machines, |world| {
+        cut_all_power(world)?;
+        world.change_address(4);
+        restore_power(world, 0..4)?;
+        world.run_until("a leader is elected", |world| world.find_leader().is_some())
+    });
+}
+
 /// The cluster file lists a machine that never starts, and that the survey may omit.
 #[test]
 fn survey_that_needs_no_operator_names_no_address() {
@@ -99,11 +109,12 @@ fn finished_survey_does_not_cover_later_restarts() {
             world.run_for(seconds(3))?;
             assert_eq!(world.list_awaited_addresses(), [4].into());
             let copies = [1, 2, 3].map(|node| (node, world.copy_disk(node)));
-            world.inject_all((1..4).map(Fault::Pause))?;
+            let block = world.build_block(&[4], &[1, 2, 3]);
+            world.inject(block.clone())?;
             world.lift(&Fault::Pause(4))?;
             world.run_until("the survey has ended", |world| !is_waiting(world))?;
             world.inject(Fault::Pause(0))?;
-            (1..4).try_for_each(|node| world.lift(&Fault::Pause(node)))?;
+            world.lift(&block)?;
             world.run_load(seconds(3))?;
             world.wait_until_delivered()?;
 

@@ -312,8 +312,10 @@ impl Client {
     fn wait_until_excluded(&self, generation: u64, deadline: Deadline) -> Result<(), ClientError> {
         self.poll_nodes(deadline, |table, answers| {
             let lacks_table = |status: &NodeStatus| {
-                table.is_some_and(|table| table.is_excluded(status.node_id))
-                    && (status.get_generation() == generation || !status.is_table_durable)
+                // The table excludes a node only once that has reported its commits.
+                (status.table_version > 0 && status.get_generation() == generation)
+                    || (!status.is_table_durable
+                        && table.is_some_and(|it| it.is_excluded(status.node_id)))
             };
             let answer = answers.iter().find(|it| it.status.as_ref().is_ok_and(lacks_table))?;
             let address = &answer.address;
