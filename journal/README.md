@@ -54,7 +54,8 @@ describe today's system.
 | [pings](design/pings.md) | Pings tell a silent machine from a busy one | current |
 | [slow-links](design/slow-links.md) | Signs of life, a control connection and resumable transfers | current |
 | [packet-loss](design/packet-loss.md) | Why a machine with packet loss is not evicted | partly superseded by [placement-by-speed](design/placement-by-speed.md) |
-| [racks](design/racks.md) | Replica placement across failure domains | current |
+| [racks](design/racks.md) | Replica placement across failure domains | partly superseded by [failure-tolerance](design/failure-tolerance.md) |
+| [failure-tolerance](design/failure-tolerance.md) | One definition of what a placement survives, for `status`, `wait_until_redundant` and the planner | current |
 | [graph-partitioning](design/graph-partitioning.md) | Partitioning a declared graph with METIS | current |
 | [rebalancing](design/rebalancing.md) | Shard moves by measured load | partly superseded by [placement-by-speed](design/placement-by-speed.md) |
 | [placement-by-speed](design/placement-by-speed.md) | One planner for slow, restarted and overloaded nodes | partly superseded by [shares-by-speed](design/shares-by-speed.md) |
@@ -101,7 +102,8 @@ describe today's system.
 | [handler-crashes](design/handler-crashes.md) | Finding and suspending an actor that crashes its node | current |
 | [child-processes](design/child-processes.md) | The descriptors, signals and lifetime of a handler's child processes | current |
 | [timers](design/timers.md) | Many timers on one actor, and clock offsets | partly superseded by [bugs/runtime/backward-clock-step-stops-timers](bugs/runtime/backward-clock-step-stops-timers.md) |
-| [client-protocol](design/client-protocol.md) | Numbering, refusals, failover and replies in the client | current |
+| [client-protocol](design/client-protocol.md) | Numbering, refusals, failover and replies in the client | partly superseded by [reply-mailbox](design/reply-mailbox.md) |
+| [reply-mailbox](design/reply-mailbox.md) | Replies have their own mailbox | current |
 | [accepted-count-and-requests](design/accepted-count-and-requests.md) | Why `get_accepted_count` counts requests | current |
 
 ## Steps and reductions
@@ -126,6 +128,7 @@ describe today's system.
 | [driver-fencing](design/driver-fencing.md) | Fencing the files and clients of a replaced driver | current |
 | [storage-outages](design/storage-outages.md) | Running through an outage of shared storage | current |
 | [code-versions](design/code-versions.md) | One version of the code in a run | current |
+| [type-formats](design/type-formats.md) | Schemas, by which stored bytes keep their meaning | current |
 | [closed-loop-input](design/closed-loop-input.md) | Recorded reads and requests of the input hook | partly superseded by [hook-replay](design/hook-replay.md) |
 | [hook-replay](design/hook-replay.md) | Matching the input hook's calls by position and key | current |
 | [finish-ambiguities](design/finish-ambiguities.md) | Programs that a finish by tracing votes could not distinguish | superseded by [finish](design/finish.md) |
@@ -134,7 +137,8 @@ describe today's system.
 | [simulation](design/simulation.md) | Real nodes in memory behind the ordinary client, for notebooks, tests and `debug` | current |
 | [recorders](design/recorders.md) | A row as an output of its step, and live plots from the driver | current |
 | [continued-runs](design/continued-runs.md) | Continuing a finished run in a new run directory | current |
-| [held-steps](design/held-steps.md) | The hold on steps and timers during `on_continue` | current |
+| [held-steps](design/held-steps.md) | The hold on steps and timers during `on_continue` | partly superseded by [pauses](design/pauses.md) |
+| [pauses](design/pauses.md) | A pause is one durable state | current |
 | [rust-parameters](design/rust-parameters.md) | Detection of unknown parameter keys in Rust | current |
 | [edge-lists-by-sampling](design/edge-lists-by-sampling.md) | Detection of an edge list's layout from a sample of rows | superseded by [edge-lists](design/edge-lists.md) |
 | [edge-lists](design/edge-lists.md) | An edge list with two readings is refused | current |
@@ -190,13 +194,17 @@ Notes carry no status. The last column has the design entries that supersede som
 |-|-|-|
 | [checkpoints](bugs/checkpoints) | Checkpoints, restores and exports | |
 | [clients](bugs/clients) | Sends, requests, outputs and commands of clients | |
+| [event-sourcing](bugs/event-sourcing) | Event-sourced values through moves, stops and reads | |
 | [failover](bugs/failover) | Failure detection, elections, slow links, drains and placement | |
 | [input-replay](bugs/input-replay) | Repeated reads, records and waits of the input hook | [hook-replay](design/hook-replay.md) |
 | [launcher](bugs/launcher) | Launches, run directories, parameters and continued runs | [rust-parameters](design/rust-parameters.md) |
 | [monitoring](bugs/monitoring) | Health verdicts and the event history | |
+| [overload](bugs/overload) | Work that grew with load: redials, moves, parking and evictions | |
 | [python-state](bugs/python-state) | Saved state, globals, caches and random streams in Python | [python-process-state](design/python-process-state.md) |
 | [recovery](bugs/recovery) | Old, copied and replaced disks, declared losses, generations and creations | [conflicting-histories](design/conflicting-histories.md) and [creations](design/creations.md) |
+| [results](bugs/results) | Snapshots, stored outputs, result files, recordings and exports | |
 | [runtime](bugs/runtime) | Flow control, handler threads and crashes, timers and resource use | |
+| [stacked-steps](bugs/stacked-steps) | `handle_steps`, and the check of its rows | |
 | [steps](bugs/steps) | Votes, step numbers, reductions and the finish of a run | [finish](design/finish.md) and [vote-kinds](design/vote-kinds.md) |
 | [testing](bugs/testing) | What the simulator and the fault tests first found, and faulty tests | [planted-bugs](design/planted-bugs.md) |
 | [topologies](bugs/topologies) | Edge lists, matrices and graph files | [edge-lists](design/edge-lists.md) |
