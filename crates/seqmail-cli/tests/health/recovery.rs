@@ -285,14 +285,21 @@ pub fn declaration_of_a_launch_ends_when_its_host_returns() {
     let workspace = prepare_launch("9600-9799");
     let launchers = [0, 1, 2].map(|index| start_launcher(&workspace, index, &HOSTS, ""));
     workspace.wait_for_status("healthy", 0);
+    launchers
+        .iter()
+        .flat_map(|it| list_children(it.get_id()))
+        .for_each(|id| _ = kill(Pid::from_raw(id as i32), Signal::SIGSTOP));
     drop(launchers);
     let option = " --declare-lost 127.0.0.4";
     let launchers = [0, 1].map(|index| start_launcher(&workspace, index, &HOSTS[..2], option));
-    workspace.wait_for_status("degraded", 4);
+    workspace.wait_for_events("", &["127.0.0.4: a node was declared lost"]);
     let returned_launcher = start_launcher(&workspace, 2, &HOSTS, "");
-    workspace.wait_for_status("healthy", 0);
     let cluster = ClusterFile::load(&workspace.get_path(workspace.cluster_path)).unwrap();
-    Client::connect_anonymous(&cluster).unwrap().wait_until_redundant().unwrap();
+    let client = Client::connect_anonymous(&cluster).unwrap();
+    wait_until("the host is in the controller", || {
+        client.get_status().ok()?.table.filter(|table| table.controllers.len() == 3)
+    });
+    client.wait_until_redundant().unwrap();
 
     // The launchers that have the flag restart their nodes and the driver.
     let children = launchers.iter().flat_map(|launcher| list_children(launcher.get_id()));
