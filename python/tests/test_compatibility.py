@@ -19,7 +19,7 @@ from seqmail import Address, Client, SeqmailError
 from seqmail.testing import LocalCluster
 
 
-@pytest.fixture(params=[f"version-{version}.tar.gz" for version in (1, 2, 3, 4)])
+@pytest.fixture(params=[f"version-{version}.tar.gz" for version in range(1, 6)])
 def directory(request: pytest.FixtureRequest, tmp_path: Path) -> Path:
     archive = Path(__file__).parent / "fixtures" / request.param
     options = ["--extract", "--gzip", "--touch", "--no-same-owner", f"--file={archive}"]

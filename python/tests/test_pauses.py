@@ -191,7 +191,7 @@ def test_advance_subcommand_refuses_a_limit_without_a_pause(tmp_path: Path) -> N
         assert result.returncode == 1 and "not paused at its limit, step 60" in result.stderr
 
 
-@pytest.mark.parametrize("version", [4])
+@pytest.mark.parametrize("version", [4, 5])
 @pytest.mark.parametrize(("name", "gains"), [("base", {}), ("fork", {20: 5})])
 def test_pause_of_an_earlier_release_resumes(
     tmp_path: Path, version: int, name: str, gains: dict[int, int]

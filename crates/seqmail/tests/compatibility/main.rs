@@ -21,7 +21,7 @@ use tempfile::TempDir;
 
 const VERSION_1: &str = "version-1.tar.gz";
 const ARCHIVE_NAMES: &[&str] =
-    &[VERSION_1, "version-2.tar.gz", "version-3.tar.gz", "version-4.tar.gz"];
+    &[VERSION_1, "version-2.tar.gz", "version-3.tar.gz", "version-4.tar.gz", "version-5.tar.gz"];
 
 #[test]
 fn data_directories_of_every_version_continue() {
