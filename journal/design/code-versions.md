@@ -77,6 +77,19 @@ its digest is part of the code, so a change stops the node and names the file.
 Comparing digests alone would stop a requeued job whose shell differs, so the copy holds the values. A node does not compare a restored
 value, because `os.environ["FLAGS"] += ...` changes it again in each process.
 
+## One rule for startup files
+
+Rules by modification time and by presence each failed in both directions ([the bugs](../bugs/launcher/startup-files-are-judged-by-time.md)). Now the launcher records the digest of every file that it
+has read or written, and another process is compared by what it *observes*: it differs if it reads other content, reads a file without a record, or lists or tests a path and misses an input.
+
+| Option | Why not |
+|-|-|
+| Each process reads exactly the launcher's files | The launcher reads a source and its nodes the cache, and a background thread gets further in one process |
+| Wait for threads at `app.main()` | A thread may poll forever |
+| Serve `r+` from the copy | A write would change the copy, or be lost |
+
+Two kinds of file have no record, and pass by their change time: one that a rename or native code made during the launcher's start, and one that its background work had not reached.
+
 ## Changed code at the next launch
 
 Keeping the old code silently is right for an edit that was meant for another experiment, and wrong for a fix: the user

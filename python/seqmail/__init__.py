@@ -5,6 +5,7 @@ through a `Client`. `seqmail.testing` runs a local cluster with injected crashes
 """
 
 from seqmail._app import App
+from seqmail._code import record_startup as _record_startup
 from seqmail._errors import (
     BackloggedError,
     ClientError,
@@ -37,14 +38,15 @@ from seqmail._native import (
     Timer,
 )
 from seqmail._native import align_new_arrays as _align_new_arrays
+from seqmail._process import discard_termination_signal as _discard_termination_signal
 from seqmail._recorders import Recording, read_recording
 from seqmail._reduction import Reduction
 from seqmail._start import Start
-from seqmail._startup_files import record_startup_files as _record_startup_files
 from seqmail._tables import read_table
 from seqmail._topology import Topology
 
-_record_startup_files()
+_record_startup()
+_discard_termination_signal()
 # Before the script creates its global arrays
 _align_new_arrays()
 

@@ -24,6 +24,7 @@ from seqmail._main_module import publish_main_module, rename_main_definitions
 from seqmail._process import (
     fix_hash_seed,
     get_own_command,
+    ignore_termination_signal,
     run_command,
     run_with_post_mortem,
     tune_for_handlers,
@@ -270,6 +271,7 @@ class App:
 
     def main(self) -> NoReturn:
         """Runs the subcommand on the command line, and exits with its status."""
+        ignore_termination_signal()
         fix_hash_seed(sys.argv[1:])
         application = self._freeze()
         if sys.argv[1:2] == ["check-reloads"]:

@@ -10,7 +10,7 @@ import pkgutil
 import sys
 import tempfile
 import warnings
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from importlib.machinery import EXTENSION_SUFFIXES, ModuleSpec, PathFinder
 from pathlib import Path
 from types import ModuleType
@@ -20,7 +20,8 @@ from seqmail._environment import find_environment_files
 from seqmail._main_module import get_import_name
 from seqmail._process import get_own_command
 from seqmail._saved_code import SavedCodeFinder, SavedSourceLoader, run_saved_code
-from seqmail._startup_files import METADATA_KEY, StartupFiles
+from seqmail._startup_files import StartupFiles, record_startup_files
+from seqmail._startup_manifest import METADATA_KEY, StartupManifest
 from seqmail._user_code import get_root, is_library_file, is_library_root
 
 # Stands for an import whose module name is computed.
@@ -34,7 +35,7 @@ def freeze_code(application_modules: Iterable[str], host_inputs: list[str]) -> d
     `host_inputs` are the environment variables and the paths that do not count.
     """
     collector = _Collector({name.partition(".")[0] for name in application_modules})
-    finder = next((entry for entry in sys.meta_path if isinstance(entry, SavedCodeFinder)), None)
+    finder = _get_finder()
     if startup_files := StartupFiles.installed:
         collector.add_startup_files(startup_files, host_inputs)
     for name, module in list(sys.modules.items()):
@@ -43,15 +44,22 @@ def freeze_code(application_modules: Iterable[str], host_inputs: list[str]) -> d
         collector.add_imported_modules()
         finder = _install_finder(collector.files, None)
     finder.is_refused = collector.is_late_user_module
-    _pass_code_to_child_processes(finder, startup_files)
+    if startup_files is None:
+        _pass_code_to_child_processes(None)
+    metadata = collector.files.pop(METADATA_KEY, None)
     # A module that did not come from the copy must equal it, or the launch refuses this process.
-    removed_keys = startup_files.find_removed_keys(finder.files) if startup_files else set()
-    files = {key: data for key, data in finder.files.items() if key not in removed_keys}
-    files |= collector.files
-    # A saved variable has been restored, and the script may have changed it since.
+    files = finder.files | collector.files
     files.pop(METADATA_KEY, None)
+    # A saved variable has been restored, and the script may have changed it since.
     files = find_environment_files(files, host_inputs) | files
-    return files | ({METADATA_KEY: startup_files.build_metadata()} if startup_files else {})
+    return files | ({METADATA_KEY: metadata} if metadata else {})
+
+
+def record_startup() -> None:
+    """Records the files that this process and its workers read until `freeze_code`."""
+    record_startup_files()
+    if StartupFiles.installed:
+        _pass_code_to_child_processes(StartupFiles.installed)
 
 
 def build_saved_code_command() -> tuple[str, list[str]] | None:
@@ -75,39 +83,55 @@ def build_saved_code_command() -> tuple[str, list[str]] | None:
     return executable, [*options, "-P", run_saved_code.__code__.co_filename, description]
 
 
-def _pass_code_to_child_processes(
-    finder: SavedCodeFinder, startup_files: StartupFiles | None
-) -> None:
+def _pass_code_to_child_processes(startup_files: StartupFiles | None) -> None:
     """A worker that `multiprocessing` spawns would otherwise load the script from its file."""
     get_data, main_module = multiprocessing.spawn.get_preparation_data, sys.modules["__main__"]
 
     def get_preparation_data(name: str) -> dict[str, Any]:
-        data = get_data(name) | {"seqmail_code": _FinderInstaller(finder, startup_files)}
-        if "init_main_from_path" in data and (key := _get_script_key(main_module)) != "__main__.py":
+        data, finder = get_data(name), _get_finder()
+        if (
+            finder
+            and "init_main_from_path" in data
+            and (key := _get_script_key(main_module)) != "__main__.py"
+        ):
             del data["init_main_from_path"]
             data["init_main_from_name"] = key.removesuffix(".py")
+        if finder:
+            data["seqmail_code"] = _ChildCall(_install_finder, finder.files, finder.directory)
+        is_starting = StartupFiles.installed is startup_files
+        if startup_files and (is_starting or startup_files.saved_directory):
+            directories = startup_files.script_directory, startup_files.saved_directory
+            log_path = startup_files.get_log_path() if is_starting else None
+            data["seqmail_files"] = _ChildCall(_install_startup_files, *directories, log_path)
         return data
 
     multiprocessing.spawn.get_preparation_data = get_preparation_data
 
 
-class _FinderInstaller:
-    """Unpickling it installs a copy of the finder, and of the startup files if they are saved."""
+class _ChildCall:
+    """Unpickling it calls `function`."""
 
-    def __init__(self, finder: SavedCodeFinder, startup_files: StartupFiles | None) -> None:
-        self._finder, self._startup_files = finder, startup_files
+    def __init__(self, function: Callable[..., object], *arguments: object) -> None:
+        self._call = function, arguments
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _install_finder, (self._finder.files, self._finder.directory, self._startup_files)
+        return self._call
 
 
-def _install_finder(
-    files: dict[str, bytes], directory: Path | None, startup_files: StartupFiles | None = None
-) -> SavedCodeFinder:
-    if startup_files and directory:
-        startup_files.install()
+def _install_startup_files(
+    script_directory: Path, saved_directory: Path | None, parent_log: str | None
+) -> None:
+    (startup_files := StartupFiles(script_directory, saved_directory, parent_log)).install()
+    _pass_code_to_child_processes(startup_files)
+
+
+def _install_finder(files: dict[str, bytes], directory: Path | None) -> SavedCodeFinder:
     sys.meta_path.insert(0, finder := SavedCodeFinder(files, directory))
     return finder
+
+
+def _get_finder() -> SavedCodeFinder | None:
+    return next((entry for entry in sys.meta_path if isinstance(entry, SavedCodeFinder)), None)
 
 
 class _Collector:
@@ -123,8 +147,8 @@ class _Collector:
     def add_startup_files(self, startup_files: StartupFiles, host_inputs: list[str]) -> None:
         startup_files.uninstall()
         ignored_paths = [Path(os.path.abspath(entry)) for entry in host_inputs]  # noqa: PTH100
-        self.files |= startup_files.read_files(ignored_paths)
-        self._startup_paths = startup_files.read_paths
+        self.files |= StartupManifest(startup_files, ignored_paths).build_code_files()
+        self._startup_paths = startup_files.paths["read"] - startup_files.paths["write"]
 
     def add_loaded_module(self, name: str, module: ModuleType) -> None:
         # Any other attribute access would load a lazy module.

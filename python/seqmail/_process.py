@@ -7,6 +7,7 @@ import os
 import re
 import signal
 import sys
+import threading
 from collections.abc import Callable
 from typing import NoReturn
 
@@ -47,6 +48,46 @@ def run_with_post_mortem(run: Callable[[], int]) -> int:
         if not isinstance(exception, bdb.BdbQuit):
             pdb.post_mortem(exception.__traceback__)
     return status
+
+
+def discard_termination_signal() -> None:
+    """Keeps the workers that a node or a driver starts before `app.main()` from ignoring `SIGTERM`.
+
+    They would inherit that from the launcher, and `Pool.terminate` would wait for them forever.
+    """
+    is_launched = sys.argv[1:2] in (["node"], ["drive"])
+    if not is_launched or signal.getsignal(signal.SIGTERM) is not signal.SIG_IGN:
+        return
+
+    def block_signal() -> None:
+        """A child would discard a signal that arrives before it has reset the handler."""
+        if signal.getsignal(signal.SIGTERM) is _discard_signal:
+            signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+
+    def unblock_signal(is_child: bool) -> None:
+        if signal.getsignal(signal.SIGTERM) is _discard_signal:
+            if is_child:
+                signal.signal(signal.SIGTERM, signal.SIG_DFL)
+            signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
+
+    if threading.current_thread() is threading.main_thread():
+        signal.signal(signal.SIGTERM, _discard_signal)
+        os.register_at_fork(
+            before=block_signal,
+            after_in_parent=lambda: unblock_signal(is_child=False),
+            after_in_child=lambda: unblock_signal(is_child=True),
+        )
+
+
+def ignore_termination_signal() -> None:
+    """Undoes `discard_termination_signal`, since the runtime installs its own handler."""
+    is_main_thread = threading.current_thread() is threading.main_thread()
+    if is_main_thread and signal.getsignal(signal.SIGTERM) is _discard_signal:
+        signal.signal(signal.SIGTERM, signal.SIG_IGN)
+
+
+def _discard_signal(*_: object) -> None:
+    pass
 
 
 def _restore_signals() -> None:

@@ -5,55 +5,63 @@ This module imports only the standard library, because `_saved_code` loads it be
 """
 
 import builtins
+import contextlib
 import fcntl
+import functools
 import gc
-import hashlib
 import io
-import json
 import os
 import sys
 import threading
-import time
-from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections import defaultdict
+from collections.abc import Callable, Iterator
 from importlib.machinery import SourceFileLoader
 from pathlib import Path
 from types import CodeType, FrameType
-from typing import Any
+from typing import Any, Literal, cast
 
 CONFIGURATION_SUFFIXES = (".cfg", ".conf", ".gin", ".ini", ".json", ".py", ".toml", ".yaml", ".yml")
-# Rust's `Code::METADATA_KEY`. The copy has this file, and the code's id does not cover it.
-METADATA_KEY = "launch-metadata.json"
-# Allows for the clock of a file server.
-_CLOCK_MARGIN_NANOSECONDS = 10**9
-# A larger file, and a directory with more startup files, is a data set. The run keeps its digest.
-_MAX_COPIED_BYTES = 16 << 20
-_MAX_COPIED_FILE_COUNT = 100
-# Every process would read all of a larger file, so its size and modification time stand for it.
-_MAX_HASHED_BYTES = 1 << 30
 _SYSTEM_DIRECTORIES = "/dev", "/etc", "/proc", "/sys", "/usr/lib", "/usr/share"
 
 _open, _open_code, _get_code = io.open, io.open_code, SourceFileLoader.get_code
+_SEARCH_FUNCTIONS = {
+    name: getattr(os, name) for name in ("listdir", "scandir", "stat", "lstat", "access")
+}
+
+# An update opens an existing file for reading and writing. A miss finds that a path is absent.
+Access = Literal["read", "update", "write", "list", "miss"]
 
 
 class StartupFiles:
-    """Records each such file, and reads it from `saved_directory` if that has a copy."""
+    """Records each access, and reads a file from `saved_directory` if that has a copy."""
 
     # The instance that `install` was called on, until `uninstall`.
     installed: "StartupFiles | None" = None
 
-    def __init__(self, script_directory: Path, saved_directory: Path | None) -> None:
+    def __init__(
+        self, script_directory: Path, saved_directory: Path | None, parent_log: str | None = None
+    ) -> None:
+        """`parent_log` is the `get_log_path` of the starting process that has spawned this one."""
         self.script_directory, self.saved_directory = script_directory, saved_directory
-        self.read_paths: set[Path] = set()
-        self.written_paths: set[Path] = set()
+        self.paths: dict[Access, set[Path]] = defaultdict(set)
         # Read before `import seqmail`, where the launcher cannot have recorded them.
         self.early_paths: list[Path] = []
         # Of the files that were not read from `saved_directory`
-        self._stamps: dict[Path, tuple[int, int]] = {}
-        self._process_id = os.getpid()
-        # A memory file, to which forked processes append the files that they open
-        self._child_log: int | None = os.memfd_create("startup-files")
+        self.stamps: dict[Path, tuple[int, int]] = {}
+        # The threads that have read each file. `None` stands for a child process.
+        self.readers: dict[Path, set[threading.Thread | None]] = defaultdict(set)
+        self._is_spawned, self._process_id = parent_log is not None, os.getpid()
+        # A memory file, to which child processes append their accesses. It is never closed, since
+        # a spawned process opens it by its descriptor at any later time.
+        self._child_log = os.memfd_create("startup-files")
+        if parent_log is not None:
+            with contextlib.suppress(FileNotFoundError):
+                os.dup2(descriptor := os.open(parent_log, os.O_RDWR), self._child_log, False)
+                os.close(descriptor)
         fcntl.fcntl(self._child_log, fcntl.F_SETFL, os.O_APPEND)
+
+    def get_log_path(self) -> str:
+        return f"/proc/{os.getpid()}/fd/{self._child_log}"
 
     def install(self) -> None:
         def open_file(file: Any, mode: str = "r", *arguments: Any, **options: Any) -> Any:
@@ -77,129 +85,94 @@ class StartupFiles:
 
         StartupFiles.installed = self
         _replace_functions(open_file, open_code, get_code)
+        # Only a process that compares itself with a launch needs to know what it has searched for.
+        for name in _SEARCH_FUNCTIONS if self.saved_directory else ():
+            setattr(os, name, self._wrap_search_function(name))
 
     def uninstall(self) -> None:
         StartupFiles.installed = None
         _replace_functions(_open, _open_code, _get_code)
-        child_log, self._child_log = self._child_log, None
-        if child_log is not None:
-            entries = os.pread(child_log, os.fstat(child_log).st_size, 0).split(b"\0")[:-1]
-            os.close(child_log)
-            for entry in entries:
-                self._record_access(Path(os.fsdecode(entry[1:])), entry[:1] == b"w")
+        if self.saved_directory:
+            vars(os).update(_SEARCH_FUNCTIONS)
+        for entry in os.pread(self._child_log, os.fstat(self._child_log).st_size, 0).split(b"\0")[
+            :-1
+        ]:
+            access, _, name = os.fsdecode(entry).partition(" ")
+            self._record_access(Path(name), cast(Access, access), None)
+        for path in self.paths["update"] & self.stamps.keys():
+            if not path.is_file() or get_stamp(path) != self.stamps[path]:
+                self.paths["write"].add(path)
 
-    def read_files(self, ignored_paths: Collection[Path]) -> dict[str, bytes]:
-        """Returns the content or the digest of each file, by its key in the code."""
+    def _wrap_search_function(self, name: str) -> Callable[..., Any]:
+        function = _SEARCH_FUNCTIONS[name]
 
-        def is_code(path: Path) -> bool:
-            is_ignored = any(map(path.is_relative_to, ignored_paths))
-            return not is_ignored and path not in self.written_paths and path.is_file()
+        @functools.wraps(function)
+        def search_path(*arguments: Any, **options: Any) -> Any:
+            path, result = arguments[0] if arguments else options.get("path"), False
+            try:
+                return (result := function(*arguments, **options))
+            finally:
+                if name in ("listdir", "scandir"):
+                    self._observe_access("." if path is None else path, "list")
+                elif result is False:
+                    self._observe_access(path, "miss")
 
-        if early_path := next(filter(is_code, self.early_paths), None):
-            raise ValueError(
-                f"the script reads {early_path} before `import seqmail`, so the run cannot keep "
-                "its content; import seqmail first, or add the file to host_inputs of the App"
-            )
-        live_paths = filter(is_code, sorted(self._stamps))
-        paths = [path for path in live_paths if not self._is_launcher_output(path)]
-        file_counts = Counter(path.parent for path in paths)
-        files: defaultdict[str, bytes] = defaultdict(bytes)
-        for path in paths:
-            stamp, (file_key, directory_key) = self._stamps[path], self._get_digest_keys(path)
-            if self._is_saved(directory_key) or file_counts[path.parent] > _MAX_COPIED_FILE_COUNT:
-                digest_input = files[directory_key] + os.fsencode(path.name) + _compute_digest(path)
-                files[directory_key] = hashlib.sha256(digest_input).digest()
-            elif self._is_saved(file_key) or stamp[0] > _MAX_COPIED_BYTES:
-                files[file_key] = _compute_digest(path)
-            else:
-                files[self._get_key(path)] = path.read_bytes()
-            if _get_stamp(path) != stamp:
-                raise ValueError(f"{path} has changed while the script was starting; start again")
-        return dict(files)
-
-    def find_removed_keys(self, saved_keys: Iterable[str]) -> set[str]:
-        """Returns the saved files that this process has not read, and whose originals are gone.
-
-        A listing of their directory has missed them. An unread file that still exists is no
-        difference, since the launcher may have read it to build a cache.
-        """
-        removed_keys = set()
-        for key in saved_keys:
-            prefix, _, name = key.partition("/")
-            if prefix.removesuffix("-absolute") not in ("startup-files", "startup-data"):
-                continue
-            path = Path("/" if prefix.endswith("-absolute") else self.script_directory, name)
-            if path.name == "*":
-                is_present = len(list(path.parent.glob("*"))) > _MAX_COPIED_FILE_COUNT
-            else:
-                is_present = path in self.read_paths or path.is_file()
-            if not is_present:
-                removed_keys.add(key)
-        return removed_keys
-
-    def build_metadata(self) -> bytes:
-        """Describes what this process has written as it started, for `_is_launcher_output`."""
-        written_keys = sorted(map(self._get_key, list(self.written_paths)))
-        times = {"start_time": _get_process_start_time(), "end_time": time.time_ns()}
-        return json.dumps({"written_keys": written_keys, **times}).encode()
-
-    def _is_saved(self, key: str) -> bool:
-        return self.saved_directory is not None and (self.saved_directory / key).is_file()
-
-    def _is_launcher_output(self, path: Path) -> bool:
-        """Whether the launcher has written the file: a cache, or a record of the launch."""
-        if self.saved_directory is None or any(map(self._is_saved, self._get_digest_keys(path))):
-            return False
-        run_directory = self.saved_directory.parent.parent
-        if path.is_relative_to(self.saved_directory) or any(
-            parent.parent == run_directory and parent.match("launch-*") for parent in path.parents
+        search_path.__module__ = "os"
+        # `shutil` looks a function up in these before it passes an option.
+        for functions in (
+            os.supports_fd,
+            os.supports_dir_fd,
+            os.supports_follow_symlinks,
+            os.supports_effective_ids,
         ):
-            return True
-        copy_time = self.saved_directory.stat().st_mtime_ns
-        if self._stamps[path][1] > copy_time:
-            return False
-        if not self._is_saved(METADATA_KEY):
-            # The copy is of an earlier release.
-            return True
-        metadata = json.loads((self.saved_directory / METADATA_KEY).read_bytes())
-        # A rename and native code bypass `open`. `mv` and `cp -p` cannot keep the change time.
-        end_time = min(copy_time, metadata["end_time"] + _CLOCK_MARGIN_NANOSECONDS)
-        is_from_start = metadata["start_time"] <= path.stat().st_ctime_ns <= end_time
-        return is_from_start or self._get_key(path) in metadata["written_keys"]
-
-    def _get_digest_keys(self, path: Path) -> tuple[str, str]:
-        file_key, parent_key = (
-            self._get_key(entry, "startup-data") for entry in (path, path.parent)
-        )
-        return file_key, f"{parent_key}/*"
+            if function in functions:
+                functions.add(search_path)
+        return search_path
 
     def _find_saved_path(self, file: object, mode: str) -> Path | None:
+        if "r" not in mode:
+            return self._observe_access(file, "write")
+        return self._observe_access(file, "update" if "+" in mode else "read")
+
+    def _observe_access(self, file: object, access: Access) -> Path | None:
         if StartupFiles.installed is not self or not isinstance(file, str | bytes | os.PathLike):
             return None
         # Symbolic links stay, since an experiment may be selected by changing one.
         path = Path(os.path.abspath(os.fsdecode(file)))  # noqa: PTH100
-        if not _is_user_path(path) or self._is_tool_file(path) or not _is_user_import():
+        if (
+            not _is_user_path(path)
+            or self._is_tool_file(path)
+            or not _is_user_import(self._is_spawned)
+        ):
             return None
-        is_write = not set(mode) <= set("rbt")
-        if self._child_log is not None and os.getpid() != self._process_id:
-            os.write(self._child_log, (b"w" if is_write else b"r") + os.fsencode(path) + b"\0")
-        return self._record_access(path, is_write)
+        if self._is_spawned or os.getpid() != self._process_id:
+            os.write(self._child_log, os.fsencode(f"{access} {path}\0"))
+        return self._record_access(path, access, threading.current_thread())
 
-    def _record_access(self, path: Path, is_write: bool) -> Path | None:
+    def _record_access(
+        self, path: Path, access: Access, reader: threading.Thread | None
+    ) -> Path | None:
         """Returns the saved copy to read in place of `path`."""
-        if is_write:
-            self.written_paths.add(path)
-        if path in self.written_paths:
+        if access not in ("read", "update"):
+            self.paths[access].add(path)
             return None
-        if self.saved_directory and (saved := self.saved_directory / self._get_key(path)).is_file():
-            self.read_paths.add(path)
+        if path in self.paths["write"]:
+            self.paths["read"].add(path)
+            return None
+        # An update must not reach the copy, so the original is compared with it.
+        saved = self.saved_directory and self.saved_directory / self.get_key(path)
+        if access == "read" and saved and saved.is_file():
+            self.paths["read"].add(path)
             return saved
-        if os.access(path, os.R_OK) and path.is_file():
-            if "seqmail" not in sys.modules:
-                self.early_paths.append(path)
-            else:
-                self.read_paths.add(path)
-                self._stamps.setdefault(path, _get_stamp(path))
+        if not (os.access(path, os.R_OK) and path.is_file()):
+            self.paths["miss"].add(path)
+        elif "seqmail" not in sys.modules:
+            self.early_paths.append(path)
+        else:
+            self.readers[path].add(reader)
+            self.paths["read"].add(path)
+            self.paths[access].add(path)
+            self.stamps.setdefault(path, get_stamp(path))
         return None
 
     def _is_tool_file(self, path: Path) -> bool:
@@ -208,7 +181,7 @@ class StartupFiles:
         is_hidden = any(part.startswith(".") for part in parts)
         return is_hidden and path.suffix not in CONFIGURATION_SUFFIXES
 
-    def _get_key(self, path: Path, prefix: str = "startup-files") -> str:
+    def get_key(self, path: Path, prefix: str = "startup-files") -> str:
         """The hyphen keeps it from being the key of a module."""
         if path.is_relative_to(self.script_directory):
             return str(prefix / path.relative_to(self.script_directory))
@@ -234,23 +207,9 @@ def _replace_functions(*functions: Callable[..., Any]) -> None:
     io.open_code, SourceFileLoader.get_code = open_code, get_code  # type: ignore[method-assign]
 
 
-def _get_process_start_time() -> int:
-    """Returns Unix nanoseconds."""
-    start_ticks = int(Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()[19])
-    boot_time = time.time_ns() - time.clock_gettime_ns(time.CLOCK_BOOTTIME)
-    return boot_time + start_ticks * 10**9 // os.sysconf("SC_CLK_TCK")
-
-
-def _get_stamp(path: Path) -> tuple[int, int]:
+def get_stamp(path: Path) -> tuple[int, int]:
     status = path.stat()
     return status.st_size, status.st_mtime_ns
-
-
-def _compute_digest(path: Path) -> bytes:
-    if (stamp := _get_stamp(path))[0] > _MAX_HASHED_BYTES:
-        return repr(stamp).encode()
-    with path.open("rb") as stream:
-        return hashlib.file_digest(stream, "sha256").digest()
 
 
 def _is_user_path(path: Path) -> bool:
@@ -262,15 +221,16 @@ def _is_user_path(path: Path) -> bool:
     )
 
 
-def _is_user_import() -> bool:
+def _is_user_import(is_spawned: bool) -> bool:
     """Whether the innermost module whose top level is running is the user's, not a library.
 
     A thread without one works for the main thread, which may have gone on to import a library.
+    A spawned process works for the script that has started it.
     """
     if path := next(_iter_running_modules(sys._getframe(1)), None):
         return _is_user_path(path)
     main_frame = sys._current_frames().get(threading.main_thread().ident or 0)
-    return any(map(_is_user_path, _iter_running_modules(main_frame)))
+    return is_spawned or any(map(_is_user_path, _iter_running_modules(main_frame)))
 
 
 def _iter_running_modules(frame: FrameType | None) -> Iterator[Path]:

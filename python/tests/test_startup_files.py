@@ -106,6 +106,7 @@ def test_interrupted_run_takes_a_changed_file_only_on_request(tmp_path: Path) ->
 POOL_SCRIPT = SCRIPT.replace(
     "@app.actor(1)",
     """
+import signal
 from concurrent.futures import ThreadPoolExecutor
 with ThreadPoolExecutor(1) as threads:
     VALUES.append(int(threads.submit(pathlib.Path("thread.txt").read_text).result()))
@@ -113,6 +114,8 @@ del threads
 if __name__ == "__main__":
     with multiprocessing.get_context("fork").Pool(1) as processes:
         VALUES.append(int(processes.apply(pathlib.Path("process.txt").read_text)))
+        # `terminate` would otherwise hang in some runs.
+        assert processes.apply(signal.getsignal, [signal.SIGTERM]) is signal.SIG_DFL
     del processes
 else:
     VALUES.append(1)
@@ -121,11 +124,16 @@ else:
 )
 
 
-def test_files_that_threads_and_forked_processes_read_are_kept(tmp_path: Path) -> None:
+@pytest.mark.parametrize("method", ["fork", "spawn", "forkserver"])
+def test_files_that_threads_and_worker_processes_read_are_kept(tmp_path: Path, method: str) -> None:
     directory, names = tmp_path / "project", ["thread.txt", "process.txt"]
-    files = FILES | {"model.py": POOL_SCRIPT} | dict.fromkeys(names, "1")
+    files = (
+        FILES
+        | {"model.py": POOL_SCRIPT.replace('"fork"', repr(method))}
+        | dict.fromkeys(names, "1")
+    )
     with start_held_launch(directory, "model.py", files=files) as launcher:
-        write_files(directory, dict.fromkeys(names, "1000"))
+        write_files(directory, dict.fromkeys(names, "1000") | {"model.py": "raise SystemExit(1)"})
         kill_children(launcher)
         (directory / "hold").unlink()
         assert launcher.wait(120) == 0

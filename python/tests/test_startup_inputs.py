@@ -1,5 +1,6 @@
 """A run keeps or compares the environment variables and data files that its script uses."""
 
+import shutil
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -156,4 +157,72 @@ UNUSED ="""
     with start_held_launch(tmp_path, SCRIPT.replace("UNUSED =", cache_code)) as launcher:
         (tmp_path / "hold").unlink()
         assert launcher.wait(120) == 0
+    assert read_values(tmp_path) == EXPECTED_VALUES
+
+
+def extend_script(code: str) -> str:
+    return SCRIPT.replace("UNUSED =", f"{code}\nUNUSED =")
+
+
+def test_nodes_restart_without_a_source_that_they_do_not_read(tmp_path: Path) -> None:
+    cache_code = """
+if not os.path.exists("derived.npy"):
+    np.save("derived.npy", np.loadtxt("raw/source.txt"))
+np.load("derived.npy")"""
+    write_files(tmp_path, {"raw/source.txt": "1"})
+    with start_held_launch(tmp_path, extend_script(cache_code)) as launcher:
+        (tmp_path / "raw/source.txt").unlink()
+        kill_children(launcher)
+        (tmp_path / "hold").unlink()
+        assert launcher.wait(120) == 0
+    assert read_values(tmp_path) == EXPECTED_VALUES
+
+
+def test_replaced_cache_updated_file_and_missed_file_stop_the_nodes(tmp_path: Path) -> None:
+    code = """
+np.memmap("mapped.bin")
+if os.path.exists("optional/rate.txt"):
+    np.loadtxt("optional/rate.txt")
+with open("counter.txt", "r+") as file:
+    file.write(str(os.getpid()))
+del file"""
+    write_files(tmp_path, dict.fromkeys(["mapped.bin", "optional/rate.txt", "counter.txt"], "1"))
+    np.save(tmp_path / "older.npy", [1000])
+    with start_held_launch(tmp_path, extend_script(code)) as launcher:
+        launcher.terminate()
+        assert launcher.wait(120) == 75
+    (tmp_path / "hold").unlink()
+    (tmp_path / "older.npy").replace(tmp_path / "cache.npy")
+    write_files(tmp_path, {"mapped.bin": "2"})
+    shutil.rmtree(tmp_path / "optional")
+    result = run_python(tmp_path, "model.py", *LAUNCH, "--keep-code")
+    assert result.returncode == 1
+    names = ", ".join(
+        f"startup-files/{name}" for name in ("cache.npy", "mapped.bin", "optional/rate.txt")
+    )
+    assert f"differs in {names} from code" in result.stderr.rpartition("keeps its code")[2]
+
+
+def test_progress_of_a_background_thread_is_not_part_of_the_code(tmp_path: Path) -> None:
+    # Each process has read another number of files when it calls `app.main()`.
+    code = """
+import sys, threading
+def start_prefetch(file_count):
+    def prefetch_files():
+        for index in range(file_count):
+            pathlib.Path(f"prefetched/{index}").read_text()
+        is_read.set()
+        threading.Event().wait()
+    is_read = threading.Event()
+    threading.Thread(target=prefetch_files, daemon=True).start()
+    is_read.wait()
+start_prefetch({"node": 4, "drive": 1}.get(sys.argv[1], 2 + os.path.exists("hold")))"""
+    write_files(tmp_path, {f"prefetched/{index}": "1" for index in range(4)})
+    np.save(tmp_path / "cache.npy", [1])
+    with start_held_launch(tmp_path, extend_script(code)) as launcher:
+        launcher.terminate()
+        assert launcher.wait(120) == 75
+    (tmp_path / "hold").unlink()
+    result = run_python(tmp_path, "model.py", *LAUNCH)
+    assert result.returncode == 0, result.stderr
     assert read_values(tmp_path) == EXPECTED_VALUES

@@ -1,0 +1,193 @@
+"""Compares what a process has observed as it started with what its launcher has observed.
+
+The launcher records the digest of each file that it has read or written. Another process differs
+if it reads other content, reads a file without a record, or searches for an input that is gone.
+What it does not observe is no difference.
+"""
+
+import hashlib
+import json
+import multiprocessing
+import os
+import sys
+import threading
+import time
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterator
+from itertools import takewhile
+from pathlib import Path
+from typing import Any
+
+from seqmail._startup_files import StartupFiles, get_stamp
+
+# Rust's `Code::METADATA_KEY`. The copy has this file, and the code's id does not cover it.
+METADATA_KEY = "launch-metadata.json"
+# Allows for the clock of a file server.
+_CLOCK_MARGIN_NANOSECONDS = 10**9
+# A larger file, and a directory with more startup files, is a data set. The run keeps its digest.
+_MAX_COPIED_BYTES = 16 << 20
+_MAX_COPIED_FILE_COUNT = 100
+# Every process would read all of a larger file, so its size and modification time stand for it.
+_MAX_HASHED_BYTES = 1 << 30
+# The module and the function in which a thread of a pool waits for a task
+_IDLE_FRAMES = {("concurrent.futures.thread", "_worker"), ("multiprocessing.pool", "worker")}
+
+
+class StartupManifest:
+    """`files` has been uninstalled. `ignored_paths` are the paths of `host_inputs`."""
+
+    def __init__(self, files: StartupFiles, ignored_paths: Collection[Path]) -> None:
+        self._files, self._ignored_paths = files, ignored_paths
+        self._digests: dict[Path, bytes] = {}
+        # A thread may be in the middle of an access.
+        self._stamps = files.stamps.copy()
+
+    def build_code_files(self) -> dict[str, bytes]:
+        """Returns the launcher's entries of the code, or the ones in which this process differs."""
+        if early_path := next(filter(self._is_code, self._files.early_paths), None):
+            raise ValueError(
+                f"the script reads {early_path} before `import seqmail`, so the run cannot keep "
+                "its content; import seqmail first, or add the file to host_inputs of the App"
+            )
+        paths = list(filter(self._is_code, sorted(self._stamps)))
+        if (directory := self._files.saved_directory) is None:
+            return self._build_launcher_files(paths)
+        metadata = None
+        if self._is_saved(METADATA_KEY):
+            metadata = json.loads((directory / METADATA_KEY).read_bytes())
+        paths = [path for path in paths if not self._is_unchanged(path, directory, metadata)]
+        removed_keys = self._iter_removed_keys(metadata["inputs"] if metadata else ())
+        return self._read_files(paths) | dict.fromkeys(removed_keys, b"\0removed")
+
+    def _build_launcher_files(self, paths: list[Path]) -> dict[str, bytes]:
+        readers, accessed_paths = self._files.readers, self._files.paths
+        # How far a busy thread has come depends on timing, so its files stay out of the code's id.
+        busy_threads, background_threads = _find_busy_threads(), set()
+        if any(busy_threads & readers[path] for path in paths):
+            background_threads = set(threading.enumerate()) - {threading.main_thread()}
+        files = self._read_files([path for path in paths if readers[path] - background_threads])
+        written_paths = [path for path in list(accessed_paths["write"]) if self._is_readable(path)]
+        metadata: dict[str, Any] = {"inputs": {}, "outputs": {}}
+        for path in paths + written_paths:
+            digests = metadata["inputs" if path in accessed_paths["read"] else "outputs"]
+            digests[self._files.get_key(path)] = self._compute_digest(path).hex()
+        metadata |= {
+            "has_background_work": bool(busy_threads or multiprocessing.active_children()),
+            "start_time": _get_process_start_time(),
+            "end_time": time.time_ns(),
+        }
+        return files | {METADATA_KEY: json.dumps(metadata).encode()}
+
+    def _read_files(self, paths: list[Path]) -> dict[str, bytes]:
+        """Returns the content or the digest of each file, by its key in the code."""
+        file_counts = Counter(path.parent for path in paths)
+        files: defaultdict[str, bytes] = defaultdict(bytes)
+        for path in paths:
+            stamp, (file_key, directory_key) = self._stamps[path], self._get_digest_keys(path)
+            if self._is_saved(directory_key) or file_counts[path.parent] > _MAX_COPIED_FILE_COUNT:
+                digest_input = (
+                    files[directory_key] + os.fsencode(path.name) + self._compute_digest(path)
+                )
+                files[directory_key] = hashlib.sha256(digest_input).digest()
+            elif self._is_saved(file_key) or stamp[0] > _MAX_COPIED_BYTES:
+                files[file_key] = self._compute_digest(path)
+            else:
+                files[self._files.get_key(path)] = content = path.read_bytes()
+                self._digests[path] = hashlib.sha256(content).digest()
+            self._check_stamp(path)
+        return dict(files)
+
+    def _is_unchanged(self, path: Path, directory: Path, metadata: dict[str, Any] | None) -> bool:
+        """Whether a file that was not read from the copy in `directory` is the launcher's."""
+        if path.is_relative_to(directory) or any(
+            parent.parent == directory.parent.parent and parent.match("launch-*")
+            for parent in path.parents
+        ):
+            return True
+        key, copy_time = self._files.get_key(path), directory.stat().st_mtime_ns
+        if metadata is None:
+            # The copy is of an earlier release, which has recorded no cache.
+            is_saved = any(map(self._is_saved, (key, *self._get_digest_keys(path))))
+            return not is_saved and self._stamps[path][1] <= copy_time
+        if digest := metadata["inputs"].get(key) or metadata["outputs"].get(key):
+            is_equal: bool = self._compute_digest(path).hex() == digest
+            self._check_stamp(path)
+            return is_equal
+        # The launcher may have written it by a rename or in native code, or had yet to read it in
+        # the background. `mv` and `cp -p` cannot keep the change time.
+        is_background = (
+            metadata["has_background_work"]
+            and threading.main_thread() not in self._files.readers[path]
+        )
+        start_time = 0 if is_background else metadata["start_time"]
+        end_time = min(copy_time, metadata["end_time"] + _CLOCK_MARGIN_NANOSECONDS)
+        return bool(start_time <= path.stat().st_ctime_ns <= end_time)
+
+    def _iter_removed_keys(self, input_keys: Collection[str]) -> Iterator[str]:
+        """Yields the launcher's inputs that a listing or a test of this process has missed."""
+        accessed_paths = self._files.paths
+        for key in input_keys:
+            prefix, _, name = key.partition("/")
+            path = Path("/" if prefix.endswith("-absolute") else self._files.script_directory, name)
+            if (
+                path in accessed_paths["read"]
+                or path in accessed_paths["write"]
+                or self._is_ignored(path)
+            ):
+                continue
+            missing_paths = takewhile(lambda entry: not entry.exists(), (path, *path.parents))
+            if any(
+                entry in accessed_paths["miss"] or entry.parent in accessed_paths["list"]
+                for entry in missing_paths
+            ):
+                yield key
+
+    def _check_stamp(self, path: Path) -> None:
+        if get_stamp(path) != self._stamps[path]:
+            raise ValueError(
+                f"{path} has changed while the script was starting; start again, or add the file "
+                "to host_inputs of the App"
+            )
+
+    def _compute_digest(self, path: Path) -> bytes:
+        if path not in self._digests:
+            if (stamp := get_stamp(path))[0] > _MAX_HASHED_BYTES:
+                return repr(stamp).encode()
+            with path.open("rb") as stream:
+                self._digests[path] = hashlib.file_digest(stream, "sha256").digest()
+        return self._digests[path]
+
+    def _is_ignored(self, path: Path) -> bool:
+        return any(map(path.is_relative_to, self._ignored_paths))
+
+    def _is_readable(self, path: Path) -> bool:
+        return not self._is_ignored(path) and os.access(path, os.R_OK) and path.is_file()
+
+    def _is_code(self, path: Path) -> bool:
+        return path not in self._files.paths["write"] and self._is_readable(path)
+
+    def _is_saved(self, key: str) -> bool:
+        directory = self._files.saved_directory
+        return directory is not None and (directory / key).is_file()
+
+    def _get_digest_keys(self, path: Path) -> tuple[str, str]:
+        file_key, parent_key = (
+            self._files.get_key(entry, "startup-data") for entry in (path, path.parent)
+        )
+        return file_key, f"{parent_key}/*"
+
+
+def _find_busy_threads() -> set[threading.Thread]:
+    frames, threads = sys._current_frames(), set()
+    for thread in set(threading.enumerate()) - {threading.main_thread()}:
+        frame = frames.get(thread.ident or 0)
+        if frame and (frame.f_globals.get("__name__"), frame.f_code.co_name) not in _IDLE_FRAMES:
+            threads.add(thread)
+    return threads
+
+
+def _get_process_start_time() -> int:
+    """Returns Unix nanoseconds."""
+    start_ticks = int(Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()[19])
+    boot_time = time.time_ns() - time.clock_gettime_ns(time.CLOCK_BOOTTIME)
+    return boot_time + start_ticks * 10**9 // os.sysconf("SC_CLK_TCK")
