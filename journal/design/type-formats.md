@@ -28,9 +28,10 @@ Type names are not compared.
 
 A node cannot know what other shards store, so it refuses any such change, as it does for voter groups. A restore sees everything, and refuses only for a stored state, an output,
 an unhandled message or a vote that is not empty. A `State` that is implemented by hand has no schema, which makes it the migration.
+It leaves idle actors in every earlier encoding, so no derived schema reads it.
 
 ## Not covered
 
 - Replies, unregistered outputs and the values that a hook has recorded have no registered type.
 - A change of meaning that keeps the structure, such as a unit.
-- A checkpoint during a rolling upgrade has the schemas of the node with shard 0, which may be the older ones.
+- A checkpoint during a rolling upgrade has the newest schemas that the node with shard 0 has seen in a handshake when it takes its snapshot.

@@ -88,3 +88,15 @@ def test_stored_name_has_the_layout_of_an_array() -> None:
         "Array({a: uint8 at 0, b: int16(2,) at 1} in 5 bytes, ())",
         "Array(<M8[ms], ())",
     ]
+
+
+def test_format_of_a_reduction_changes_while_its_results_are_empty(tmp_path: Path) -> None:
+    script = SCRIPT.replace("(total, 1)", "(total, 1 if context.step > 20 else None)")
+    (tmp_path / "model.py").write_text(script)
+    result = run_python(tmp_path, "model.py", *LAUNCH, "--stop-at-step", "3")
+    assert result.returncode == 0, result.stderr
+    (code_directory,) = (tmp_path / "run/code").iterdir()
+    (tmp_path / "model.py").write_text(script.replace("np.int32", "np.float32"))
+    arguments = "--stop-at-step", "30", "--upgrade-from", code_directory.name
+    result = run_python(tmp_path, "model.py", *LAUNCH, *arguments)
+    assert result.returncode == 0, result.stderr

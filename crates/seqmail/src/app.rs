@@ -86,7 +86,8 @@ impl App {
     /// # Panics
     ///
     /// If a type with the same `GROUP` is registered, or if its state or message has an enum in which a
-    /// variant with `#[serde(skip)]` precedes another.
+    /// variant with `#[serde(skip)]` precedes another. If a field validates its input, the first
+    /// encoding of a later variant may fail instead.
     #[must_use]
     #[track_caller]
     pub fn register<A: Actor>(self) -> Self {

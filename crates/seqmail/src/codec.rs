@@ -9,7 +9,7 @@ use seqmail_core::turn::Schema;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::schema::trace_schema;
+use crate::schema::{check_value, trace_schema};
 
 /// A message type: any `serde` type, encoded with `postcard`, or `[u8]`, passed without a copy.
 ///
@@ -54,7 +54,7 @@ pub trait State: Sized {
         self.render()
     }
 
-    /// An implementation by hand is trusted to read the stored states.
+    /// An implementation by hand is trusted to read the stored states. No derived type can follow it.
     #[doc(hidden)]
     fn trace_state_schema() -> Result<Schema, CodecError> {
         Ok(Schema::default())
@@ -147,6 +147,7 @@ thread_local! {
 
 #[inline]
 fn append_value<T: Serialize>(value: &T, buffer: &mut Vec<u8>) -> Result<(), CodecError> {
+    check_value(value)?;
     try_append_value(buffer, value)
         .map_err(|error| describe_error("encode", type_name::<T>(), &error))
 }

@@ -144,6 +144,29 @@ fn nodes_and_clients_refuse_a_changed_format_and_take_an_extended_one() {
     });
 }
 
+#[test]
+fn checkpoint_during_a_rolling_upgrade_has_the_newer_formats() {
+    // At least one of them upgrades a node that does not have shard 0.
+    for index in 0..2 {
+        let (mut cluster, directory) = (start_cluster(), TempDir::new().unwrap());
+        let code_upgrade = CodeUpgrade::From(cluster.app.get_code().compute_version().unwrap().id);
+        let options = NodeOptions { code_upgrade, ..cluster.build_options(index) };
+        cluster.stop_node(index);
+        let widened = build_app::<u64, Original>();
+        cluster.nodes[index] = Some(Node::start(&widened, &cluster.file, options).unwrap());
+        let client = cluster.connect("test");
+        wait_until("every node is a member", || {
+            let mut nodes = client.get_status().unwrap().nodes.into_iter();
+            nodes.all(|node| node.status.is_some_and(|status| status.is_joined)).then_some(())
+        });
+        let checkpoint = wait_until("the checkpoint refuses the earlier program", || {
+            let checkpoint = client.write_checkpoint(directory.path()).unwrap();
+            checkpoint.validate(&build_app::<u32, Original>()).is_err().then_some(checkpoint)
+        });
+        checkpoint.validate(&widened).unwrap();
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 enum Phase {
     #[serde(skip)]

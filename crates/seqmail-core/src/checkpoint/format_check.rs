@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 
 use super::{Auditor, Record};
 use crate::id::{ActorId, CLIENT_GROUP};
-use crate::turn::{Application, Vote};
+use crate::turn::{Application, Envelope, Vote};
 use crate::types::{FormatChange, FormatKey, TypeFormats};
 
 /// The formats of a checkpoint that a program cannot read.
@@ -65,13 +65,12 @@ impl QueuedFormatCheck<'_> {
         let (Record::Sent { payload, .. } | Record::Parked { payload, .. }) = record else {
             return;
         };
-        let is_empty_vote = Vote::decode(payload).is_ok_and(|vote| vote.value.is_none());
         for (pair, sequence) in record.iter_messages() {
             let key = get_format_key(self.application, pair);
             if self.changes.0.contains_key(&key) {
                 let (last, last_value) = self.last_sequences.entry(pair).or_default();
                 *last = sequence.max(*last);
-                if !(is_empty_vote && matches!(key, FormatKey::Vote { .. })) {
+                if !is_empty_vote(self.application, key, payload) {
                     *last_value = sequence.max(*last_value);
                 }
             }
@@ -88,6 +87,18 @@ impl QueuedFormatCheck<'_> {
         });
         let key = first_pair.map(|pair| get_format_key(self.application, pair));
         key.map_or(Ok(()), |key| self.changes.check_key(key))
+    }
+}
+
+/// A vote from or for a reducer may be an `Envelope` that has only the runtime's own fields.
+fn is_empty_vote(application: &Application, key: FormatKey, payload: &[u8]) -> bool {
+    let (FormatKey::Vote { voter_group, group }, Ok(vote)) = (key, Vote::decode(payload)) else {
+        return false;
+    };
+    if application.is_reduction(voter_group) || application.is_reduction(group) {
+        Envelope::decode(vote.value).is_ok_and(|envelope| envelope.value.is_none())
+    } else {
+        vote.value.is_none()
     }
 }
 

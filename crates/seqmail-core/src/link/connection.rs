@@ -158,6 +158,7 @@ impl Links {
         // A node on a new disk learns the formats of removed types, which its checkpoints need.
         if let Ok(Hello { node: Some(_), formats, .. }) = &hello {
             self.hello.formats.add_missing_keys(formats);
+            self.peer_formats.add_newer_schemas(formats);
         }
         if let Ok(Hello { node: Some(node), seed_addresses, .. }) = &hello
             && table.is_some()

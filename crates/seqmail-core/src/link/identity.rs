@@ -14,8 +14,11 @@ impl Links {
         self.hello.formats.add_missing_keys(formats);
     }
 
-    pub fn get_formats(&self) -> &TypeFormats {
-        &self.hello.formats
+    /// During a rolling upgrade, peers may store values that this node's formats cannot read.
+    pub fn build_newest_formats(&self) -> TypeFormats {
+        let mut formats = self.hello.formats.clone();
+        formats.add_newer_schemas(&self.peer_formats);
+        formats
     }
 
     pub fn get_own_code(&self) -> Option<&NodeCode> {

@@ -34,6 +34,7 @@ use crate::format::peer::FrameHeader;
 use crate::id::{ConnectionId, CreationId, Incarnation, NodeId};
 use crate::placement::Table;
 use crate::time::Instant;
+use crate::types::TypeFormats;
 
 /// A link that carried nothing for this long is closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -107,6 +108,8 @@ struct Established {
 pub(crate) struct Links {
     pub sender: Sender,
     hello: Hello,
+    /// The newest schemas that the handshakes of other nodes have had.
+    peer_formats: TypeFormats,
     node_id: NodeId,
     heartbeat_interval: Duration,
     /// A connection that answers nothing for this long is closed, since TCP's own retransmission
@@ -159,6 +162,7 @@ impl Links {
             next_dial_at: Instant::NEVER,
             last_tick_at: Instant(0),
             join_version: 0,
+            peer_formats: TypeFormats::default(),
             idle_percent: 0,
             probe_round: None,
             probe_round_count: 0,

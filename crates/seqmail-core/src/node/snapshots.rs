@@ -265,7 +265,7 @@ impl Node {
         client.snapshots.insert((snapshot_id, shard), snapshot);
         self.count_copied_bytes(connection, count * ACTOR_RECORD_BYTES);
         let description = (shard == ShardId(0)).then(|| {
-            let formats = self.links.get_formats().clone();
+            let formats = self.links.build_newest_formats();
             Box::new(RunDescription { formats, ..self.description.clone() })
         });
         let (table_version, voter_groups) =

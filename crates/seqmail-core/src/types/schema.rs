@@ -60,6 +60,10 @@ impl Schema {
 
     /// Describes a difference by which `next` would misread or reject a value of `self`.
     pub fn find_difference(&self, next: &Self) -> Option<String> {
+        // A migration by hand leaves idle actors in every earlier encoding, and adds its own.
+        if self.nodes.is_empty() && !next.nodes.is_empty() {
+            return Some(format!("{} was encoded by hand, and is derived", next.type_name));
+        }
         let mut visited = BTreeSet::new();
         let mut pending = VecDeque::from([((Some(0), Some(0), false), next.type_name.clone())]);
         while let Some((pair @ (old_index, new_index, is_memory), path)) = pending.pop_front() {

@@ -48,6 +48,13 @@ impl TypeFormats {
         }
     }
 
+    /// Like `add_missing_keys`, and also takes each schema of `other` whose values `self` cannot read.
+    pub(crate) fn add_newer_schemas(&mut self, other: &Self) {
+        let changes = other.iter_changes(self).map(|change| change.key).collect::<Vec<_>>();
+        self.0.retain(|key, _| !changes.contains(key));
+        self.add_missing_keys(other);
+    }
+
     /// Returns the formats whose keys `other` lacks.
     pub fn select_missing_keys(&self, other: &Self) -> Self {
         let mut formats = self.clone();

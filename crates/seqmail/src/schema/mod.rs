@@ -3,6 +3,7 @@
 mod probe;
 #[cfg(test)]
 mod tests;
+mod value_check;
 mod variant_check;
 
 use std::any::type_name;
@@ -16,6 +17,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use self::probe::{Access, Findings, Probe, Request};
+pub(crate) use self::value_check::check_value;
 use crate::group::remove_module_paths;
 use crate::{CodecError, Payload};
 
@@ -45,6 +47,8 @@ struct Tracer {
     /// By a container's visitor, member count and names. It ends the recursion of a type.
     node_indexes: FxHashMap<(&'static str, usize, &'static [&'static str]), u32>,
     path: Vec<(usize, Access)>,
+    /// The `serde` name and the node of each enum.
+    enums: Vec<(&'static str, u32)>,
 }
 
 pub(crate) fn is_tracing() -> bool {
@@ -53,13 +57,17 @@ pub(crate) fn is_tracing() -> bool {
 
 /// Fails if `T` would decode one of its own variants as another.
 pub(crate) fn trace_schema<T: Serialize + DeserializeOwned>() -> Result<Schema, CodecError> {
-    let nodes = TRACING.set(&(), || trace_nodes(|probe| drop(T::deserialize(probe))));
+    let Tracer { nodes, enums, .. } =
+        TRACING.set(&(), || trace_nodes(|probe| drop(T::deserialize(probe))));
     let schema = Schema { type_name: remove_module_paths(type_name::<T>()), nodes };
     let encode_again = |bytes: &[u8]| {
         let value = postcard::from_bytes::<T>(bytes).ok()?;
         postcard::to_stdvec(&value).ok()
     };
-    variant_check::check_variants(&schema, encode_again).map(|()| schema)
+    if !variant_check::check_variants(&schema, encode_again)? {
+        value_check::add_unverified_type(type_name::<T>(), &schema, &enums);
+    }
+    Ok(schema)
 }
 
 /// Like the check of a registration, for the type of a reply, an output or a recorded value. It panics.
@@ -80,13 +88,13 @@ pub(crate) fn expect_schema(result: Result<Schema, CodecError>) -> Schema {
     }
 }
 
-fn trace_nodes(run_probe: fn(Probe<'_>)) -> Vec<SchemaNode> {
-    let (nodes, node_indexes, path) = Default::default();
-    let mut tracer = Tracer { run_probe, nodes, node_indexes, path };
+fn trace_nodes(run_probe: fn(Probe<'_>)) -> Tracer {
+    let (nodes, node_indexes, path, enums) = Default::default();
+    let mut tracer = Tracer { run_probe, nodes, node_indexes, path, enums };
     if let Some(request) = tracer.probe_path().request {
         tracer.add_node(request);
     }
-    tracer.nodes
+    tracer
 }
 
 impl Tracer {
@@ -98,7 +106,8 @@ impl Tracer {
         findings
     }
 
-    fn add_node(&mut self, Request { kind, member_count, names, visitor_name }: Request) -> u32 {
+    fn add_node(&mut self, request: Request) -> u32 {
+        let Request { kind, member_count, names, visitor_name, enum_name } = request;
         let node_index = self.nodes.len() as u32;
         if let Some(visitor_name) = visitor_name.filter(|_| member_count > 0) {
             let entry = self.node_indexes.entry((visitor_name, member_count, names));
@@ -111,6 +120,7 @@ impl Tracer {
         }) {
             return index as u32;
         }
+        self.enums.extend(enum_name.map(|name| (name, node_index)));
         self.nodes.push(SchemaNode { kind, members: Vec::new() });
         let (mut members, mut last_id) = (Vec::<SchemaMember>::new(), None);
         for index in 0..member_count {

@@ -19,20 +19,53 @@ use serde::de::{
 const BUFFER_NAME: &str = "$buffer";
 /// A longer one is an array, such as a matrix of a fixed size.
 const MAX_TUPLE_LENGTH: usize = 32;
-/// It also bounds the depth of a made-up value of a recursive type.
-const FILLER_BYTES: usize = 512;
+const MAX_FILLER_BYTES: usize = 1 << 20;
+/// Bounds the depth of a made-up value of a recursive type.
+const MAX_FILLER_STACK_BYTES: usize = 256 << 10;
 
 /// How a probe gets to a member.
 #[derive(Clone, Copy)]
 pub(super) enum Access {
     Name,
-    /// After made-up values of the earlier members, which are decoded from these bytes.
-    Position(&'static [u8]),
+    /// After made-up values of the earlier members, which are decoded from repeats of these bytes.
+    Position(&'static [u8; 16]),
 }
 
 impl Access {
-    pub const ALL: [Self; 3] =
-        [Self::Name, Self::Position(&[0; FILLER_BYTES]), Self::Position(&[1; FILLER_BYTES])];
+    pub const ALL: [Self; 3] = [Self::Name, Self::Position(&[0; 16]), Self::Position(&[1; 16])];
+}
+
+/// The encoding of a made-up value.
+struct Filler {
+    pattern: &'static [u8; 16],
+    byte_count: usize,
+    initial_stack_address: usize,
+}
+
+impl<'de> postcard::de_flavors::Flavor<'de> for Filler {
+    type Remainder = ();
+    type Source = ();
+
+    fn pop(&mut self) -> postcard::Result<u8> {
+        self.try_take_n(1).map(|bytes| bytes[0])
+    }
+
+    fn try_take_n(&mut self, count: usize) -> postcard::Result<&'de [u8]> {
+        self.byte_count += count;
+        let is_bounded = self.byte_count <= MAX_FILLER_BYTES
+            && get_stack_address().abs_diff(self.initial_stack_address) <= MAX_FILLER_STACK_BYTES;
+        let bytes = self.pattern.get(..count).filter(|_| is_bounded);
+        bytes.ok_or(postcard::Error::DeserializeUnexpectedEnd)
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}
+
+fn get_stack_address() -> usize {
+    let local = 0_u8;
+    std::ptr::from_ref(std::hint::black_box(&local)).addr()
 }
 
 /// What a type asks its deserializer for.
@@ -43,6 +76,7 @@ pub(super) struct Request {
     pub names: &'static [&'static str],
     /// Identifies a container. The content of a variant has none.
     pub visitor_name: Option<&'static str>,
+    pub enum_name: Option<&'static str>,
 }
 
 #[derive(Default)]
@@ -81,7 +115,8 @@ impl<'a> Probe<'a> {
     ) -> Result<Member<'a>, Error> {
         let Some((&(index, access), path)) = self.path.split_first() else {
             let visitor_name = (!self.is_variant).then(type_name::<V>);
-            self.findings.request = Some(Request { kind, member_count, names, visitor_name });
+            self.findings.request =
+                Some(Request { kind, member_count, names, visitor_name, enum_name: None });
             return Err(build_end());
         };
         let name = names.get(index).copied().unwrap_or_default();
@@ -107,9 +142,11 @@ impl Member<'_> {
         match (self.index, self.access) {
             (0, _) => seed.deserialize(self.probe.reborrow()),
             (_, Access::Name) => Err(build_end()),
-            (_, Access::Position(filler)) => {
+            (_, Access::Position(pattern)) => {
                 self.index -= 1;
-                let mut deserializer = postcard::Deserializer::from_bytes(filler);
+                let filler =
+                    Filler { pattern, byte_count: 0, initial_stack_address: get_stack_address() };
+                let mut deserializer = postcard::Deserializer::from_flavor(filler);
                 seed.deserialize(&mut deserializer).map_err(|_| build_end())
             }
         }
@@ -233,10 +270,16 @@ impl<'de> Deserializer<'de> for Probe<'_> {
 
     fn deserialize_enum<V: Visitor<'de>>(
         self,
-        _: &'static str,
+        name: &'static str,
         variants: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value, Error> {
+        if self.path.is_empty() {
+            let probe = Probe { findings: &mut *self.findings, ..self };
+            drop(probe.enter::<V>(SchemaKind::Enum, variants.len(), variants));
+            self.findings.request.iter_mut().for_each(|request| request.enum_name = Some(name));
+            return Err(build_end());
+        }
         visitor.visit_enum(self.enter::<V>(SchemaKind::Enum, variants.len(), variants)?)
     }
 }

@@ -6,7 +6,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::trace_schema;
-use crate::{EventFunction, EventSourced, TrackedBuffer};
+use crate::{EventFunction, EventSourced, Payload, State, TrackedBuffer};
 
 macro_rules! define_types {
     ($($item:item)*) => {$(
@@ -32,6 +32,7 @@ define_types! {
     enum SkippedLast { Training, Frozen, #[serde(skip)] Updating }
     enum Versions { First(u32), Second(u32) }
     #[serde(try_from = "String")] struct Rejected(String);
+    #[serde(try_from = "f64")] struct Rate(f64);
     #[serde(from = "Versions")] enum Converted { First(u32), Second(u32) }
 }
 
@@ -40,6 +41,14 @@ impl TryFrom<String> for Rejected {
 
     fn try_from(_: String) -> Result<Self, Self::Error> {
         Err("no text is valid")
+    }
+}
+
+impl TryFrom<f64> for Rate {
+    type Error = &'static str;
+
+    fn try_from(value: f64) -> Result<Self, Self::Error> {
+        (0.0 < value && value < 1.0).then_some(Self(value)).ok_or("the rate is not between 0 and 1")
     }
 }
 
@@ -139,4 +148,51 @@ fn skipped_variant_before_another_is_found_at_any_depth() {
         assert!(error.contains("#[serde(skip)] precedes the variant"), "{error}");
     }
     assert!(trace_schema::<(SkippedLast, Converted)>().is_ok());
+}
+
+#[test]
+fn skipped_variant_beside_a_validated_field_is_found_in_each_value() {
+    trace_schema::<Pair<Rate, Vec<SkippedFirst>>>().unwrap();
+    let mut value = Pair { first: Rate(0.1), second: Vec::new() };
+    value.save(&mut Vec::new()).unwrap();
+    value.second.push(SkippedFirst::Training);
+    for result in [value.save(&mut Vec::new()), value.encode_with(|_| ())] {
+        let error = result.unwrap_err().to_string();
+        assert!(error.contains("#[serde(skip)] precedes the variant Training"), "{error}");
+    }
+
+    trace_schema::<(Rate, SkippedLast, Aliased, Converted)>().unwrap();
+    let valid =
+        (Rate(0.1), SkippedLast::Frozen, Aliased::Withdraw { amount: 1 }, Converted::Second(1));
+    let mut bytes = Vec::new();
+    valid.save(&mut bytes).unwrap();
+    assert_eq!(bytes, postcard::to_stdvec(&valid).unwrap());
+}
+
+#[test]
+fn elements_after_a_large_one_are_traced() {
+    type Matrix = [[u32; 32]; 32];
+    check_difference(compare::<(Matrix, u8), (Matrix, i8)>(), ".1 was u8, and is i8");
+    // The made-up value of zeros is infinitely deep.
+    check_difference(compare::<(Tree<u8>, u8), (Tree<u8>, i8)>(), ".1 was u8, and is i8");
+}
+
+#[test]
+fn derived_type_cannot_follow_one_by_hand() {
+    struct Migrated;
+
+    impl State for Migrated {
+        fn save(&self, _: &mut Vec<u8>) -> Result<(), crate::CodecError> {
+            Ok(())
+        }
+
+        fn load(_: &[u8]) -> Result<Self, crate::CodecError> {
+            Ok(Self)
+        }
+    }
+
+    let (derived, by_hand) =
+        (u64::trace_state_schema().unwrap(), Migrated::trace_state_schema().unwrap());
+    assert_eq!(derived.find_difference(&by_hand), None);
+    check_difference(by_hand.find_difference(&derived), "was encoded by hand, and is derived");
 }

@@ -25,31 +25,40 @@ struct Sample<'a> {
     variants: Vec<(usize, &'a str)>,
 }
 
-/// `encode_again` decodes a value and returns its encoding. An enum passes if the type accepts no sample.
+/// `encode_again` decodes a value and returns its encoding. Returns whether a sample has verified
+/// each enum, which fails if another field rejects the samples.
 pub(super) fn check_variants(
     schema: &Schema,
     encode_again: fn(&[u8]) -> Option<Vec<u8>>,
-) -> Result<(), CodecError> {
+) -> Result<bool, CodecError> {
     let encode_again = |bytes: &[u8]| catch_unwind(|| encode_again(bytes)).ok().flatten();
-    let find_shifted_variant = |path: &[usize], filler| {
+    // Returns `None` if the sample is inconclusive, or else the name of the shifted variant, if any.
+    let check_sample = |path: &[usize], filler| {
         let mut sample = Sample { schema, filler, bytes: Vec::new(), variants: Vec::new() };
         sample.append_value(Some(0), path, 0)?;
         let bytes = encode_again(&sample.bytes)?;
+        if bytes == sample.bytes {
+            return Some(Ok(()));
+        }
         let offset = sample.bytes.iter().zip(&bytes).position(|(left, right)| left != right)?;
         let (_, name) = sample.variants.iter().find(|variant| variant.0 == offset)?;
         // A conversion such as `serde(from)` may change the variant on purpose.
-        encode_again(&bytes).is_none().then_some(*name)
+        encode_again(&bytes).is_none().then_some(Err(*name))
     };
-    let paths = list_last_variant_paths(schema);
-    let mut samples = paths.iter().flat_map(|path| [(path, 0), (path, 1)]);
-    match samples.find_map(|(path, filler)| find_shifted_variant(path, filler)) {
-        None => Ok(()),
-        Some(name) => Err(CodecError::new(format!(
-            "{} would be decoded as another value, because a variant with #[serde(skip)] precedes \
-             the variant {name}; move each skipped variant to the end of its enum",
-            schema.type_name
-        ))),
+    let mut is_verified = true;
+    for path in list_last_variant_paths(schema) {
+        let result = [0, 1].into_iter().find_map(|filler| check_sample(&path, filler));
+        let result = result.transpose();
+        is_verified &= result.map_err(|name| describe_shift(&schema.type_name, name))?.is_some();
     }
+    Ok(is_verified)
+}
+
+pub(super) fn describe_shift(type_name: &str, variant_name: &str) -> CodecError {
+    CodecError::new(format!(
+        "{type_name} would be decoded as another value, because a variant with #[serde(skip)] \
+         precedes the variant {variant_name}; move each skipped variant to the end of its enum"
+    ))
 }
 
 /// A path is a list of member indexes.

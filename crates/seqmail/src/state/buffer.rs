@@ -247,7 +247,9 @@ impl<T: Pod + fmt::Debug> fmt::Debug for TrackedBuffer<T> {
 
 impl<T: Pod + Serialize> Serialize for TrackedBuffer<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if !collector::is_saving() {
+        if is_tracing() {
+            return serializer.serialize_unit();
+        } else if !collector::is_saving() {
             return serialize_elements(self, serializer);
         }
         let (header, inline_bytes) = self.encode();

@@ -150,7 +150,9 @@ impl<F: EventFunction<Element: fmt::Debug>> fmt::Debug for EventSourced<F> {
 
 impl<F: EventFunction<Element: Serialize>> Serialize for EventSourced<F> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if !collector::is_saving() {
+        if is_tracing() {
+            return serializer.serialize_unit();
+        } else if !collector::is_saving() {
             return serialize_elements(self, serializer);
         }
         let mut log = self.log.lock().unwrap_or_else(PoisonError::into_inner);
