@@ -3,7 +3,9 @@
 #
 #   sbatch launch.sbatch RUN_DIRECTORY CONFIG_FILE ./model
 #   sbatch launch.sbatch RUN_DIRECTORY CONFIG_FILE python model.py
+#   sbatch launch.sbatch --abandon=3 RUN_DIRECTORY CONFIG_FILE ./model
 #
+# Arguments before RUN_DIRECTORY go to `launch`, each as --FLAG or --FLAG=VALUE.
 # RUN_DIRECTORY and the program must be on storage that all nodes share. In a job array, %a in
 # RUN_DIRECTORY and CONFIG_FILE is the index of the task.
 #
@@ -26,10 +28,18 @@
 #SBATCH --open-mode=append
 
 set -u
+launch_flags=()
+while [[ ${1:-} == --* ]]; do
+  # A requeued job has a new cluster, of which that host may be a member.
+  [[ $1 == --declare-lost=* && ${SLURM_RESTART_COUNT:-0} != 0 ]] || launch_flags+=("$1")
+  shift
+done
 run_directory=$1
 config_file=$2
 program=("${@:3}")
 max_restart_count=20
+# With 10 s between them, the retries outlast Slurm's default SlurmdTimeout.
+max_retry_count=40
 
 # One task of a job array has the array's own id as its SLURM_JOB_ID, and that names all its tasks.
 job_id=$SLURM_JOB_ID
@@ -55,7 +65,7 @@ read_exit_status() {
   number=$(find_latest_launch plan.json)
   ((number > earlier_launch)) || return 1
   case $(grep -s '^ *"status":' "$run_directory/launch-$number/outcome.json") in
-    *finished*) echo 0 ;;
+    *finished* | *paused*) echo 0 ;;
     *interrupted*) echo 75 ;;
     *failed*) echo 1 ;;
     *) return 1 ;;
@@ -68,27 +78,49 @@ requeue_if_interrupted() {
 }
 
 # If the node of this script fails, Slurm keeps the job until its time limit. This function, on
-# another node, then ends it. Otherwise Slurm ends the function together with the job.
+# every other node, then ends it. Otherwise Slurm ends the function together with the job.
 # shellcheck disable=SC2317 # srun calls it.
 run_standby() {
   trap '' USR1
-  local status
+  local status marker
   until read_exit_status >/dev/null && sleep 30 && status=$(read_exit_status); do sleep 30; done
+  # Only one standby acts: a second requeue would fail, and cancel the requeued job.
+  marker=$run_directory/launch-$(find_latest_launch plan.json)/slurm-standby-$job_id
+  mkdir "$marker" 2>/dev/null || [[ ! -d $marker ]] || return 0
   "${program[@]}" outcome --run-dir "$run_directory"
   requeue_if_interrupted "$status" || scancel "$job_id"
+}
+
+# Runs the standbys and the launchers on $1 nodes, and returns the status of the launchers' step.
+run_steps() {
+  # A step needs its own --no-kill. The next two flags override site settings that end every task
+  # once one has exited.
+  local flags=(--no-kill --kill-on-bad-exit=0 --wait=0 --overlap --mem=0 --ntasks-per-node=1)
+  srun "${flags[@]}" --nodes=$(($1 - 1)) --ntasks=$(($1 - 1)) --exclude="$SLURMD_NODENAME" \
+    --job-name=standby bash -c "$definitions; run_standby" &
+  srun "${flags[@]}" --nodes="$1" --ntasks="$1" --cpu-bind=none "${program[@]}" launch \
+    --run-dir "$run_directory" --config "$config_file" ${launch_flags[@]+"${launch_flags[@]}"}
 }
 
 # A launch that was killed after its final checkpoint gets its outcome from this job's launchers.
 earlier_launch=$(for name in outcome stopped; do find_latest_launch $name.json; done | sort -n | tail -n 1)
 definitions=$(declare -f && declare -p run_directory program job_id max_restart_count earlier_launch)
-srun --no-kill --overlap --mem=0 --nodes=1 --ntasks=1 --exclude="$SLURMD_NODENAME" --job-name=standby \
-  bash -c "$definitions; run_standby" &
-
-# The step needs its own --no-kill. The next two flags override site settings that end every task
-# once one has exited.
-srun --no-kill --kill-on-bad-exit=0 --wait=0 --overlap --mem=0 --ntasks-per-node=1 --cpu-bind=none \
-  "${program[@]}" launch --run-dir "$run_directory" --config "$config_file"
+run_steps "$SLURM_JOB_NUM_NODES"
 status=$?
+
+# If a node reboots before Slurm has marked it down, srun kills the whole step despite --no-kill.
+# The launch then continues from its journals, on the nodes that the job still has. A retry fails
+# while one of them is unreachable.
+if ((status > 128)); then
+  for ((retry = 1; retry <= max_retry_count; retry++)); do
+    read_exit_status >/dev/null && break
+    sleep 10
+    node_count=$(squeue --noheader --jobs="$job_id" --format=%D) || continue
+    echo "srun exited with status $status, and the launch has no outcome. Retry $retry, on $node_count nodes." >&2
+    run_steps "$node_count"
+    status=$?
+  done
+fi
 
 # srun returns the highest status of its tasks, which may be that of a failed node.
 if launch_status=$(read_exit_status); then

@@ -7,7 +7,10 @@ import shutil
 import signal
 import subprocess
 import termios
+import time
 from pathlib import Path
+
+import pytest
 
 from launch_support import Workspace, build_launch_arguments
 from process_support import wait_until
@@ -46,6 +49,45 @@ def test_terminal_does_not_stop_the_driver_for_its_output(tmp_path: Path) -> Non
     assert workspace.read_result("run")[0] == [1]
 
 
+@pytest.mark.parametrize("line_count", [1_000, 12_000])
+def test_stalled_reader_does_not_stop_a_hook(tmp_path: Path, line_count: int) -> None:
+    workspace = Workspace(tmp_path)
+    code = f"        for index in range({line_count}): os.write(1 + index % 2, b'%999d|' % index)\n"
+    workspace.edit_model(HOOK_LINE, HOOK_LINE + code)
+    command = [*workspace.command, *build_launch_arguments("run")]
+    launcher = subprocess.Popen(
+        command, cwd=tmp_path, stdout=subprocess.PIPE, stderr=subprocess.STDOUT
+    )
+    try:
+        wait_until((tmp_path / "run/launch-1/outcome.json").exists)
+        output = launcher.communicate(timeout=120)[0]
+    finally:
+        launcher.kill()
+    assert launcher.returncode == 0
+    # The launcher keeps 8 MiB for a stalled reader.
+    if line_count == 1_000:
+        assert output.count(b"|") == line_count
+    else:
+        assert b"bytes were dropped" in output
+
+
+def test_closed_pipe_does_not_fail_a_hook_that_prints(tmp_path: Path) -> None:
+    workspace, (reader, writer) = Workspace(tmp_path), os.pipe()
+    workspace.edit_model(HOOK_LINE, HOOK_LINE + "        print('progress')\n")
+    os.close(reader)
+    command = [*workspace.command, *build_launch_arguments("run")]
+    with os.fdopen(writer, "w") as pipe:
+        subprocess.run(command, cwd=tmp_path, stdout=pipe, timeout=120, check=True)
+
+
+def test_new_driver_does_not_restart_the_checkpoint_interval(tmp_path: Path) -> None:
+    workspace, start_time = Workspace(tmp_path), time.time() - 3600
+    workspace.kill_run("run")
+    os.utime(tmp_path / "run/launch-1/config.toml", (start_time, start_time))
+    with workspace.start_run("run"):
+        wait_until((tmp_path / "run/launch-1/periodic-checkpoint").exists)
+
+
 def test_slurm_template_requeues_and_cancels_only_its_own_array_task(tmp_path: Path) -> None:
     # The launch has an outcome at once. The standby finds it, and its own requeue fails.
     commands = SLURM_COMMANDS | {
@@ -59,6 +101,7 @@ def test_slurm_template_requeues_and_cancels_only_its_own_array_task(tmp_path: P
         (tmp_path / name).chmod(0o755)
     template = Path(__file__).parents[2] / "scripts/launch.sbatch"
     variables = {"PATH": f"{tmp_path}:{os.environ['PATH']}", "SLURMD_NODENAME": "a"}
+    variables |= {"SLURM_JOB_NUM_NODES": "4"}
     variables |= {"SLURM_JOB_ID": "36", "SLURM_ARRAY_JOB_ID": "36", "SLURM_ARRAY_TASK_ID": "3"}
     command = ["bash", str(template), "run-%a", "%a.toml", "model"]
     # The standby shares the output, so this waits for it too.
@@ -88,7 +131,7 @@ def test_slurm_template_does_not_depend_on_the_program_after_its_start(tmp_path:
     job = subprocess.Popen(
         ["bash", template, "run", "config.toml", *workspace.command],
         cwd=tmp_path,
-        env=os.environ | variables | {"SLURM_JOB_ID": "1"},
+        env=os.environ | variables | {"SLURM_JOB_ID": "1", "SLURM_JOB_NUM_NODES": "4"},
         start_new_session=True,
     )
     try:

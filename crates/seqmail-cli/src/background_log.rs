@@ -27,8 +27,13 @@ impl BackgroundLog {
 
     /// With a full queue, waits as long as the file makes progress, and otherwise drops `bytes`.
     pub fn push_bytes(&self, bytes: &[u8]) {
+        self.push_bytes_with_timeout(bytes, STALL_TIMEOUT);
+    }
+
+    /// Drops `bytes` if the queue is full and the file has made no progress for `stall_timeout`.
+    pub fn push_bytes_with_timeout(&self, bytes: &[u8], stall_timeout: Duration) {
         let has_room = |state: &State| state.queue.len() < MAX_QUEUE_BYTES;
-        let mut state = self.wait_until(STALL_TIMEOUT, has_room);
+        let mut state = self.wait_until(stall_timeout, has_room);
         if state.queue.is_empty() {
             state.progress_time = Instant::now();
         }
@@ -42,6 +47,10 @@ impl BackgroundLog {
     /// Returns once the queue is written, or the file has made no progress for `STALL_TIMEOUT`.
     pub fn wait_until_written(&self) {
         drop(self.wait_until(STALL_TIMEOUT, |state| state.queue.is_empty()));
+    }
+
+    pub fn is_written(&self) -> bool {
+        self.lock().queue.is_empty()
     }
 
     fn wait_until(
@@ -74,6 +83,10 @@ impl BackgroundLog {
                     self.remove_bytes(count);
                 }
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                // The reader, such as `head`, has closed the pipe.
+                Err(error) if error.kind() == ErrorKind::BrokenPipe => {
+                    self.remove_bytes(chunk.len())
+                }
                 _ => thread::sleep(RETRY_DELAY),
             }
         }

@@ -133,7 +133,7 @@ pub struct Driver {
     plots: Plots,
     repeated_pause: RepeatedPause,
     terms: Terms,
-    term: u32,
+    pub term: u32,
     /// Held while the final checkpoint is written, so that no other thread exits meanwhile.
     ending: Mutex<()>,
 }

@@ -102,6 +102,7 @@ impl Hosts {
         &mut self,
         run_directory: &Path,
         data_directory: Option<&Path>,
+        abandoned_launch: Option<u32>,
     ) -> Result<()> {
         if self.own_name.parse::<IpAddr>().is_err() || !run_directory.exists() {
             return Ok(());
@@ -111,6 +112,7 @@ impl Hosts {
             launch.read::<Outcome>()?.is_none_or(|outcome| outcome.is_cluster_needed);
         if plan.hosts.len() != self.names.len()
             || !is_cluster_needed
+            || abandoned_launch == Some(launch.number)
             || !launch.is_cluster_created(&plan)?
         {
             return Ok(());

@@ -7,6 +7,7 @@
 mod code;
 mod disk;
 mod driver;
+mod driver_output;
 mod events;
 mod history;
 mod hosts;
@@ -160,7 +161,8 @@ impl LaunchArguments {
     fn run_launch(&self, program: &Program, config: Config, signals: &StopSignals) -> Result<u8> {
         let mut hosts = self.hosts.resolve()?;
         history::complete_stopped_launch(&self.run_directory)?;
-        hosts.restore_first_names(&self.run_directory, self.get_literal_directory(&config))?;
+        let data_directory = self.get_literal_directory(&config);
+        hosts.restore_first_names(&self.run_directory, data_directory, self.abandoned_launch)?;
         if let Some(number) = self.abandoned_launch {
             snapshots::restore_newest_snapshot(&self.run_directory, number)?;
         }

@@ -178,20 +178,31 @@ pub fn start_checkpoints(driver: Arc<Driver>) -> Result<()> {
 /// Writes the periodic checkpoints until the last one is requested.
 fn write_checkpoints(driver: &Driver) -> Result<()> {
     let Launch { directory, config, .. } = &driver.launch;
+    let interval = config.get_launch_settings().checkpoint_interval.0;
     let mut checkpoint_time = Instant::now();
+    let mut delay = interval.saturating_sub(measure_checkpoint_age(driver).unwrap_or_default());
     loop {
         // The launcher reports an outage of the shared storage.
         if let Ok(Some(request)) = directory.read() {
             return driver.stop(request);
         }
-        if checkpoint_time.elapsed() >= config.get_launch_settings().checkpoint_interval.0 {
+        if checkpoint_time.elapsed() >= delay {
             if let Err(error) = write_periodic_checkpoint(driver) {
                 tracing::warn!("a periodic checkpoint failed: {error:#}");
             }
-            checkpoint_time = Instant::now();
+            (checkpoint_time, delay) = (Instant::now(), interval);
         }
         thread::sleep(Duration::from_millis(50));
     }
+}
+
+/// Returns the time since an earlier driver's periodic checkpoint, or else since the launch's start.
+/// Without it, drivers that each last less than `checkpoint_interval` would never write one.
+fn measure_checkpoint_age(driver: &Driver) -> Option<Duration> {
+    let directory = &driver.launch.directory;
+    let paths = [directory.get_periodic_record_path(), directory.get_config_path()];
+    let metadata = paths.iter().find_map(|path| path.metadata().ok());
+    metadata.filter(|_| driver.term > 1)?.modified().ok()?.elapsed().ok()
 }
 
 fn write_periodic_checkpoint(driver: &Driver) -> Result<()> {

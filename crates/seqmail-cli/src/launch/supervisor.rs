@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 
 use super::Launch;
+use super::driver_output::DriverOutput;
 use super::hosts::Hosts;
 use super::lease::{Lease, Terms};
 use super::nodes::{Nodes, PersistentError};
@@ -29,6 +30,7 @@ pub struct Supervisor<'a> {
     steps: &'a StepArguments,
     /// The term and the process.
     driver: Option<(u32, ChildProcess)>,
+    driver_output: DriverOutput,
     has_requested_stop: bool,
     /// When the run directory last returned an error.
     error_time: Option<Instant>,
@@ -57,6 +59,7 @@ impl<'a> Supervisor<'a> {
             lost_hosts: lost_hosts.collect::<Result<_>>()?,
             steps,
             driver: None,
+            driver_output: DriverOutput::start().context("cannot relay the driver's output")?,
             has_requested_stop: false,
             error_time: None,
             start_time: Instant::now(),
@@ -90,6 +93,7 @@ impl<'a> Supervisor<'a> {
         if !outcome.is_cluster_needed {
             nodes.remove_data();
         }
+        self.driver_output.wait_until_written(signals);
         outcome
     }
 
@@ -235,6 +239,7 @@ impl<'a> Supervisor<'a> {
         command.args(self.lost_hosts.iter().map(|host| format!("--declare-lost={host}")));
         command.args(self.steps.format_arguments());
         ignore_stop_signals(&mut command);
+        self.driver_output.redirect_command(&mut command)?;
         ChildProcess::spawn_with_own_output(command)
             .with_context(|| format!("cannot start {}", command_line.executable.display()))
     }

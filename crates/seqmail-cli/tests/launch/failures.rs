@@ -115,6 +115,19 @@ pub fn killed_run_continues_only_on_its_own_disks() {
     workspace.expect_complete_run(vec![launcher]);
 }
 
+pub fn abandoned_launch_does_not_keep_its_host_list() {
+    let workspace = Workspace::new();
+    drop(workspace.start_held_run(&HOSTS));
+    workspace.remove_file(HOLD_FILE);
+    let hosts = [HOSTS[0], HOSTS[1], OTHER_HOSTS[0]];
+    // A host with journals of launch 1 publishes the plan.
+    let mut launchers = vec![workspace.start_host(&hosts, hosts[0], "--abandon 1")];
+    launchers[0].wait_for_output("launch-2");
+    launchers
+        .extend(hosts[1..].iter().map(|host| workspace.start_host(&hosts, host, "--abandon 1")));
+    workspace.expect_complete_run(launchers);
+}
+
 pub fn failed_checkpoint_keeps_the_disks_for_the_next_launch() {
     let workspace = Workspace::new();
     workspace.write_config("ports = '10600-10999'");

@@ -41,6 +41,7 @@ fn main() -> ExitCode {
         failures::killed_node_and_killed_launcher_return,
         failures::signal_writes_a_checkpoint_that_resumes_on_other_hosts,
         failures::killed_run_continues_only_on_its_own_disks,
+        failures::abandoned_launch_does_not_keep_its_host_list,
         failures::failed_checkpoint_keeps_the_disks_for_the_next_launch,
         failures::failing_handler_ends_the_launch_and_resumes_after_a_fix,
         failures::run_with_a_suspended_actor_does_not_finish,
