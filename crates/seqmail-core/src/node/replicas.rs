@@ -71,6 +71,10 @@ impl Node {
                 self.storage.limit_live_bytes(local.id, byte_count);
             }
         }
+        if let Some(shard) = self.storage.poll_stalled_copy() {
+            tracing::info!(%shard, "discarding a stalled full copy, which blocks the journal's truncation");
+            self.update_replica(shard, Replica::discard_stalled_copy);
+        }
         let sizes =
             self.shards.iter_active().map(|local| local.replica.copy.log.get_outbox_bytes());
         let outbox_bytes = sizes.chain(self.shards.iter_idle().map(|it| it.outbox_bytes)).sum();

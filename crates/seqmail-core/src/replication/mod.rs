@@ -308,6 +308,19 @@ impl Replica {
         }
     }
 
+    /// A follower's primary then starts the copy again. A takeover ignores the remaining fragments,
+    /// and repeats its fetch after the last one.
+    pub fn discard_stalled_copy(&mut self) {
+        let copy = &mut self.copy;
+        copy.discard_fragments();
+        if matches!(self.role, Role::Follower { .. })
+            && let Some(primary) =
+                copy.assignment.as_ref().and_then(|assignment| assignment.primary)
+        {
+            copy.send(primary, ReplicationMessage::Mismatch);
+        }
+    }
+
     /// Reports that the journal entry `lsn` completes the update that ends at `end`.
     pub fn handle_appended(&mut self, lsn: Lsn, end: Position) {
         self.copy.unsynced.push_back((lsn, end));

@@ -70,6 +70,20 @@ impl Storage {
             .then_some(owner)
     }
 
+    /// Returns a shard whose arriving copy must be discarded, because the journal has grown by its
+    /// target since the last fragment. Each stall doubles that limit, so that a slow copy completes.
+    pub fn poll_stalled_copy(&mut self) -> Option<ShardId> {
+        let shard = *self.received_copies.keys().find(|shard| {
+            let progress = &self.copy_progress[shard];
+            let factor = 2_usize.saturating_pow(progress.stall_count);
+            let byte_count = self.journal.get_bytes_from(progress.last_fragment_lsn) as usize;
+            byte_count / factor > self.target_bytes
+                && byte_count / factor > self.get_min_interval_bytes()
+        })?;
+        self.copy_progress.get_mut(&shard)?.stall_count += 1;
+        Some(shard)
+    }
+
     /// Returns the next shard whose checkpoint should be prepared. `outbox_bytes` is the sum over
     /// the node's replicas.
     pub fn get_upcoming_shard(&self, outbox_bytes: usize) -> Option<ShardId> {

@@ -98,6 +98,12 @@ struct Pin {
     checkpoint_bytes: usize,
 }
 
+#[derive(Default)]
+struct CopyProgress {
+    last_fragment_lsn: Lsn,
+    stall_count: u32,
+}
+
 pub(crate) struct Storage {
     journal: Journal,
     pins: BTreeMap<Owner, Pin>,
@@ -107,6 +113,8 @@ pub(crate) struct Storage {
     recent_bytes: usize,
     /// Full copies that are arriving from other replicas. Each becomes its shard's checkpoint.
     received_copies: BTreeMap<ShardId, Pin>,
+    /// Outlasts a discarded copy, until the shard has a whole one.
+    copy_progress: BTreeMap<ShardId, CopyProgress>,
     last_table_lsn: Option<Lsn>,
     /// The end of the journal at the last tick, and after the last sync marker.
     idle_end: Lsn,
@@ -133,6 +141,7 @@ impl Storage {
             checkpoint: None,
             recent_bytes: 0,
             received_copies: BTreeMap::new(),
+            copy_progress: BTreeMap::new(),
             last_table_lsn: None,
             idle_end: Lsn::default(),
             marked_end: Lsn::default(),
@@ -207,6 +216,7 @@ impl Storage {
             .entry(shard)
             .or_insert(Pin { lsn, checkpoint_bytes: 0 })
             .checkpoint_bytes += body.len();
+        self.copy_progress.entry(shard).or_default().last_fragment_lsn = lsn;
         self.append_entry(
             Owner::Shard(shard),
             false,
@@ -214,6 +224,7 @@ impl Storage {
             vec![body],
         );
         if fragment.is_last {
+            self.copy_progress.remove(&shard);
             self.pins
                 .extend(self.received_copies.remove(&shard).map(|pin| (Owner::Shard(shard), pin)));
             self.release_unpinned();

@@ -2,7 +2,7 @@
 
 use seqmail_core::format::peer::{PeerMessage, ReplicationMessage};
 use seqmail_core::id::ShardId;
-use seqmail_sim::{CapturedMessage, Fault, Reaction, WorldConfig, assert_scenario};
+use seqmail_sim::{CapturedMessage, Fault, Reaction, WorldConfig, assert_scenario, run_scenario};
 
 use super::support::*;
 
@@ -74,4 +74,59 @@ fn node_with_a_slower_replay_keeps_its_shards_after_a_power_loss() {
         world.lift(&Fault::PowerLoss(primary))?;
         world.check_convergence()
     });
+}
+
+#[test]
+fn stalled_full_copy_does_not_block_truncation_and_starts_again() {
+    const TARGET_BYTES: usize = 1 << 20;
+    // A delta of this size is sent as a full copy.
+    const STATE_BYTES: usize = 17 << 20;
+    let build_config = |seed| {
+        let mut config = build_five_machines(seed);
+        (config.limits.part_bytes, config.limits.repair_bytes_per_second) = (32 << 10, 2 << 20);
+        config.limits.journal_target_bytes = TARGET_BYTES;
+        config.workload.max_state_bytes = STATE_BYTES;
+        // As without a controller quorum, no new epoch discards the copy.
+        config.timeouts.failure = seconds(600);
+        config
+    };
+    for (seed, is_link_reset) in [(0, false), (1, true)] {
+        let report = run_scenario(build_config(seed), |world| {
+            world.create_cluster()?;
+            let client_nodes = world.list_client_nodes();
+            let subject = world.add_subject_apart(&client_nodes);
+            let writer = world.add_subject(|nodes| {
+                nodes[..2].contains(&subject.standby) && !nodes[..2].contains(&subject.primary)
+            });
+            world.start_capture();
+            world.send_reaction(0, subject.actor, Reaction::Store(vec![1; STATE_BYTES]));
+            world.run_until("a full copy has started", |world| {
+                world.iter_captured(subject.primary, subject.standby).any(|captured| {
+                    matches!(&captured.message, PeerMessage::Replication {
+                        message: ReplicationMessage::Update(header, _), ..
+                    } if header.base.is_none() && !header.is_first && !header.is_last)
+                })
+            })?;
+            let block = world.build_block(&[subject.primary], &[subject.standby]);
+            world.inject(block.clone())?;
+            for index in 0..200 {
+                let reaction = Reaction::Store(vec![index; 32 << 10]);
+                let message = world.send_reaction(0, writer.actor, reaction);
+                world.run_until("the state is committed", |world| is_confirmed(world, message))?;
+                let byte_count = world.get_status(subject.standby).unwrap().journal_bytes as usize;
+                assert!(byte_count < 3 * TARGET_BYTES, "{index}: {byte_count}");
+            }
+            if is_link_reset {
+                world.reset_link(subject.primary, subject.standby);
+            }
+            let epoch = world.get_assignment(subject.shard).epoch;
+            world.lift(&block)?;
+            world.run_until("the standby has caught up", |world| {
+                world.get_subject_status(subject).standby_lag.is_zero()
+            })?;
+            assert_eq!(world.get_assignment(subject.shard).epoch, epoch);
+            world.check_convergence()
+        });
+        assert!(report.result.is_ok(), "{report}");
+    }
 }
