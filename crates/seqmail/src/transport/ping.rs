@@ -31,6 +31,7 @@ const COMPUTING_DIVISOR: u32 = 10;
 const DATAGRAM_BYTES: usize = 12;
 /// Further answers are dropped until the event loop has read these.
 const MAX_QUEUED_PONGS: usize = 4096;
+const RETRY_DELAY: Duration = Duration::from_millis(5);
 const SOCKET_TOKEN: Token = Token(0);
 const STOP_TOKEN: Token = Token(1);
 
@@ -67,11 +68,7 @@ impl Pinger {
         let pass_count = Arc::<AtomicU64>::default();
         let (thread_socket, thread_count) = (socket.clone(), pass_count.clone());
         let thread = thread::Builder::new().name("seqmail-ping".into()).spawn(move || {
-            if let Err(error) =
-                serve_datagrams(poll, &thread_socket, incarnation, &sender, &thread_count)
-            {
-                tracing::warn!(%error, "the node no longer answers pings");
-            }
+            serve_datagrams(poll, &thread_socket, incarnation, &sender, &thread_count);
         })?;
         Ok(Self { socket, redirects, pongs, pass_count, stop_waker, thread: Some(thread) })
     }
@@ -132,7 +129,7 @@ fn serve_datagrams(
     incarnation: Incarnation,
     pongs: &SyncSender<Pong>,
     pass_count: &AtomicU64,
-) -> io::Result<()> {
+) {
     let mut sample = PassSample::measure_now(pass_count);
     let mut events = Events::with_capacity(2);
     // One more byte shows a datagram that is too long.
@@ -154,16 +151,15 @@ fn serve_datagrams(
                     let _ = pongs.try_send(Pong { incarnation, is_computing });
                 }
             }
-            Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                match poll.poll(&mut events, None) {
-                    Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
-                    _ => {}
+            Err(error) => {
+                // After another error, datagrams may be queued for which no event will come.
+                let timeout = (error.kind() != ErrorKind::WouldBlock).then_some(RETRY_DELAY);
+                if poll.poll(&mut events, timeout).is_err() {
+                    thread::sleep(RETRY_DELAY);
                 }
             }
-            Err(error) => return Err(error),
         }
     }
-    Ok(())
 }
 
 fn encode_datagram(prefix: [u8; 4], incarnation: Incarnation) -> [u8; DATAGRAM_BYTES] {
@@ -231,6 +227,22 @@ mod tests {
             sample.is_computing
         });
         assert_eq!(states, [false, true, true, false]);
+    }
+
+    #[test]
+    fn pings_are_answered_after_a_receive_error() {
+        let (peer, peer_address) = start_pinger(SocketAddr::from(([127, 0, 0, 1], 0)), 7);
+        let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        let address = socket.local_addr().unwrap();
+        // `socket` refuses the datagram, so the peer's next `recv_from` returns `ECONNREFUSED`.
+        socket.connect(address).unwrap();
+        peer.socket.connect(address).unwrap();
+        peer.socket.send(&[]).unwrap();
+        socket.connect(peer_address).unwrap();
+        socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        socket.send(&encode_datagram(PING, Incarnation(7))).unwrap();
+        let mut buffer = [0; DATAGRAM_BYTES];
+        assert_eq!(socket.recv(&mut buffer).unwrap(), DATAGRAM_BYTES);
     }
 
     #[test]
