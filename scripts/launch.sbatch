@@ -91,36 +91,34 @@ run_standby() {
   requeue_if_interrupted "$status" || scancel "$job_id"
 }
 
-# Runs the standbys and the launchers on $1 nodes, and returns the status of the launchers' step.
-run_steps() {
-  # A step needs its own --no-kill. The next two flags override site settings that end every task
-  # once one has exited.
-  local flags=(--no-kill --kill-on-bad-exit=0 --wait=0 --overlap --mem=0 --ntasks-per-node=1)
-  srun "${flags[@]}" --nodes=$(($1 - 1)) --ntasks=$(($1 - 1)) --exclude="$SLURMD_NODENAME" \
-    --job-name=standby bash -c "$definitions; run_standby" &
-  srun "${flags[@]}" --nodes="$1" --ntasks="$1" --cpu-bind=none "${program[@]}" launch \
-    --run-dir "$run_directory" --config "$config_file" ${launch_flags[@]+"${launch_flags[@]}"}
+# Runs a step on all but $1 of the job's nodes, with the other arguments for srun.
+#
+# If a node reboots before Slurm has marked it down, srun may kill the whole step despite --no-kill.
+# It then runs again on the nodes that the job still has, which fails while one is unreachable.
+run_step() {
+  local node_count=$SLURM_JOB_NUM_NODES retry=0 status count
+  while true; do
+    # A step needs its own --no-kill. The next two flags override site settings that end every task
+    # once one has exited.
+    srun --no-kill --kill-on-bad-exit=0 --wait=0 --overlap --mem=0 --ntasks-per-node=1 \
+      --nodes=$((node_count - $1)) --ntasks=$((node_count - $1)) "${@:2}"
+    status=$?
+    if (((retry == 0 && status <= 128) || ++retry > max_retry_count)) || read_exit_status >/dev/null; then
+      return "$status"
+    fi
+    sleep 10
+    count=$(squeue --noheader --jobs="$job_id" --format=%D) && node_count=$count
+    echo "srun exited with status $status, and the launch has no outcome. Retry $retry, on $node_count nodes." >&2
+  done
 }
 
 # A launch that was killed after its final checkpoint gets its outcome from this job's launchers.
 earlier_launch=$(for name in outcome stopped; do find_latest_launch $name.json; done | sort -n | tail -n 1)
 definitions=$(declare -f && declare -p run_directory program job_id max_restart_count earlier_launch)
-run_steps "$SLURM_JOB_NUM_NODES"
+run_step 1 --exclude="$SLURMD_NODENAME" --job-name=standby bash -c "$definitions; run_standby" &
+run_step 0 --cpu-bind=none "${program[@]}" launch --run-dir "$run_directory" --config "$config_file" \
+  ${launch_flags[@]+"${launch_flags[@]}"}
 status=$?
-
-# If a node reboots before Slurm has marked it down, srun kills the whole step despite --no-kill.
-# The launch then continues from its journals, on the nodes that the job still has. A retry fails
-# while one of them is unreachable.
-if ((status > 128)); then
-  for ((retry = 1; retry <= max_retry_count; retry++)); do
-    read_exit_status >/dev/null && break
-    sleep 10
-    node_count=$(squeue --noheader --jobs="$job_id" --format=%D) || continue
-    echo "srun exited with status $status, and the launch has no outcome. Retry $retry, on $node_count nodes." >&2
-    run_steps "$node_count"
-    status=$?
-  done
-fi
 
 # srun returns the highest status of its tasks, which may be that of a failed node.
 if launch_status=$(read_exit_status); then

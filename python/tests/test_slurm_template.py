@@ -14,6 +14,8 @@ COMMANDS = {
         while [[ $1 == --* ]]; do [[ $1 == --nodes=* ]] && export COUNT=${1#*=}; shift; done
         [[ $1 == model ]] && exec "$@"
         [[ -v STANDBYS ]] || exit 0
+        [[ $STANDBYS == killed ]] && mkdir killed && exit 137
+        touch started
         for _ in $(seq "$COUNT"); do echo standby >>calls; "$@" & done; wait""",
     "squeue": "echo 3",
     "scontrol": 'echo "$1" >>calls',
@@ -22,6 +24,7 @@ COMMANDS = {
     # Each launcher takes the next line of `results`: an exit status, and perhaps an outcome.
     "model": """
         [[ $1 == launch ]] || exit 0
+        until [[ ! -v STANDBYS || -e started ]]; do sleep; done
         echo launch "$COUNT" "${@:6}" >>calls
         read -r status outcome < <(sed -n "$(grep -c launch calls)p" results)
         mkdir -p run/launch-1; touch run/launch-1/plan.json
@@ -69,6 +72,11 @@ def test_every_other_node_has_a_standby_and_one_acts(
     status, calls = run_job(tmp_path, [f"137 {outcome}"], STANDBYS="1")
     assert status == expected_status
     assert sorted(calls) == sorted(["launch 4", *["standby"] * 3, *expected_calls])
+
+
+def test_killed_standbys_are_restarted_while_the_launchers_run(tmp_path: Path) -> None:
+    status, calls = run_job(tmp_path, ["0 finished"], STANDBYS="killed")
+    assert (status, sorted(calls)) == (0, ["cancel", "launch 4", "standby", "standby"])
 
 
 @pytest.mark.parametrize(("restart_count", "suffix"), [("0", " --declare-lost=b"), ("1", "")])

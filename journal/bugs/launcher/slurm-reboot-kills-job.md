@@ -8,8 +8,10 @@ All launchers are one step. `srun` kills a step that is missing on a reachable n
 
 ## Fix
 
-If `srun` ends with a status above 128 and the launch has no outcome, the template starts its steps again on the job's remaining nodes, at most 40 times. The cost is 10 s and a restart
+If `srun` ends with a status above 128 and the launch has no outcome, the template starts that step again on the job's remaining nodes, at most 40 times. The cost is 10 s and a restart
 of the cluster from its journals. The signal before the time limit is missed if it falls between two steps. A step for each node would confine the abort, but needs one `srun` for each node on the batch host. It was not built.
+
+A first version restarted the standbys only together with the launchers. In `scripts/test-slurm`, the reboot then aborted only the standbys' step, so each step now has its own retries.
 
 The template also passes leading flags to `launch`, because `--abandon` and `--declare-lost` needed an edit of it. A requeued job omits `--declare-lost`.
 
