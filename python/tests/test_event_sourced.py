@@ -413,6 +413,42 @@ def test_only_a_changed_tensor_repeats_the_call(increment: int, call_count: int)
     assert tensor.array[0] == weights.value[0] == 1 + increment
 
 
+def add_traces(value: NDArray[Any], newest_trace: NDArray[Any], traces: list[Any]) -> None:
+    newest_trace += 1
+    value += sum(traces)
+
+
+def test_a_changed_array_that_another_argument_contains_has_the_result_of_a_plain_call() -> None:
+    recorder = create_recorder(add_traces, np.zeros(1), [0])
+    expected, traces = recorder.actor.weights.value.copy(), [np.zeros(1), np.zeros(1)]
+    plain_trace = np.zeros(1)
+    for _ in range(5):
+        add_traces(expected, plain_trace, [plain_trace])
+        recorder.actor.weights.apply(traces[-1], traces)
+        recorder.save()
+    assert traces[-1][0] == 5
+    assert np.array_equal(recorder.reload().weights.value, expected)
+
+
+def add_one_and_alias(value: NDArray[Any], alias: Any) -> None:
+    value += 1
+    value += alias[0]
+
+
+@pytest.mark.parametrize("wrap", [np.asarray, np.flip, lambda view: [view]])
+def test_a_view_of_the_value_as_an_argument_follows_the_call(wrap: Any) -> None:
+    weights = EventSourced(np.zeros(2), add_one_and_alias)
+    weights.apply(wrap(weights.value))
+    assert weights.value.tolist() == [2, 2]
+
+
+@pytest.mark.xfail(strict=True, reason="a stack's function gets a copy of a view of its value")
+def test_a_view_of_a_stack_as_an_argument_follows_the_call() -> None:
+    stack = EventSourcedStack._from_values([EventSourced(np.zeros(2), add_one_and_alias)])
+    stack.apply(stack.value)
+    assert stack.value.tolist() == [[2, 2]]
+
+
 def test_a_change_that_an_argument_cannot_take_is_an_error() -> None:
     weights, velocity = EventSourced(np.zeros((2, 3)), descend_with_momentum), np.ones(2)
     with pytest.raises(ValueError, match="changed argument 0 of apply, which is read-only"):

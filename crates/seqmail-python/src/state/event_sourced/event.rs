@@ -1,5 +1,7 @@
 //! One call of an event function. An event and its replay make the same call.
 
+use std::ops::Range;
+
 use numpy::PyUntypedArrayMethods;
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::intern;
@@ -10,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::memory::{ArrayType, Memory};
-use crate::array::{cast_plain_array, encode_scalar, read_contiguous};
+use crate::array::{cast_plain_array, encode_scalar, get_address, read_contiguous};
 use crate::errors::StateError;
 use crate::format::Format;
 use crate::interpreter::import_cached;
@@ -131,6 +133,17 @@ pub fn call_function<'py>(
         memory.get().assign_bytes(copy.get().get_bytes());
         return result;
     }
+    call_in_place(function, memory, array_type, arguments)
+}
+
+/// Like [`call_function`], at any alignment, so that views of `memory` follow the call.
+pub fn call_in_place<'py>(
+    function: &Bound<'py, PyAny>,
+    memory: &Bound<'py, Memory>,
+    array_type: &ArrayType,
+    arguments: impl Iterator<Item = Bound<'py, PyAny>>,
+) -> PyResult<()> {
+    let py = function.py();
     let value = Memory::create_view(memory, array_type, true)?;
     let arguments: SmallVec<[_; 5]> = [value.clone()].into_iter().chain(arguments).collect();
     let arguments = PyTuple::new(py, arguments)?;
@@ -146,6 +159,13 @@ pub fn call_function<'py>(
         function.getattr("__qualname__")?,
         result.get_type().name()?
     )))
+}
+
+/// Whether one of `arguments` is an array that starts at an address in `extent`.
+pub fn contains_view(arguments: &Bound<'_, PyTuple>, extent: &Range<usize>) -> bool {
+    arguments.iter().any(|argument| {
+        cast_plain_array(&argument).is_some_and(|array| extent.contains(&get_address(array)))
+    })
 }
 
 fn is_immutable(object: &Bound<'_, PyAny>) -> bool {

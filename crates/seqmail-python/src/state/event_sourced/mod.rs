@@ -20,7 +20,7 @@ use seqmail::{EventLog, SavedValue};
 use serde::ser::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use self::event::{ArgumentChanges, Event, call_function, run_event};
+use self::event::{ArgumentChanges, Event, call_function, call_in_place, contains_view, run_event};
 use self::memory::{ArrayType, Memory};
 pub use self::stack::EventSourcedStack;
 use crate::array::{Array, read_contiguous};
@@ -58,6 +58,8 @@ struct EventCall<'a, 'py> {
     /// The value's row of each array, if the call is a stack's.
     row_index: Option<usize>,
     has_mutable_object: bool,
+    /// An argument may be, or contain, a view of the value.
+    may_alias_value: bool,
 }
 
 /// One of the values of a `Snapshot`.
@@ -108,7 +110,10 @@ impl EventSourced {
         let (py, copy, mut bytes) = (event.py(), Event::copy_arguments(event, None)?, Vec::new());
         copy.encode_row(0, &mut bytes);
         let has_mutable_object = copy.has_mutable_object(event);
-        let call = EventCall { arguments: event, row_index: None, has_mutable_object };
+        let may_alias_value =
+            self.has_view(py) && (has_mutable_object || contains_view(event, &self.get_extent()));
+        let call =
+            EventCall { arguments: event, row_index: None, has_mutable_object, may_alias_value };
         run_with_script_settings(py, |is_reproducible| {
             self.apply_event(&self.get_memory(py), &bytes, call, is_reproducible)
         })
@@ -188,14 +193,19 @@ impl EventSourced {
         event: &[u8],
         call: EventCall<'_, 'py>,
     ) -> PyResult<bool> {
-        let previous = call.has_mutable_object.then(|| memory.get().get_bytes().to_vec());
+        let may_repeat = call.has_mutable_object || call.may_alias_value;
+        let previous = may_repeat.then(|| memory.get().get_bytes().to_vec());
         let mut changes = ArgumentChanges::default();
         let result = run_event(function, memory, &self.array_type, event, Some(&mut changes));
-        // Only the function can change an arbitrary object, so it runs again on the originals.
-        if let Some(previous) = previous.filter(|_| changes.has_changed_object) {
+        // Only the function can change an arbitrary object, so it runs again on the originals. It also
+        // does if an argument may share memory with the value or a changed array, which no copy does.
+        let should_repeat =
+            changes.has_changed_object || !changes.arrays.is_empty() || call.may_alias_value;
+        if let Some(previous) = previous.filter(|_| should_repeat) {
             let expected = memory.get().get_bytes().to_vec();
             memory.get().assign_bytes(&previous);
-            call_function(function, memory, &self.array_type, call.arguments.iter())?;
+            let repeat_call = if call.may_alias_value { call_in_place } else { call_function };
+            repeat_call(function, memory, &self.array_type, call.arguments.iter())?;
             return Ok(result.is_ok() && memory.get().get_bytes() == expected);
         }
         for (index, array) in changes.arrays {
@@ -241,6 +251,10 @@ impl EventSourced {
 
     fn get_memory<'py>(&self, py: Python<'py>) -> Bound<'py, Memory> {
         self.lock_content().memory.bind(py).clone()
+    }
+
+    fn has_view(&self, py: Python<'_>) -> bool {
+        Memory::is_shared(py, &self.lock_content().memory)
     }
 
     fn lock_content(&self) -> MutexGuard<'_, Content> {

@@ -55,8 +55,12 @@ impl EventSourcedStack {
             let apply_row = |(index, value): (usize, &Py<EventSourced>)| {
                 event.encode_row(index, &mut bytes);
                 let row = Bound::new(py, Memory::slice_row(stack, index, row_bytes))?;
-                let call =
-                    EventCall { arguments, row_index: Some(index), has_mutable_object: false };
+                let call = EventCall {
+                    arguments,
+                    row_index: Some(index),
+                    has_mutable_object: false,
+                    may_alias_value: false,
+                };
                 value.get().apply_event(&row, &bytes, call, is_reproducible)
             };
             self.values.iter().enumerate().map(apply_row).reduce(Result::and).unwrap_or(Ok(()))
