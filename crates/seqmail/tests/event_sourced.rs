@@ -236,8 +236,11 @@ fn an_edited_function_suspends_logging_actors_but_loads_a_checkpoint() {
 }
 
 /// Hidden input of [`AddIncrement`], by the actor's key. Each test has its own key.
-static INCREMENTS: [AtomicU32; 5] = [const { AtomicU32::new(1) }; 5];
-static IS_TURN_BLOCKED: [AtomicBool; 5] = [const { AtomicBool::new(false) }; 5];
+static INCREMENTS: [AtomicU32; 6] = [const { AtomicU32::new(1) }; 6];
+static IS_TURN_BLOCKED: [AtomicBool; 6] = [const { AtomicBool::new(false) }; 6];
+/// The increment of the last call, also in a replay.
+static LAST_INCREMENTS: [AtomicU32; 6] = [const { AtomicU32::new(0) }; 6];
+static PANIC_COUNT: AtomicU32 = AtomicU32::new(0);
 
 thread_local! {
     /// Gives only this thread another increment.
@@ -252,6 +255,7 @@ impl EventFunction for AddIncrement {
 
     fn apply_event(value: &mut [u32], key: &usize) {
         let increment = INCREMENTS[*key].load(Ordering::SeqCst) + u32::from(IS_PROBING.get());
+        LAST_INCREMENTS[*key].store(increment, Ordering::SeqCst);
         value.iter_mut().for_each(|element| *element += increment);
     }
 }
@@ -284,7 +288,10 @@ impl Actor for Accumulator {
                     (!IS_TURN_BLOCKED[key].load(Ordering::SeqCst)).then_some(())
                 });
             }
-            Action::Panic => std::panic::resume_unwind(Box::new("an injected panic")),
+            Action::Panic => {
+                PANIC_COUNT.fetch_add(1, Ordering::SeqCst);
+                std::panic::resume_unwind(Box::new("an injected panic"))
+            }
         }
         context.send_to(sender, &()).unwrap();
     }
@@ -374,7 +381,9 @@ fn a_drain_moves_a_shard_only_after_its_states_with_events_are_saved_again() {
     Client::create_cluster(&cluster.file, TIMEOUT).unwrap();
     let (client, actor) = (cluster.connect("test"), Address::<Accumulator>::new(3).into());
     client.wait_until_redundant().unwrap();
-    block_logging_actor(&client, 3);
+    let expected = block_logging_actor(&client, 3);
+    // Only the blocked turn has the value now.
+    INCREMENTS[3].store(7, Ordering::SeqCst);
     let fetch_table = || client.get_status().unwrap().table.unwrap();
     let index = fetch_table().shard_map.get_shard(actor).to_index();
     let [primary, backup, ..] = fetch_table().assignments[index].list_roles();
@@ -389,6 +398,9 @@ fn a_drain_moves_a_shard_only_after_its_states_with_events_are_saved_again() {
         let is_up = table.members.values().all(|member| member.is_up);
         (has_rejoined && is_up && table.assignments[index].is_pinned).then_some(())
     });
+    wait_until("the primary has tried to convert the state", || {
+        (LAST_INCREMENTS[3].load(Ordering::SeqCst) == 7).then_some(())
+    });
     std::thread::scope(|scope| {
         let drain = scope.spawn(|| client.drain(primary.unwrap()));
         let table = wait_until("the node's other shards have left it", || {
@@ -398,10 +410,31 @@ fn a_drain_moves_a_shard_only_after_its_states_with_events_are_saved_again() {
             drop(entries);
             (!has_role || drain.is_finished()).then_some(table)
         });
+        INCREMENTS[3].store(1, Ordering::SeqCst);
         IS_TURN_BLOCKED[3].store(false, Ordering::SeqCst);
         drain.join().unwrap().unwrap();
         assert_eq!(table.assignments[index].primary, primary);
     });
+    assert_eq!(client.read(Address::<Accumulator>::new(3)).unwrap().unwrap().0[0], expected);
+}
+
+#[test]
+fn a_new_replica_replaces_the_events_of_a_blocked_actor_and_keeps_its_turn() {
+    let mut cluster = TestCluster::start(build_accumulator_app());
+    let (client, address) = (cluster.connect("test"), Address::<Accumulator>::new(5));
+    client.wait_until_redundant().unwrap();
+    let mut expected = block_logging_actor(&client, 5);
+    let replica_index = (cluster.find_primary(&client, address.into()) + 1) % 3;
+    cluster.stop_node(replica_index);
+    cluster.start_node(replica_index);
+    wait_until("the state has no events", || (!has_logged_events(&client, 5)).then_some(()));
+    client.wait_until_redundant().unwrap();
+    // A second attempt at the turn would block again.
+    IS_TURN_BLOCKED[5].store(false, Ordering::SeqCst);
+    client.acknowledge(client.receive().unwrap().number).unwrap();
+    assert_eq!(client.read(address).unwrap().unwrap().0[0], expected);
+    expected += apply_until_logged(&client, 5);
+    assert_eq!(client.read(address).unwrap().unwrap().0[0], expected);
 }
 
 #[test]
@@ -414,9 +447,11 @@ fn a_new_replica_replaces_the_events_of_a_suspended_actor() {
     let wait_for_suspension =
         || wait_until("the actor is suspended", || read_faults(&client).next());
     wait_for_suspension();
+    let panic_count = PANIC_COUNT.load(Ordering::SeqCst);
     let replica_index = (cluster.find_primary(&client, address.into()) + 1) % 3;
     cluster.stop_node(replica_index);
     cluster.start_node(replica_index);
     wait_until("the state has no events", || (!has_logged_events(&client, 4)).then_some(()));
     wait_for_suspension();
+    assert_eq!(PANIC_COUNT.load(Ordering::SeqCst), panic_count, "the actor was resumed");
 }

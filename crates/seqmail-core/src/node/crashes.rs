@@ -18,7 +18,7 @@ use crate::link::Sender;
 use crate::placement::Table;
 use crate::storage::Storage;
 use crate::time::Instant;
-use crate::turn::{TurnBatch, TurnOwner};
+use crate::turn::{RESAVE_SOURCE, TurnBatch, TurnOwner};
 
 const REPEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// A suspect that lives this long under one primary is cleared. The fatal message would have been
@@ -110,6 +110,11 @@ impl Crashes {
     pub fn list_survivors(&self, batch: &mut TurnBatch) -> Vec<ActorId> {
         let successes = batch.get_turns().iter().filter(|turn| turn.error.is_none());
         successes.map(|turn| turn.get_actor()).filter(|id| self.ledger.is_suspect(*id)).collect()
+    }
+
+    /// Whether a node has ended in a turn that only loaded and saved `actor`.
+    pub fn has_crashed_in_resave(&self, actor: ActorId) -> bool {
+        self.ledger.iter_actor_crashes(actor).any(|crash| crash.source == Some(RESAVE_SOURCE))
     }
 
     fn has_crashed_on(&self, actor: ActorId, source: Option<NonZeroU64>) -> bool {

@@ -5,12 +5,16 @@
 
 use std::mem;
 
-use super::Node;
+use bytes::Bytes;
+
 use super::shards::LocalShard;
-use super::state_conversions::build_actor_filter;
+use super::state_conversions::{ConversionJob, ConversionPurpose, build_actor_filter};
+use super::{Node, Output};
+use crate::checkpoint::ActorRecord;
 use crate::format::peer::ShardReport;
-use crate::id::{Epoch, ShardId};
+use crate::id::{ActorId, Epoch, ShardId};
 use crate::placement::Table;
+use crate::status::summarize_error;
 use crate::turn::TurnBatch;
 
 pub(super) type TableObserver = Box<dyn Fn(&Table) + Send>;
@@ -51,6 +55,52 @@ impl Node {
                 self.finish_turns(&mut batch);
             }
         }
+    }
+
+    /// Call once for each tick.
+    pub(super) fn start_resave_conversions(&mut self) {
+        if !self.run.is_running() {
+            return;
+        }
+        for (host, log) in self.shards.iter_hosts_mut() {
+            let is_load_fatal = |actor| self.crashes.has_crashed_in_resave(actor);
+            for (id, original) in host.start_conversions(self.wall_time, log, is_load_fatal) {
+                let record =
+                    ActorRecord { id, state: Some(original.clone()), ..Default::default() };
+                let (shard, primary_epoch) = (host.shard, host.primary_epoch);
+                let purpose = ConversionPurpose::Resave { shard, primary_epoch, original };
+                let job = ConversionJob { purpose, records: vec![record], failures: Vec::new() };
+                self.outputs.push_back(Output::Convert(Box::new(job)));
+            }
+        }
+    }
+
+    pub(super) fn finish_resave_conversion(
+        &mut self,
+        shard: ShardId,
+        primary_epoch: Epoch,
+        original: Bytes,
+        result: Result<&ActorRecord, &(ActorId, String)>,
+    ) {
+        let host = self.shards.get_host(shard);
+        let Some((host, log)) = host.filter(|it| it.0.primary_epoch == primary_epoch) else {
+            return;
+        };
+        let (actor, converted) = match result {
+            Ok(record) => (record.id, record.state.clone()),
+            Err((actor, error)) => {
+                tracing::warn!(
+                    %actor,
+                    %shard,
+                    error = summarize_error(error),
+                    "the actor's recorded events do not load. If it is in a turn, its shard neither \
+                     moves nor counts as redundant until that ends"
+                );
+                (*actor, None)
+            }
+        };
+        host.finish_conversion(actor, original, converted, self.run.is_running(), log);
+        self.pending_inputs.needs_full_flush = true;
     }
 
     /// Returns the replica's report, with what the controller must know about the shard's resaves.

@@ -140,6 +140,7 @@ impl Node {
                 }
             }
         }
+        self.start_resave_conversions();
         self.outbox.compact_chunks(now, &self.config.timeouts);
         self.outbox.measure_held_bytes();
         self.handle_link_events();

@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use super::file_jobs::FileTask;
 use super::shards::{LocalShard, Shards};
-use super::state_conversions::{ConversionJob, StateFilter, build_actor_filter};
+use super::state_conversions::{ConversionJob, ConversionPurpose, StateFilter, build_actor_filter};
 use super::{Node, Output};
 use crate::checkpoint::{
     ActorRecord, Extent, ExtentContent, PART_BYTES, Record, RunDescription, SharedFile,
@@ -122,7 +122,14 @@ impl Node {
     /// actor's next save. So a paused run, which has no turns, cannot stop with such an actor.
     pub fn handle_finished_conversion(&mut self, job: ConversionJob) {
         job.collect_failed_groups().into_iter().for_each(|group| self.save_live_actors(group));
-        let ConversionJob { connection, key, request, records, failures } = job;
+        let ConversionJob { purpose, records, failures } = job;
+        let (connection, key, request) = match purpose {
+            ConversionPurpose::Snapshot { connection, key, request } => (connection, key, request),
+            ConversionPurpose::Resave { shard, primary_epoch, original } => {
+                let result = failures.first().map_or(Ok(&records[0]), Err);
+                return self.finish_resave_conversion(shard, primary_epoch, original, result);
+            }
+        };
         if let Some((actor, error)) = failures.first() {
             // A stopped run has no next save.
             let host = self.shards.get_host(key.1).filter(|_| self.run.phase != RunPhase::Stopped);
@@ -150,7 +157,8 @@ impl Node {
             && let Some(snapshot) = self.fill_snapshot(connection, key)
             && let Some(records) = snapshot.content.take_unconverted(EXTENT_PART_COUNT * PART_BYTES)
         {
-            let job = ConversionJob { connection, key, request, records, failures: Vec::new() };
+            let purpose = ConversionPurpose::Snapshot { connection, key, request };
+            let job = ConversionJob { purpose, records, failures: Vec::new() };
             return self.outputs.push_back(Output::Convert(Box::new(job)));
         }
         let reply = match request {

@@ -13,7 +13,7 @@ use crate::checkpoint::ActorRecord;
 use crate::format::client::SnapshotRequest;
 use crate::format::codec::Reader;
 use crate::format::patch::apply_patches;
-use crate::id::{ActorId, ConnectionId, GroupId};
+use crate::id::{ActorId, ConnectionId, Epoch, GroupId, ShardId};
 use crate::image::ActorMut;
 use crate::turn::{Application, SaveFormat, get_panic_message};
 
@@ -22,13 +22,18 @@ pub type StateFilter = fn(&[u8]) -> bool;
 
 #[derive(Debug)]
 pub struct ConversionJob {
-    pub(super) connection: ConnectionId,
-    pub(super) key: SnapshotKey,
-    /// It is handled after the job.
-    pub(super) request: SnapshotRequest,
+    pub(super) purpose: ConversionPurpose,
     pub(super) records: Vec<ActorRecord>,
     /// The actors whose states do not load, with the errors.
     pub(super) failures: Vec<(ActorId, String)>,
+}
+
+#[derive(Debug)]
+pub(super) enum ConversionPurpose {
+    /// `request` is handled after the job.
+    Snapshot { connection: ConnectionId, key: SnapshotKey, request: SnapshotRequest },
+    /// The result replaces `original`, the recorded state of the job's only actor.
+    Resave { shard: ShardId, primary_epoch: Epoch, original: Bytes },
 }
 
 impl ConversionJob {

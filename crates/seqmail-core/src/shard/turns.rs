@@ -138,10 +138,11 @@ impl ShardHost {
                 let runtime = &mut self.runtimes[turn.owner.slot];
                 runtime.failures.get_or_insert_default().confirm_blocker(turn);
                 self.discard_turn(turn);
-            } else if log.get_open_bytes() > max_open_bytes
+            } else if (log.get_open_bytes() > max_open_bytes
                 && turn.error.is_none()
                 // A save-only turn may hold the only copy of a value whose events fail to replay.
-                && turn.get_kind().is_some()
+                && turn.get_kind().is_some())
+                || !self.resaves.try_rebase_save(turn)
             {
                 self.discard_turn(turn);
             } else {
@@ -183,6 +184,7 @@ impl ShardHost {
         turn.behavior = runtime.behavior.take();
         if turn.behavior.is_none() {
             turn.saved_state = log.image.get_actor_mut(slot).share_state();
+            self.resaves.remove_patch_base(slot);
         }
         turn.inputs.clear();
         turn.prefetch_addresses.clear();
@@ -192,19 +194,18 @@ impl ShardHost {
         runtime.inputs.selection.clear();
         let is_isolating =
             runtime.failures.as_ref().is_some_and(|failures| failures.isolated_count > 0);
-        let is_resave = runtime.schedule.resave != Resave::None;
-        if is_resave {
+        // It takes no input, which could fail or hang.
+        turn.is_resave = runtime.schedule.resave != Resave::None;
+        if turn.is_resave {
             runtime.schedule.resave = Resave::Started;
         }
-        let is_save_due = mem::take(&mut runtime.schedule.is_save_due) || is_resave;
-        // An input that fails must not prevent the save.
-        let is_save_only = is_resave && runtime.failures.is_some();
+        let is_save_due = mem::take(&mut runtime.schedule.is_save_due) || turn.is_resave;
         turn.should_save = is_isolating
             || self.inbox.is_congested()
             || runtime.step.is_some()
             || runtime.inputs.get_counts().parked_count > 0
             || runtime.inputs.get_counts().handled_count >= MAX_TURN_MESSAGE_COUNT;
-        turn.timer = if runtime.schedule.is_timer_due && !is_save_only {
+        turn.timer = if runtime.schedule.is_timer_due && !turn.is_resave {
             self.take_timer(now, slot, credit, log)
         } else {
             None
@@ -218,7 +219,7 @@ impl ShardHost {
                     _ => self.runtimes[slot].prepare_timer_retry(timer.id, &mut turn.context),
                 }
             }
-            None if is_save_only => self.select_messages(0, log, turn, buffers),
+            None if turn.is_resave => self.select_messages(0, log, turn, buffers),
             None => match self.discard_stale_votes(slot, limits, log) {
                 Ok(()) => {
                     let max_count = if is_isolating { 1 } else { MAX_TURN_MESSAGE_COUNT };

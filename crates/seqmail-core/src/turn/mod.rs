@@ -24,7 +24,7 @@ mod vote_numbering;
 use std::num::NonZeroU64;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 
@@ -57,6 +57,13 @@ pub use crate::types::{
     TypeFormats, VoterGroupMismatch, VoterGroups,
 };
 
+/// The source of a turn that saves its actor for new replicas. It runs no handler.
+pub(crate) const RESAVE_SOURCE: NonZeroU64 = NonZeroU64::new(1 << 62).unwrap();
+
+/// Orders saves, on any thread, against changes of replicas. The nodes of a process can share it,
+/// since only the order of its values matters.
+pub(crate) static REPLICA_GENERATION: AtomicU64 = AtomicU64::new(0);
+
 /// One actor's input and, after the run, its effects.
 #[derive(Default)]
 pub(crate) struct Turn {
@@ -69,6 +76,8 @@ pub(crate) struct Turn {
     pub is_step: bool,
     /// The only input repeats the message that has started the actor, so no handler gets it.
     pub is_repeated_start: bool,
+    /// See [`RESAVE_SOURCE`].
+    pub is_resave: bool,
     /// Shared with the context of a step actor. See `TurnContext::end_batch`.
     pub has_batch_ended: Option<Arc<AtomicBool>>,
     /// The actor's group has a batch handler.
@@ -87,6 +96,8 @@ pub(crate) struct Turn {
     pub sample_phase: u32,
     pub state: Vec<u8>,
     pub save_format: SaveFormat,
+    /// [`REPLICA_GENERATION`] just before the save.
+    pub save_generation: u64,
     /// Before the run: why the turn must fail. After it: why it has failed.
     pub error: Option<String>,
     /// If a batch handler has failed, the number of turns that share `error`. Otherwise 0.
@@ -151,6 +162,7 @@ impl Turn {
         NonZeroU64::new(match (self.timer, &self.inputs[..]) {
             (Some(timer), _) => 2 + u64::from(timer.id),
             _ if self.is_step => 1,
+            _ if self.is_resave => RESAVE_SOURCE.get(),
             (None, &[input]) => {
                 let sender = buffers.read_message(input).actor;
                 1 << 63 | (sender.key ^ u64::from(sender.group) << 47)
@@ -255,6 +267,7 @@ impl Turn {
         }
         self.context.numbering.check_turn(&self.context.recipients)?;
         self.should_save |= self.context.has_outputs();
+        self.save_generation = REPLICA_GENERATION.load(Ordering::Acquire);
         if self.context.rewiring.is_removing || self.context.rewiring.is_removed {
             self.state.clear();
             (self.behavior, self.saved_state, self.save_format) = (None, None, SaveFormat::Whole);
