@@ -107,6 +107,8 @@ fn stalled_full_copy_does_not_block_truncation_and_starts_again() {
                     } if header.base.is_none() && !header.is_first && !header.is_last)
                 })
             })?;
+            // The capture shows a fragment when it is sent, and the block would keep it from arriving.
+            world.run_for(millis(20))?;
             let block = world.build_block(&[subject.primary], &[subject.standby]);
             world.inject(block.clone())?;
             for index in 0..200 {
