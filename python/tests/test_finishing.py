@@ -79,6 +79,12 @@ def test_messages_are_handled_before_the_results_are_written(tmp_path: Path) -> 
     assert (tmp_path / "count").read_text() == "200"
 
 
+def test_contributions_may_stay_after_the_last_contributor_has_left(tmp_path: Path) -> None:
+    launcher = Launcher(tmp_path, "former_contributor")
+    launcher.finish_run()
+    assert launcher.read_counts("Monitor") == [4]
+
+
 def test_endless_timers_are_held(tmp_path: Path) -> None:
     log = Launcher(tmp_path, "workers_and_clocks endless-timers").finish_run()
     assert count_queued_messages(log) == 0

@@ -95,18 +95,54 @@ def test_change_uses_the_vote_delay_of_its_voter() -> None:
         assert model.read_voters(simulation, 2) == expected
 
 
-@pytest.mark.parametrize(
-    "requester_delay",
-    [
-        3,
-        pytest.param(
-            0,
-            marks=pytest.mark.xfail(
-                strict=True, raises=seqmail.SeqmailError, reason="a known issue"
-            ),
-        ),
-    ],
-)
+def run_joiner(ring_delay: int, vote_delay: int, edge_step: int, request_step: int) -> Any:
+    """Key 3 joins at step 20 and gets an edge to key 2 for two steps. Returns that one's voters."""
+
+    def request(context: Context, wiring: Reduction) -> None:
+        if (context.key, context.step) == (0, request_step):
+            context.connect(wiring, 3, 2, step=edge_step)
+            context.disconnect(wiring, 3, 2, step=edge_step + 2)
+        if (context.key, context.step) == (0, 1):
+            context.join(wiring, Address(model.node_class, 3), step=20)
+
+    model = Model(request)
+    with Simulation(model.app) as simulation:
+        simulation.client.start_reduction(model.wiring, [0, 1, 2, 4], delay=8, key_limit=5)
+        model.start_ring(simulation, 3, vote_delay=ring_delay)
+        simulation.send(Address(model.node_class, 3), (20, vote_delay))
+        simulation.send(Address(model.node_class, 4), (0, 1))
+        simulation.run_to_step(edge_step + 4)
+        return model.read_voters(simulation, 2)
+
+
+@pytest.mark.parametrize("request_step", [0, 1, 8])
+@pytest.mark.parametrize("vote_delay", [1, 2, 3, 5])
+def test_joiner_has_edges_after_its_own_vote_delay(vote_delay: int, request_step: int) -> None:
+    expected = [[1]] * (20 + vote_delay) + [[1, 3]] * 2 + [[1]] * 2
+    assert run_joiner(3, vote_delay, 20 + vote_delay, request_step) == expected
+
+
+@pytest.mark.parametrize("request_step", [0, 1])
+def test_early_edge_of_a_joiner_fails_its_turn(request_step: int) -> None:
+    with pytest.raises(Exception, match=r"^actor Node/3: .*starts too early"):
+        run_joiner(3, 3, 22, request_step)
+
+
+def test_change_that_is_late_for_a_voter_that_does_not_contribute_fails_its_turn() -> None:
+    def request(context: Context, wiring: Reduction) -> None:
+        if (context.key, context.step) == (3, 4):
+            context.connect(wiring, 0, 2, step=8)
+
+    model = Model(request, first_contributor=3)
+    with Simulation(model.app) as simulation:
+        simulation.client.start_reduction(model.wiring, [3], range(4), delay=2, key_limit=4)
+        model.start_ring(simulation, 3, vote_delay=3)
+        simulation.send(Address(model.node_class, 3), (0, 0))
+        with pytest.raises(Exception, match=r"^actor Node/0: .*vote delay \(3\)"):
+            simulation.run_to_step(12)
+
+
+@pytest.mark.parametrize("requester_delay", [3, 0])
 def test_change_reaches_a_voter_that_does_not_contribute(requester_delay: int) -> None:
     def request(context: Context, wiring: Reduction) -> None:
         if (context.key, context.step) == (3, 1):

@@ -236,6 +236,19 @@ def test_second_start_fails_unless_it_is_equal(step: int) -> None:
             simulation.start_model(node_class, RING, "other parameters")
 
 
+def test_equal_start_can_have_another_pickle() -> None:
+    app, node_class = build_ring()
+    # The items collide, so they keep the order of their insertion.
+    first, second = {0, 8}, {8, 0}
+    assert list(first) != list(second)
+    with Simulation(app) as simulation:
+        simulation.start_model(node_class, RING, first)
+        simulation.client.start_model(node_class, RING, second)
+        simulation.run_to_step(2)
+        with pytest.raises(Exception, match="already been started"):
+            simulation.start_model(node_class, RING, {0, 9})
+
+
 def test_invalid_start_sends_nothing() -> None:
     app, node_class = build_ring()
     cases: list[tuple[Any, dict[str, Any], str]] = [

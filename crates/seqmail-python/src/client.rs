@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use pyo3::PyClass;
 use pyo3::prelude::*;
-use pyo3::types::{PyDict, PyType};
+use pyo3::types::{PyBytes, PyDict, PyType};
 use seqmail::{
     ActorId, App, ClientError, ClusterFile, SendMode, StartSends, StepControl, StepError,
 };
@@ -15,12 +15,13 @@ use seqmail::{
 use crate::address::{Address, extract_group, extract_keys};
 use crate::application::{Application, Registry};
 use crate::errors::{SeqmailError, convert_client_error, convert_error, emit_warning};
+use crate::fingerprint::compute_fingerprint;
 use crate::format::Format;
 use crate::interpreter::{convert_seconds, import_cached, run_blocking};
 use crate::message::Header;
 use crate::pending::{PendingRequest, PendingSend, Received, check_signals};
 use crate::process_local::ProcessLocal;
-use crate::start::{ModelStart, convert_start_failure};
+use crate::start::{ModelStart, build_start_message, convert_start_failure};
 use crate::state::ActorState;
 use crate::step_limit::StepLimit;
 use crate::topology::Graph;
@@ -203,12 +204,15 @@ impl Client {
         let (py, parameters) = (topology.py(), parameters.into_pyobject(topology.py())?);
         let start = ModelStart { actor_type, topology, voters, reductions, vote_delay, step_rate };
         let body = Format::Pickle.encode(&parameters)?.read(<[u8]>::to_vec);
+        // Only its bytes identify a value that has no fingerprint.
+        let digest = compute_fingerprint(&parameters)
+            .or_else(|_| compute_fingerprint(&PyBytes::new(py, &body)))?;
         let client = self.get_client()?;
         client.check_sends_enabled().map_err(convert_client_error)?;
         let mut sends = StartSends::new(&client);
         let convert_failure = |failure| convert_start_failure(py, failure);
         start.send_headers(&self.registry, (&self.app, &client), |recipient, header| {
-            let payload = header.build_message(&body);
+            let (payload, _) = build_start_message(py, &header, &body, digest)?;
             run_blocking(py, || sends.start_send(recipient, &payload[..]))?.map_err(convert_failure)
         })?;
         run_blocking(py, || sends.wait_for_all())?.map_err(convert_failure)

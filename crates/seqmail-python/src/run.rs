@@ -23,7 +23,7 @@ use crate::interpreter::{check_call_result, import_cached, run_blocking};
 use crate::message::Header;
 use crate::pending::{Received, check_signals};
 use crate::simulation::retain_exception;
-use crate::start::ModelStart;
+use crate::start::{ModelStart, build_start_message};
 use crate::state::ActorState;
 use crate::step_limit::StepLimit;
 
@@ -244,9 +244,8 @@ impl Run {
             &self.registry,
             (run.get_app(), run.get_client()),
             |recipient, header| {
-                let identity = PyBytes::new(py, &header.build_message(&digest.to_le_bytes()));
                 let (payload, fingerprint) =
-                    (header.build_message(body.as_bytes()), compute_fingerprint(&identity)?);
+                    build_start_message(py, &header, body.as_bytes(), digest)?;
                 let send = || run.send_with_fingerprint(recipient, &payload[..], Some(fingerprint));
                 run_blocking(py, send)?.map_err(convert_error)
             },

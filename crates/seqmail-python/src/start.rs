@@ -3,14 +3,16 @@
 use numpy::{PyArray1, PyArrayMethods, PyReadonlyArray1};
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
-use pyo3::types::PyDict;
+use pyo3::types::{PyBytes, PyDict};
 use seqmail::{ActorId, SendFailure, StartError, StartFailure, StartPlan};
+use seqmail_core::turn::{append_start_digest, split_start_digest};
 use serde::{Deserialize, Serialize};
 
 use crate::address::{extract_group, extract_keys};
 use crate::application::{ActorType, Registry};
 use crate::context::convert_step_rate;
 use crate::errors::{convert_client_error, convert_refusals};
+use crate::fingerprint::compute_fingerprint;
 use crate::format::{Encoded, Format};
 use crate::interpreter::{import_cached, run_blocking};
 use crate::message::Header;
@@ -89,6 +91,7 @@ impl<'py> ModelStart<'_, 'py> {
 impl StartHeader {
     /// Returns a `seqmail.Start`.
     pub fn build_argument<'py>(&self, py: Python<'py>, body: &[u8]) -> PyResult<Bound<'py, PyAny>> {
+        let body = split_start_digest(body).map_or(body, |(body, _)| body);
         let [voters, recipients] = [&self.start.voter_keys, &self.start.recipient_keys]
             .map(|keys| PyArray1::from_iter(py, keys.iter().map(|key| *key as i64)));
         let weights = self.weights.as_ref().map(|weights| PyArray1::from_slice(py, weights));
@@ -120,6 +123,20 @@ impl StartHeader {
         let own_format = actor_type.typed_vote_formats.get(&actor_type.info.id);
         own_format.unwrap_or(&actor_type.vote_format).encode(vote).map(Some)
     }
+}
+
+/// Returns a start message and its fingerprint. The actor compares that with a repetition's, since
+/// pickles of equal parameters can differ.
+pub fn build_start_message(
+    py: Python<'_>,
+    header: &Header,
+    body: &[u8],
+    parameter_digest: u64,
+) -> PyResult<(Vec<u8>, u64)> {
+    let identity = PyBytes::new(py, &header.build_message(&parameter_digest.to_le_bytes()));
+    let (mut payload, fingerprint) = (header.build_message(body), compute_fingerprint(&identity)?);
+    append_start_digest(&mut payload, fingerprint);
+    Ok((payload, fingerprint))
 }
 
 /// The caller repeats the whole start, so one send's unknown outcome becomes its cause.

@@ -1,5 +1,7 @@
 //! The messages that follow an actor's start or its removal, in the same batch or a later one.
 
+use std::collections::HashSet;
+
 use seqmail::testing::{TestCluster, read_faults, wait_until};
 use seqmail::{
     Actor, ActorId, Address, App, Batch, Client, Context, SendFailure, Start, StartError,
@@ -13,6 +15,7 @@ const RELAY: Address<Relay> = Address::new(0);
 #[derive(Serialize, Deserialize)]
 enum Command {
     Start(Start, Vec<u8>),
+    StartWithSet(Start, HashSet<u8>),
     Remove,
     Forward,
     Count,
@@ -37,7 +40,7 @@ impl Actor for Cell {
 
     fn handle(&mut self, context: &mut Context, _: ActorId, command: &Command) {
         match command {
-            Command::Start(start, _) => {
+            Command::Start(start, _) | Command::StartWithSet(start, _) => {
                 self.start_count += 1;
                 self.recipients = start.iter_recipients().collect();
                 context.start_steps::<Self>(start, Some(&())).unwrap();
@@ -127,6 +130,23 @@ fn equal_start_has_no_effect_in_the_same_batch_or_after_a_restart() {
         let cell = client.read(Address::<Cell>::new(key)).unwrap().unwrap();
         assert_eq!((cell.start_count, cell.message_count), (1, if key == 0 { 3 } else { 0 }));
     }
+}
+
+#[test]
+#[should_panic(expected = "an equal start has suspended an actor")]
+fn equal_start_with_a_hash_set_has_no_effect() {
+    let (app, topology) = (build_app(), build_ring());
+    let cluster = TestCluster::start(app.clone());
+    let client = cluster.connect("driver");
+    client.control_steps(&app).set_step_limit(0).unwrap();
+    for _ in 0..2 {
+        let build_message = |_, start| Command::StartWithSet(start, (0..100).collect());
+        client.start_model::<Cell, _>(&StartPlan::new::<Cell>(&topology), build_message).unwrap();
+    }
+    wait_until("every message is handled", || {
+        assert!(read_faults(&client).count() == 0, "an equal start has suspended an actor");
+        client.measure_backlog(&app).unwrap().messages.is_empty().then_some(())
+    });
 }
 
 #[test]

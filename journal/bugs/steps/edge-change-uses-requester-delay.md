@@ -18,7 +18,6 @@ the voter applies its own. A voter that no notice fits fails with an error that 
 
 **Cost.** One more notice for each further delay.
 
-**Open.** A voter that does not contribute cannot report its delay, and fails unless some contributor has the same one. The last option would fix that.
-`test_change_reaches_a_voter_that_does_not_contribute` has the expected failure.
+`unreported-vote-delay-suspends-voter.md` covers the voters that cannot report their delay.
 
 **Test.** `test_change_uses_the_vote_delay_of_its_voter` in `python/tests/test_rewiring_limits.py`.

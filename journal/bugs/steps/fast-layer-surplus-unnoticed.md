@@ -9,6 +9,6 @@
 **Fix.** If a pair has had more votes than its voter's steps and first votes together, only as many as those first votes may stay. The vote's step alone
 cannot tell that from an edge with a long delay, but the pair's count can.
 
-**Cost.** None. A correct model whose last vote is for a slower type can still fail the finish, with an error that names the remedy.
+**Cost.** It failed correct models with two rates, until `slower-voter-fails-finish.md`.
 
 **Test.** `layer_with_several_votes_in_each_step_may_leave_only_its_lead` in `crates/seqmail-core/src/checkpoint/vote_graph/tests.rs`.

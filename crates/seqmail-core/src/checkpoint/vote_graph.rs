@@ -152,20 +152,28 @@ impl VoteGraph {
             let has_no_contribution = is_reducer(voter)
                 && is_reducer(recipient)
                 && voter.voters.iter().all(|index| is_reducer(&self.vertices[*index as usize]));
-            let required_end =
-                if has_no_contribution || recipient.may_keep_any_vote(voter, application) {
-                    start
-                } else if queue.is_numbered && voter.has_steps() && !awaits_shorter_input {
-                    let outside_steps = voter.find_votes_outside_steps(recipient.id.group);
-                    let has_outside_vote =
-                        outside_steps.start.max(start) < outside_steps.end.min(end);
-                    let surplus_end = voter.find_surplus_end(queue, recipient.id.group);
-                    (input_length.unwrap_or(voter.end_step))
-                        .max(surplus_end)
-                        .max(if has_outside_vote { outside_steps.end } else { 0 })
+            let required_end = if has_no_contribution
+                || recipient.may_keep_any_vote(voter, application)
+                || self.has_ended_reduction(recipient, application)
+            {
+                start
+            } else if queue.is_numbered && voter.has_steps() && !awaits_shorter_input {
+                let outside_steps = voter.find_votes_outside_steps(recipient.id.group);
+                let has_outside_vote = outside_steps.start.max(start) < outside_steps.end.min(end);
+                let surplus_end = voter.find_surplus_end(
+                    queue,
+                    recipient,
+                    input_length.is_some(),
+                    [queue.voter, queue.recipient].map(|it| awaited_lengths[it as usize]),
+                );
+                (input_length.unwrap_or(voter.end_step)).max(surplus_end).max(if has_outside_vote {
+                    outside_steps.end
                 } else {
-                    end
-                };
+                    0
+                })
+            } else {
+                end
+            };
             let count = required_end.clamp(start, end) - start;
             (count > 0).then_some(Queue { sender: voter.id, recipient: recipient.id, count })
         };
@@ -181,6 +189,7 @@ impl VoteGraph {
             let count = queue.steps.end - queue.steps.start;
             (application.is_reduction(recipient.id.group)
                 && !application.is_reduction(voter.id.group)
+                && !self.has_ended_reduction(recipient, application)
                 && (recipient.voters.is_empty()
                     || queue.steps.start <= recipient.progress.next_step)
                 && recipient.voters.binary_search(&queue.voter).is_err())
@@ -205,6 +214,17 @@ impl VoteGraph {
             combiners.get(&recipient.group).is_some_and(|keys| !keys.contains(&recipient.key))
         };
         strays.iter().filter(is_omitted).copied().collect()
+    }
+
+    /// Whether `vertex` is a reducer whose root has stopped, because the last contributor has left.
+    /// A former contributor without steps still contributes `None`.
+    fn has_ended_reduction(&self, vertex: &Vertex, application: &Application) -> bool {
+        let [index] = vertex.voters[..] else { return false };
+        let root = &self.vertices[index as usize];
+        root.id.group == vertex.id.group
+            && root.voters.is_empty()
+            && root.summary.has_set_voters
+            && application.is_reduction(root.id.group)
     }
 
     /// Returns, by index, the most steps that a connected actor has run which has a voter without
@@ -291,15 +311,36 @@ impl Vertex {
             && (self.summary.has_set_voters || is_unused_result)
     }
 
-    /// If this actor has sent more than one vote for each of its steps, the input's length says
-    /// nothing about the recipient's steps. Returns the first step within its lead then, or else 0.
-    fn find_surplus_end(&self, queue: &VoteQueue, group: GroupId) -> u64 {
-        let lead = self.progress.vote_leads.iter().find(|lead| lead.group == group);
+    /// If this actor has sent more than one vote for each of its steps, the input's length may say
+    /// nothing about the recipient's steps. Returns the first step whose vote may stay then, or else 0.
+    fn find_surplus_end(
+        &self,
+        queue: &VoteQueue,
+        recipient: &Self,
+        has_input: bool,
+        [awaited_length, recipient_awaited_length]: [Option<u64>; 2],
+    ) -> u64 {
+        let lead = self.progress.vote_leads.iter().find(|lead| lead.group == recipient.id.group);
         let (lead, initial_end) = (lead.map_or(0, |lead| lead.step_count), self.summary.vote_end);
+        let vote_count = queue.steps.end.min(queue.last_sequence);
         let has_higher_rate = self.summary.source == Some(VoteSource::Step)
-            && queue.steps.end.min(queue.last_sequence) > self.end_step + lead.max(initial_end);
+            && vote_count > self.end_step + lead.max(initial_end);
+        // This actor is slower than the input, and its votes only restore the input's rate.
+        let has_input_rate = awaited_length
+            .is_some_and(|length| self.end_step < length && recipient.end_step / 2 < length);
+        if !has_higher_rate || has_input_rate {
+            return 0;
+        }
         let lead = lead.max(initial_end.saturating_sub(self.progress.first_step));
-        if has_higher_rate { queue.steps.end.saturating_sub(lead) } else { 0 }
+        let step_count = self.end_step.saturating_sub(self.progress.first_step).max(1);
+        let votes_per_step = vote_count.saturating_sub(lead).div_ceil(step_count);
+        // The recipient can end within this actor's last step, but must start it if that had input.
+        let last_step_count = match recipient_awaited_length {
+            _ if !has_input => votes_per_step,
+            Some(_) => votes_per_step.saturating_sub(1),
+            None => 0,
+        };
+        queue.steps.end.saturating_sub(lead + last_step_count)
     }
 
     /// Returns the steps of `group` for which a message or a timer may have voted, after this

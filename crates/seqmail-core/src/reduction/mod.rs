@@ -6,6 +6,7 @@
 
 mod reducer;
 mod rewirable;
+mod root;
 
 use std::collections::{BTreeMap, BTreeSet};
 

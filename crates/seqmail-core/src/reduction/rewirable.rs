@@ -10,13 +10,14 @@ use std::mem;
 use serde::{Deserialize, Serialize};
 
 use super::reducer::{CombineFunction, combine_values, defer_until_placed, send_vote};
+use super::root::Root;
 use super::{BLOCK_LENGTH, ROOT_KEY, ReductionGroups, get_combiner_key, get_distributor_key};
 use crate::config::MAX_MESSAGE_BYTES;
 use crate::encoding::{DecodeError, append_extended_value, decode_extended_value};
 use crate::id::{ActorId, GroupId};
 use crate::turn::{
     ChangeRequest, Envelope, EnvelopeExtension, MAX_VOTE_HEADER_BYTES, Notice, NoticeKind,
-    RequestRules, TurnContext, VoteLeads, WiringChange,
+    RequestRules, TurnContext, VoteLeads,
 };
 
 /// The root's first turn sends at most this many votes, far fewer than a turn may.
@@ -58,14 +59,6 @@ enum Role {
     Distributor { keys: BTreeSet<u64> },
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Root {
-    /// By the root's step, in the order of their requests.
-    due_notices: BTreeMap<u64, Vec<Notice>>,
-    /// The latest step from which a contributor joins.
-    last_join_step: u64,
-}
-
 impl RewirableReducer {
     /// Every key must be below the limit.
     pub(super) fn build_all(
@@ -81,7 +74,9 @@ impl RewirableReducer {
                 (get_distributor_key(start), Role::Distributor { keys: select(recipient_keys) }),
             ]
         });
-        let roles = blocks.chain([(ROOT_KEY, Role::Root(Root::default()))]);
+        let has_unknown_leads = settings.groups.contributors == settings.groups.recipients
+            && !recipient_keys.is_subset(contributor_keys);
+        let roles = blocks.chain([(ROOT_KEY, Role::Root(Root::new(has_unknown_leads)))]);
         roles.map(move |(key, role)| (key, Self { settings, role, extension: Default::default() }))
     }
 
@@ -188,12 +183,13 @@ impl RewirableReducer {
                 }
                 for request in &requests {
                     settings.get_rules().check_request(*request, step)?;
-                    root.add_request(settings, (step, lookahead), known_leads, *request);
                 }
-                let notices = root.due_notices.remove(&step).unwrap_or_default();
+                root.add_requests(settings, (step, lookahead), known_leads, &requests);
+                let notices = root.take_notices(step);
                 let has_changed =
-                    !requests.is_empty() || !notices.is_empty() || known_leads.len() > lead_count;
+                    !requests.is_empty() || notices.is_some() || known_leads.len() > lead_count;
                 vote.extension.vote_leads.clone_from(known_leads);
+                let notices = notices.unwrap_or_default();
                 settings.send_root_votes(context, step, vote, notices).map(|()| has_changed)
             }
             Role::Distributor { keys } => {
@@ -206,61 +202,6 @@ impl RewirableReducer {
                     .send_results(context, step, keys, vote, edges)
                     .map(|()| !members.is_empty())
             }
-        }
-    }
-}
-
-impl Root {
-    /// The request must be valid. The root votes `lookahead` steps ahead for the combiners.
-    fn add_request(
-        &mut self,
-        Settings { groups, delay, .. }: Settings,
-        (own_step, lookahead): (u64, u64),
-        vote_leads: &[u64],
-        ChangeRequest { change, is_added, step, .. }: ChangeRequest,
-    ) {
-        let mut add_notice = |due_step, key, kind| {
-            self.due_notices.entry(due_step).or_default().push(Notice { key, kind, is_added });
-        };
-        match change {
-            WiringChange::Member(ActorId { group, key }) => {
-                if group == groups.contributors {
-                    add_notice(step - 1 - lookahead, key, NoticeKind::Contributor);
-                    self.last_join_step = self.last_join_step.max(step * u64::from(is_added));
-                }
-                if group == groups.recipients {
-                    add_notice(step - delay, key, NoticeKind::ResultRecipient);
-                }
-            }
-            WiringChange::Edge { voter_key, recipient_key } => {
-                for &lead in vote_leads {
-                    let (due_step, kind) =
-                        schedule_voter(own_step, step - delay, lead, recipient_key);
-                    add_notice(due_step, voter_key, kind);
-                }
-                add_notice(step - 1 - delay, recipient_key, NoticeKind::Voter(voter_key));
-            }
-        }
-    }
-
-    /// Gives each pending change of an edge a notice for voters with `new_lead`.
-    fn add_vote_lead(&mut self, own_step: u64, known_leads: &[u64], new_lead: u64) {
-        // A change's notice for that lead is its last.
-        let min_lead = known_leads.iter().copied().min();
-        let mut new_notices = Vec::new();
-        for (due_step, notices) in &self.due_notices {
-            for notice in notices {
-                if let NoticeKind::LeadRecipient { key, vote_lead, .. } = notice.kind
-                    && Some(vote_lead) == min_lead
-                {
-                    let (due_step, kind) =
-                        schedule_voter(own_step, due_step + vote_lead, new_lead, key);
-                    new_notices.push((due_step, Notice { kind, ..*notice }));
-                }
-            }
-        }
-        for (due_step, notice) in new_notices {
-            self.due_notices.entry(due_step).or_default().push(notice);
         }
     }
 }
@@ -343,12 +284,14 @@ impl Settings {
         result: Envelope<'_>,
         mut notices: Vec<Notice>,
     ) -> Result<(), String> {
-        // An actor that has left has no edges to remove. A voter must be a member for the longest lead.
-        let max_lead = result.extension.vote_leads.iter().copied().max();
+        // An actor that has left has no edges to remove. A voter must be a member for the shortest
+        // lead. If its own is longer, it finds out whether it has joined in time.
+        let min_lead = result.extension.vote_leads.iter().copied().filter(|lead| *lead > 0).min();
         let needs_member = |notice: &Notice| match notice.kind {
             NoticeKind::LeadRecipient { vote_lead, is_late, .. } => {
-                !is_late && Some(vote_lead) == max_lead
+                !is_late && vote_lead == min_lead.unwrap_or(0)
             }
+            NoticeKind::CountdownRecipient { vote_lead, .. } => vote_lead == 0,
             _ => true,
         };
         notices.retain(|it| (it.is_added && needs_member(it)) || keys.contains(&it.key));
@@ -371,14 +314,6 @@ impl Settings {
             notices,
         )
     }
-}
-
-/// Returns the root's step for the notice of a voter with `vote_lead`, and its kind. The root's
-/// `result_step` gives the result that the change's own step gets.
-fn schedule_voter(own_step: u64, result_step: u64, vote_lead: u64, key: u64) -> (u64, NoticeKind) {
-    let due_step = result_step.checked_sub(vote_lead).filter(|step| *step >= own_step);
-    let kind = NoticeKind::LeadRecipient { key, vote_lead, is_late: due_step.is_none() };
-    (due_step.unwrap_or(own_step), kind)
 }
 
 fn apply_notice(keys: &mut BTreeSet<u64>, notice: &Notice) {

@@ -36,6 +36,7 @@ pub(crate) use call::prefetch_message;
 pub use call::{Call, Input, MessageCursor, Messages};
 pub use context::{Timer, TimerId, TurnContext};
 pub use edge_history::EdgeHistory;
+pub use repeated_start::{append_start_digest, split_start_digest};
 pub(crate) use request_rules::RequestRules;
 pub use rewiring::WiringChange;
 pub(crate) use rewiring::{

@@ -5,6 +5,9 @@ use crc_fast::{CrcAlgorithm, checksum};
 
 use super::{InputBuffers, MAX_STEP, Messages, Turn, TurnContext};
 
+/// Ends a payload whose previous 8 bytes are its digest. It is stored.
+const DIGEST_SUFFIX: &[u8; 16] = b"\xffseqmail:start\x01\xff";
+
 /// The running turn's start of the steps.
 #[derive(Default)]
 pub(crate) struct TurnStart {
@@ -49,6 +52,19 @@ impl Turn {
     }
 }
 
+/// Makes `digest` identify a start message, for an encoding in which equal values can differ.
+pub fn append_start_digest(payload: &mut Vec<u8>, digest: u64) {
+    payload.extend(digest.to_le_bytes());
+    payload.extend(DIGEST_SUFFIX);
+}
+
+/// Undoes `append_start_digest`, if that has ended `payload`.
+pub fn split_start_digest(payload: &[u8]) -> Option<(&[u8], u64)> {
+    let (payload, digest) = payload.strip_suffix(DIGEST_SUFFIX)?.split_last_chunk()?;
+    Some((payload, u64::from_le_bytes(*digest)))
+}
+
 fn compute_digest(payload: &[u8]) -> u64 {
-    checksum(CrcAlgorithm::Crc64Nvme, payload) | 1 << 63
+    let digest = split_start_digest(payload).map(|(_, digest)| digest);
+    digest.unwrap_or_else(|| checksum(CrcAlgorithm::Crc64Nvme, payload)) | 1 << 63
 }

@@ -58,6 +58,15 @@ pub(crate) enum NoticeKind {
         vote_lead: u64,
         is_late: bool,
     },
+    /// For a voter whose lead no contribution may have reported. The root repeats it in each step,
+    /// with a `vote_lead` that counts down to 0. `is_first` means that it is late for a longer lead.
+    CountdownRecipient {
+        key: u64,
+        vote_lead: u64,
+        is_first: bool,
+    },
+    /// Never sent. The root keeps it until the actor's first contribution reports its lead.
+    UnknownLead,
 }
 
 /// Distinct leads of votes for the voter's own type.
@@ -202,23 +211,43 @@ impl TurnContext {
         let (actor, own_lead) = (self.get_actor(), self.find_own_lead().unwrap_or(1));
         let mut recipient_changes = Vec::new();
         for Notice { kind, is_added, .. } in notices.into_iter().filter(|it| it.key == actor.key) {
-            match kind {
+            let (key, vote_lead, is_late) = match kind {
                 NoticeKind::Voter(key) => {
                     self.rewiring.voter_changes.push((ActorId { key, ..actor }, is_added));
+                    continue;
                 }
-                NoticeKind::VoteRecipient(key) => recipient_changes.push((key, is_added)),
+                NoticeKind::VoteRecipient(key) => (key, own_lead, false),
+                NoticeKind::LeadRecipient { key, vote_lead, is_late } if vote_lead == own_lead => {
+                    (key, vote_lead, is_late)
+                }
                 NoticeKind::LeadRecipient { key, vote_lead, is_late } => {
-                    if vote_lead == own_lead && !is_late {
-                        recipient_changes.push((key, is_added));
-                    } else if vote_lead == own_lead || !extension.vote_leads.contains(&own_lead) {
-                        self.rewiring.error = Some(format!(
-                            "the change of the edge to key {key} does not allow for this actor's \
-                             vote delay ({own_lead}). Give its requester that delay, with \
-                             set_vote_delay"
-                        ));
+                    let is_known = extension.vote_leads.contains(&own_lead);
+                    if is_known && is_late {
+                        continue;
                     }
+                    (key, vote_lead, !is_known)
                 }
-                NoticeKind::Contributor | NoticeKind::ResultRecipient => {}
+                NoticeKind::CountdownRecipient { key, vote_lead, is_first } => {
+                    (key, vote_lead, is_first && vote_lead < own_lead)
+                }
+                NoticeKind::Contributor | NoticeKind::ResultRecipient | NoticeKind::UnknownLead => {
+                    continue;
+                }
+            };
+            let first_step = self.numbering.progress.first_step;
+            let step_count = self.get_step().and_then(|step| step.checked_sub(first_step));
+            if is_added && step_count.is_some_and(|count| count + vote_lead < own_lead) {
+                self.rewiring.error = Some(format!(
+                    "the edge to key {key} starts too early: this actor has joined at step \
+                     {first_step}, and can have edges from then plus its vote delay ({own_lead})"
+                ));
+            } else if is_late {
+                self.rewiring.error = Some(format!(
+                    "the change of the edge to key {key} does not allow for this actor's vote delay \
+                     ({own_lead}). Give its requester that delay, with set_vote_delay"
+                ));
+            } else if vote_lead == own_lead {
+                recipient_changes.push((key, is_added));
             }
         }
         self.rewiring.updated_groups.push(group);

@@ -299,3 +299,19 @@ fn layer_with_several_votes_in_each_step_may_leave_only_its_lead() {
         assert_eq!(cut.count_required_votes(), expected);
     }
 }
+
+#[test]
+fn slower_voter_may_leave_votes_unless_they_hold_a_step_of_its_own_input() {
+    // Cell 0 votes ten times in each step for cell 1, which has a sensor.
+    let cases = [(false, 11, 100, 0), (false, 13, 100, 0), (true, 10, 95, 0), (true, 11, 100, 1)];
+    for (has_sensor, step_count, frame_count, expected) in cases {
+        let mut cut = Cut::default();
+        cut.add_cell(0, step_count, 0);
+        cut.add_cell(1, frame_count, 0);
+        cut.add_voter(get_sensor(1), 1, frame_count, |_| VoteStep::Counted);
+        cut.add_voter(get_cell(0), 1, 10 * step_count, VoteStep::Exact);
+        let voter = if has_sensor { get_sensor(0) } else { get_cell(1) };
+        cut.add_voter(voter, 0, step_count, VoteStep::Exact);
+        assert_eq!(cut.count_required_votes(), expected);
+    }
+}

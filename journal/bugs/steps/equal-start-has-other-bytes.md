@@ -1,0 +1,16 @@
+# An equal `start_model` from a new process suspended every actor
+
+**Found by** a model tester of the area `types`.
+
+**Symptom.** The parameters held a set of strings, and a second run of the same client script failed with "not by an equal message".
+
+**Cause.** The actor compared a checksum of the message, and the order of a pickled set differs between processes.
+
+**Fix.** Python ends a start message with the fingerprint of its value, as the input log computes it, and the actor compares that.
+
+**Cost.** 24 bytes in each start message, and one fingerprint of the parameters for each call.
+
+**Open.** A Rust start message with a `HashMap` or `HashSet` still differs. Serde presents a set as a sequence, so no digest can tell whether its order matters.
+`equal_start_with_a_hash_set_has_no_effect` in `crates/seqmail/tests/repeated_starts.rs` is the expected failure.
+
+**Test.** `test_equal_start_can_have_another_pickle` in `python/tests/test_simulation.py`.
