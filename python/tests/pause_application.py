@@ -257,6 +257,9 @@ def run_calls(run: Run, hook_name: str) -> None:
                 time.sleep(seconds)
             case ["flush"]:
                 run.wait_until(lambda: True)
+            case ["wait_for_mark"]:
+                run.send(Address(Sensor, 0), 0)
+                run.wait_until(lambda: getattr(run.client.read(Address(Sensor, 0)), "marks", []))
             case ["request", name]:
                 run.request(Address(globals()[name], 0), None)
             case ["start_waiter", step_count]:

@@ -38,7 +38,13 @@ def test_fork_reaches_a_retrying_sensor_at_its_frame_of_the_snapshot(tmp_path: P
 
 
 @pytest.mark.parametrize(
-    "first_calls", [[], [["pause_steps"]], [["start_waiter", 21], ["sleep", 0.5]]]
+    "first_calls",
+    [
+        [],
+        [["pause_steps"]],
+        [["start_waiter", 21], ["sleep", 0.5]],
+        [["set_step_limit", 30], ["sleep", 0.5]],
+    ],
 )
 def test_no_timer_fires_before_the_messages_of_on_continue(
     tmp_path: Path, first_calls: list[Call]
@@ -106,6 +112,12 @@ def test_nothing_runs_within_a_pause_after_a_fault(
     workspace.add_fault("start-4", action)
     workspace.complete_run("run", f"--set=sensor={sensor}")
     check_values(workspace.open_checkpoint("run"), 30, {20: 5})
+
+
+def test_wait_for_a_held_sender_fails_and_names_it(tmp_path: Path) -> None:
+    workspace = PauseWorkspace(tmp_path, start=[["run_to_step", 20], ["wait_for_mark"]])
+    output = workspace.launch_run("run", 1, "--set=sensor=chained")
+    assert "a message to actor Sensor/0 that was sent or caused in the pause" in output
 
 
 def test_request_to_a_held_sender_fails_and_names_it(tmp_path: Path) -> None:

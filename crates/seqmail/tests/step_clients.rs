@@ -1,5 +1,6 @@
 //! Clients that overlap, fail, are fenced or pipeline their sends keep a step limit exact.
 
+use std::sync::Barrier;
 use std::thread;
 use std::time::Duration;
 
@@ -169,6 +170,44 @@ fn repeated_advance_keeps_its_target() {
 }
 
 #[test]
+fn simultaneous_advances_never_share_a_step() {
+    let (cluster, app) = (TestCluster::start(build_app()), build_app());
+    let (clients, barrier) =
+        ([start_paused_cell(&cluster, &app), cluster.connect("other")], Barrier::new(2));
+    for _ in 0..10 {
+        let start = clients[0].control_steps(&app).pause_steps().unwrap();
+        let advance = |client: &Client| {
+            barrier.wait();
+            match client.control_steps(&app).advance_steps(1) {
+                Err(StepError::Replaced) => None,
+                result => Some(result.unwrap()),
+            }
+        };
+        let steps = thread::scope(|scope| {
+            let threads = clients.each_ref().map(|client| scope.spawn(|| advance(client)));
+            threads.map(|thread| thread.join().unwrap())
+        });
+        assert_ne!(steps[0], steps[1], "from step {start}");
+    }
+}
+
+#[test]
+fn repeated_advance_does_not_count_the_steps_of_another_client() {
+    let (cluster, app) = (TestCluster::start(build_app()), build_app());
+    let (client, other) = (start_paused_cell(&cluster, &app), cluster.connect("other"));
+    let control = client.control_steps(&app);
+    client.set_timeout(SHORT_TIMEOUT);
+    other.send(WORKER, &(u64::MAX, 0)).unwrap();
+    wait_until("the call fails before it has changed the limit", || {
+        matches!(control.advance_steps(5), Err(StepError::EndlessMessages(_))).then_some(())
+    });
+    let limits = RunLimits::from_step_limits(Some([(Cell::GROUP, 15)].into()));
+    other.set_run_limits(LimitOwner::Client, &limits).unwrap();
+    client.set_timeout(10 * SHORT_TIMEOUT);
+    assert!(matches!(control.advance_steps(5), Err(StepError::Replaced)));
+}
+
+#[test]
 fn fenced_client_controls_nothing() {
     let (cluster, app) = (TestCluster::start(build_app()), build_app());
     let (earlier, current) = (start_paused_cell(&cluster, &app), cluster.connect("driver"));
@@ -228,7 +267,15 @@ fn endless_chain_ends_each_wait_and_lets_the_steps_be_released() {
     client.set_timeout(SHORT_TIMEOUT);
     let control = client.control_steps(&app);
     wait_for_error("actor Worker/0 has unhandled messages. Repeat", || control.advance_steps(1));
-    wait_for_error(WORKER_TIMEOUT_TEXT, || control.advance_steps(1));
+    // Neither a repetition nor a call after a later send skips the wait.
+    control.advance_steps(1).unwrap_err();
+    wait_until("the send is accepted", || client.send(CELL, &String::new()).ok());
+    control.set_step_limit(11).unwrap_err();
+    client.set_timeout(Client::DEFAULT_TIMEOUT);
+    assert_eq!(read_cell(&client).step_count, 10);
+    client.set_timeout(SHORT_TIMEOUT);
+    wait_until("the limit is raised", || control.set_step_limit(11).ok());
+    wait_for_error(WORKER_TIMEOUT_TEXT, || control.run_to_step(11).map(|()| 11));
     client.set_timeout(Client::DEFAULT_TIMEOUT);
     assert_eq!(read_cell(&client).step_count, 11);
     // As the `continue` subcommand does.

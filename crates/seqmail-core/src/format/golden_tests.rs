@@ -588,7 +588,8 @@ fn build_voter_groups() -> VoterGroups {
 }
 
 fn build_table() -> Table {
-    let held_senders = HeldSenders { retrying_actors: [ACTOR].into(), relays: [PEER].into() };
+    let held_senders =
+        HeldSenders { retries: [(ACTOR, Some(PEER))].into(), relays: [(PEER, 20)].into() };
     let member = Member {
         is_lost: false,
         drain_sequence: 17,
@@ -655,6 +656,7 @@ fn build_table() -> Table {
             timer_holders: [LimitOwner::Client].into(),
             held_senders: [(LimitOwner::Hook, held_senders.into())].into(),
             freezes: [(4, Duration::from_secs(10))].into(),
+            advance_id: 19,
         },
         creation_id: CreationId(16),
         voter_groups: build_voter_groups(),

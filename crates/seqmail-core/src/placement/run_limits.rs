@@ -32,10 +32,12 @@ pub struct RunLimits {
 /// control, and would let them continue for a time that depends on the host.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeldSenders {
-    /// Their `wake_when_room` timers do not fire.
-    pub retrying_actors: BTreeSet<ActorId>,
-    /// They handle no message.
-    pub relays: BTreeSet<ActorId>,
+    /// Each actor and recipient whose `wake_when_room` timers do not fire. `None` stands for every
+    /// recipient, because a pause of format version 4 has recorded none.
+    pub retries: BTreeSet<(ActorId, Option<ActorId>)>,
+    /// They handle no message. Each has the sum of the last numbers of its queues from actors, by
+    /// which any client can tell that the pause has caused a message to it.
+    pub relays: BTreeMap<ActorId, u64>,
 }
 
 /// Each sets its own limits, and a turn runs only if all allow it. Stored, so only append.
@@ -64,6 +66,8 @@ pub struct VersionedRunLimits {
     pub held_senders: BTreeMap<LimitOwner, Arc<HeldSenders>>,
     /// By a random id, the lease of each client that holds all steps while it checks a new limit.
     pub freezes: BTreeMap<u64, Duration>,
+    /// The random id of the last `advance_steps` of a client. Two such calls can have one target.
+    pub advance_id: u64,
 }
 
 impl RunLimits {
@@ -91,29 +95,45 @@ impl RunLimits {
 
     #[inline]
     pub fn allows_messages(&self, actor: ActorId) -> bool {
-        self.held_senders.as_ref().is_none_or(|held| !held.relays.contains(&actor))
+        self.held_senders.as_ref().is_none_or(|held| !held.relays.contains_key(&actor))
     }
 
-    /// Whether the `wake_when_room` timers of `actor` may fire.
-    #[inline]
+    /// Whether all `wake_when_room` timers of `actor` may fire.
     pub fn allows_retries(&self, actor: ActorId) -> bool {
-        self.held_senders.as_ref().is_none_or(|held| !held.retrying_actors.contains(&actor))
+        let find_next =
+            |held: &Arc<HeldSenders>| held.retries.range((actor, None)..).next().copied();
+        self.held_senders.as_ref().and_then(find_next).is_none_or(|retry| retry.0 != actor)
+    }
+
+    #[inline]
+    pub fn allows_retry(&self, actor: ActorId, recipient: ActorId) -> bool {
+        self.held_senders.as_ref().is_none_or(|held| !held.has_retry(actor, Some(recipient)))
     }
 
     #[inline]
     pub(crate) fn allows_timer(&self, actor: ActorId, pacing: Pacing) -> bool {
         match pacing {
-            Pacing::Recipient(_) => self.allows_retries(actor),
+            Pacing::Recipient(recipient) => self.allows_retry(actor, recipient),
             _ => !self.are_timers_held,
         }
     }
 }
 
 impl HeldSenders {
+    pub fn has_retry(&self, actor: ActorId, recipient: Option<ActorId>) -> bool {
+        self.retries.contains(&(actor, recipient)) || self.retries.contains(&(actor, None))
+    }
+
+    /// Whether it holds all that `other` holds.
+    pub fn includes(&self, other: &Self) -> bool {
+        other.relays.keys().all(|relay| self.relays.contains_key(relay))
+            && other.retries.iter().all(|&(actor, recipient)| self.has_retry(actor, recipient))
+    }
+
     pub fn merge(mut self: Arc<Self>, other: Arc<Self>) -> Arc<Self> {
         if self != other {
-            let Self { retrying_actors, relays } = Arc::make_mut(&mut self);
-            retrying_actors.extend(&other.retrying_actors);
+            let Self { retries, relays } = Arc::make_mut(&mut self);
+            retries.extend(&other.retries);
             relays.extend(&other.relays);
         }
         self

@@ -83,9 +83,8 @@ impl Driver {
         // Outside a pause, only the start of a fork or a continuation is promised to be exact.
         if held_senders.is_none() && read_origin(&self.launch.directory.run_directory)?.is_some() {
             let backlog = checkpoint.measure_backlog(&self.app)?;
-            let retrying_actors = list_vote_sources(&backlog, &self.app);
-            held_senders =
-                Some(Arc::new(HeldSenders { retrying_actors, ..HeldSenders::default() }));
+            let retries = list_vote_sources(&backlog, &self.app);
+            held_senders = Some(Arc::new(HeldSenders { retries, ..HeldSenders::default() }));
         }
         // A cut can race with a change of the hook's limit, so only the hook's replay knows that.
         let owners =
@@ -213,7 +212,8 @@ impl StepHold {
             "a message to actor {} that on_continue has sent or caused waits for room that only \
              steps can make, and the steps are held until that hook's first messages are handled. \
              Call run.release_steps() after the messages that must precede every step, and before \
-             the one that leads to this actor",
+             the one that leads to this actor. To keep a step limit, call run.wait_until there \
+             instead, with a condition that is true",
             self.driver.app.format_address(recipient)
         )
     }
@@ -323,28 +323,17 @@ impl StepGate for StepHold {
     }
 }
 
-/// Returns the retrying actors that wait to send a vote, or a message that relays turn into votes.
+/// Returns the retries that wait to send a vote, or a message that relays may turn into votes.
 /// Only steps may make room for those. Any other retry completes the handling of a message.
-fn list_vote_sources(backlog: &Backlog, app: &App) -> BTreeSet<ActorId> {
-    let get_voter_groups =
-        |id: ActorId| app.get_group(id.group).map_or(&[][..], |it| &it.voter_groups);
-    let is_voter = |id: &ActorId| app.get_groups().any(|it| it.voter_groups.contains(&id.group));
-    let recipients: BTreeSet<_> = backlog.messages.iter().map(|queue| queue.recipient).collect();
-    let mut relays: BTreeSet<_> = recipients
-        .iter()
-        .copied()
-        .filter(|id| is_voter(id) && get_voter_groups(*id).is_empty())
-        .collect();
-    let mut relay_count = 0;
-    while std::mem::replace(&mut relay_count, relays.len()) != relays.len() {
-        for queue in &backlog.messages {
-            if relays.contains(&queue.recipient) && recipients.contains(&queue.sender) {
-                relays.insert(queue.sender);
-            }
-        }
-    }
+fn list_vote_sources(backlog: &Backlog, app: &App) -> BTreeSet<(ActorId, Option<ActorId>)> {
+    let has_no_steps = |group| app.get_group(group).is_some_and(|it| it.voter_groups.is_empty());
+    // A checkpoint need not show the path from a relay to its votes, since idle pairs are reclaimed.
+    let has_relays = app.get_groups().flat_map(|it| &it.voter_groups).any(|it| has_no_steps(*it));
     let retries = backlog.retries.iter().filter(|(actor, recipient)| {
-        relays.contains(recipient) || get_voter_groups(*recipient).contains(&actor.group)
+        has_relays && has_no_steps(recipient.group)
+            || app
+                .get_group(recipient.group)
+                .is_some_and(|it| it.voter_groups.contains(&actor.group))
     });
-    retries.map(|(actor, _)| *actor).collect()
+    retries.map(|(actor, recipient)| (*actor, Some(*recipient))).collect()
 }

@@ -3,6 +3,7 @@
 use std::any::type_name;
 use std::fmt::Display;
 use std::panic::Location;
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use seqmail::{Actor, ActorId, Address, ClientError, GroupInfo, Payload};
@@ -11,6 +12,7 @@ use serde::de::DeserializeOwned;
 
 use super::failure::{convert_to_stored_failure, decode_failure, encode_failure};
 use super::recorder::run_skippable;
+use super::step_waits::WATCH_INTERVAL;
 use super::{HeldWait, ReplayStall, Run, poll_with_client};
 use crate::launch::input_log::CallKind;
 
@@ -244,6 +246,7 @@ impl Run {
         self.flush_input()?;
         let (mut stall, mut result) = (ReplayStall::default(), Ok(false));
         let mut held_wait = HeldWait::default();
+        let (start_time, mut pause_wait) = (Instant::now(), None);
         poll_with_client(self.get_live_client(), || {
             // After another thread's error, the input that the condition needs will never be sent.
             recorder.update_log(|log| log.check_error()).transpose()?;
@@ -252,6 +255,9 @@ impl Run {
             if is_open {
                 self.lock_input().release_for_earlier_hook()?;
                 self.check_held_wait(name, &mut held_wait)?;
+                if start_time.elapsed() >= WATCH_INTERVAL {
+                    self.check_held_recipients(&mut pause_wait)?;
+                }
             }
             if is_open && recorder.update_log(|log| log.has_unrecorded_waits()) == Some(true) {
                 self.check_stall(name, &mut stall)?;

@@ -68,7 +68,8 @@ type StartedCall = Result<CallResult, Option<LiveCall>>;
 
 impl Run {
     /// For the input hook: lets only the steps before `limit` run, and returns without waiting for
-    /// them. It fails if an actor has run more. The limit stays when the hook returns.
+    /// them. It fails if an actor has run more. The limit stays when the hook returns. It is no
+    /// wait, so it does not end the hold of `on_continue`.
     pub fn set_step_limit(&self, limit: impl Into<StepLimit>) -> Result<()> {
         self.change_limit(Change::Limit(Some(limit.into().resolve(&self.shared.app)?))).map(drop)
     }
@@ -197,7 +198,9 @@ impl Run {
             is_held = self.apply_change(limits.as_ref(), should_wait, stored_pause.as_ref())?;
             self.acknowledge_markers(marker_count)?;
         }
-        self.end_held_part()?;
+        if should_wait {
+            self.end_held_part()?;
+        }
         let goal = limits.as_ref().filter(|_| should_wait && is_last);
         let result: ChangeResult = self.end_limit_call(call, || {
             let pause = goal.map(|limits| self.wait_for_pause(limits, is_held)).transpose()?;

@@ -52,13 +52,13 @@ impl Run {
         }
     }
 
-    /// Call while the hook waits for a message. Fails if its pause holds an actor that it has sent one.
+    /// Call while the hook waits. Fails if its pause holds an actor that it has sent a message.
     pub(super) fn check_held_recipients<'a>(
         &'a self,
         wait: &mut Option<PauseWait<'a>>,
     ) -> Result<()> {
         let pause = self.shared.lock_limit().pause.clone();
-        if let Some(earlier_work) = pause.filter(|it| !it.build_held_senders().relays.is_empty())
+        if let Some(earlier_work) = pause.filter(|it| it.build_held_senders() != Arc::default())
             && self.shared.recorder.is_hook_thread()
             && self.count_skipped_markers() == 0
         {

@@ -38,7 +38,11 @@ impl BlockedWork {
         is_own: impl Fn(ActorId) -> bool,
     ) -> Option<ActorId> {
         // They handle nothing of the pause, and run only after the restore of an older checkpoint.
-        let earlier_relays = earlier.map(Self::list_relays).unwrap_or_default();
+        let mut earlier_relays = earlier.map(Self::list_relays).unwrap_or_default();
+        // Format version 4 has not held these either, so they send until the hook's replay does.
+        if let Some(earlier) = earlier.filter(|earlier| earlier.retries.is_empty()) {
+            earlier_relays.extend(&earlier.retrying_actors);
+        }
         let queues = self.queues.iter().filter(|queue @ (sender, ..)| match earlier {
             _ if sender.group == CLIENT_GROUP && !is_own(*sender) => false,
             Some(earlier) => !earlier.queues.contains(queue) && !earlier_relays.contains(sender),
@@ -52,12 +56,30 @@ impl BlockedWork {
         queues.map(|queue| queue.1).chain(retries.map(|retry| retry.0)).next()
     }
 
+    /// Like `find_new_recipient`, for the actors' messages and timers since the start of the pause
+    /// that holds `held`.
+    pub(super) fn find_caused_recipient(&self, held: &HeldSenders) -> Option<ActorId> {
+        let HeldSenders { retries, relays } = &*self.build_held_senders();
+        let relays =
+            relays.iter().filter(|(relay, sum)| *sum > held.relays.get(relay).unwrap_or(&0));
+        let retries =
+            retries.iter().filter(|(actor, recipient)| !held.has_retry(*actor, *recipient));
+        relays.map(|(relay, _)| *relay).chain(retries.map(|retry| retry.0)).next()
+    }
+
     /// Returns what a pause with this work holds.
     pub fn build_held_senders(&self) -> Arc<HeldSenders> {
-        Arc::new(HeldSenders {
-            retrying_actors: self.retrying_actors.clone(),
-            relays: self.list_relays(),
-        })
+        let mut held = HeldSenders::default();
+        held.retries
+            .extend(self.retries.iter().map(|(actor, recipient)| (*actor, Some(*recipient))));
+        if self.retries.is_empty() {
+            held.retries.extend(self.retrying_actors.iter().map(|actor| (*actor, None)));
+        }
+        for (sender, recipient, sequence) in &self.queues {
+            *held.relays.entry(*recipient).or_default() +=
+                if sender.group == CLIENT_GROUP { 0 } else { *sequence };
+        }
+        Arc::new(held)
     }
 
     fn list_relays(&self) -> BTreeSet<ActorId> {
@@ -95,9 +117,8 @@ impl Client {
         limits: &RunLimits,
         stall_time: Duration,
     ) -> Result<bool, ClientError> {
-        let retries =
-            backlog.retrying_actors.iter().copied().filter(|id| limits.allows_retries(*id));
-        let actors = retries.chain(backlog.iter_actors_with_steps(limits));
+        let retries = backlog.retries.iter().filter(|retry| limits.allows_retry(retry.0, retry.1));
+        let actors = retries.map(|retry| retry.0).chain(backlog.iter_actors_with_steps(limits));
         let mut senders: BTreeMap<_, _> = actors.map(|actor| (actor, Vec::new())).collect();
         for queue in backlog.messages.iter().filter(|it| limits.allows_messages(it.recipient)) {
             senders.entry(queue.recipient).or_default().push(queue.sender);
@@ -147,5 +168,24 @@ impl Client {
         };
         Ok(inspection.activity == Activity::WaitingForRoom
             && (senders.is_empty() || senders.iter().any(has_message)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn further_message_of_a_retrying_actor_is_new_except_in_a_pause_of_version_4() {
+        let [sensor, relay] = [1, 2].map(|group| ActorId { group, key: 0 });
+        let build_work = |sequence| BlockedWork {
+            queues: [(sensor, relay, sequence)].into(),
+            retrying_actors: [sensor].into(),
+            retries: [(sensor, relay)].into(),
+        };
+        let find_recipient = |earlier| build_work(9).find_new_recipient(Some(&earlier), |_| true);
+        assert_eq!(find_recipient(build_work(5)), Some(relay));
+        let BlockedWork { queues, retrying_actors, .. } = build_work(5);
+        assert_eq!(find_recipient(BlockedWorkVersion4(queues, retrying_actors).into()), None);
     }
 }

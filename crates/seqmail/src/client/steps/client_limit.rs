@@ -26,8 +26,8 @@ pub(in crate::client) struct StepHistory {
     step_limits: Option<StepCounts>,
     /// What waited for the steps at the start of that pause.
     blocked_work: Option<BlockedWork>,
-    /// Whether a call has reported that its messages do not end.
-    has_endless_messages: bool,
+    /// The number of sends when a call has reported that the pause's messages do not end.
+    endless_send_count: Option<u64>,
     /// The index of the first send since the last change or pause.
     first_send_index: u64,
     failed_advance: Option<Advance>,
@@ -37,6 +37,7 @@ pub(in crate::client) struct StepHistory {
 #[doc(hidden)]
 #[derive(Clone)]
 pub struct Advance {
+    id: u64,
     pub count: StepLimit,
     pub start: StepCounts,
     pub target: StepCounts,
@@ -73,7 +74,7 @@ impl<'a> StepControl<'a> {
     }
 
     /// Runs to the limit plus `count`, and returns the highest step. If it fails, an equal call of
-    /// this client continues to the same step.
+    /// this client continues to the same step, unless another client has changed the limit.
     pub fn advance_steps(self, count: impl Into<StepLimit>) -> Result<u64, StepError> {
         let limits = self.get_own_limits()?.step_limits.filter(|limits| !limits.is_empty());
         let limits = limits.map(|limits| self.select_step_types(&limits));
@@ -105,7 +106,7 @@ impl<'a> StepControl<'a> {
         for (group, sum) in &mut target {
             *sum = sum.saturating_add(start.get(group).copied().unwrap_or(0));
         }
-        Ok(Advance { count, start, target })
+        Ok(Advance { id: generate_id()?, count, start, target })
     }
 
     fn pause_at_highest_steps(self, is_by_type: bool) -> Result<u64, StepError> {
@@ -115,17 +116,14 @@ impl<'a> StepControl<'a> {
 
     fn change_and_pause(self, change: Change) -> Result<u64, StepError> {
         let limits = self.change_limits(change)?.expect("a pause has limits");
-        let mut wait = self.start_wait(WaitGoal::Pause(limits.clone()));
-        let result = wait.wait_with_timeout();
-        let has_endless_messages = self.has_endless_messages(&wait);
+        let result = self.start_wait(WaitGoal::Pause(limits.clone())).wait_with_timeout();
         let first_send_index = self.client.shared.lock().started_send_count;
         let blocked_work = result.as_ref().ok().cloned();
         *self.lock_history() = StepHistory {
             step_limits: self.build_limits(Some(&limits)).step_limits,
             blocked_work,
             first_send_index,
-            has_endless_messages,
-            failed_advance: None,
+            ..StepHistory::default()
         };
         result.map(|_| limits.values().copied().max().unwrap_or(0))
     }
@@ -135,11 +133,8 @@ impl<'a> StepControl<'a> {
         let mut lease = MIN_FREEZE_LEASE;
         loop {
             let old_limits = self.get_own_limits()?;
-            if let Change::Advance(Advance { start, target, .. }) = change {
-                let limits = old_limits.step_limits.as_ref().map(|it| self.select_step_types(it));
-                if !limits.is_some_and(|limits| [start, target].contains(&&limits)) {
-                    return Err(StepError::Replaced);
-                }
+            if let Change::Advance(advance) = change {
+                self.check_advance(advance, &old_limits)?;
             }
             match self.try_change(change, &old_limits, &mut lease) {
                 Err(StepError::Replaced) => {}
@@ -151,6 +146,16 @@ impl<'a> StepControl<'a> {
                 }
             }
         }
+    }
+
+    /// Fails unless `old_limits` are the start of `advance`, or its own earlier attempt has set them.
+    fn check_advance(self, advance: &Advance, old_limits: &RunLimits) -> Result<(), StepError> {
+        let limits = old_limits.step_limits.as_ref().map(|it| self.select_step_types(it));
+        let deadline = self.client.shared.start_deadline("advance_steps");
+        let is_current = limits.as_ref() == Some(&advance.start)
+            || limits.as_ref() == Some(&advance.target)
+                && self.client.wait_for_table(deadline, 1)?.limits.advance_id == advance.id;
+        if is_current { Ok(()) } else { Err(StepError::Replaced) }
     }
 
     /// Fails with `Replaced` if the limit is no longer that of `old_limits`, or `lease` has expired.
@@ -173,7 +178,7 @@ impl<'a> StepControl<'a> {
             }
             Change::Pause { .. } => pause_steps.as_ref(),
         };
-        self.complete_messages(old_limits, target)?;
+        self.complete_messages(old_limits, target, matches!(change, Change::Limit(_)))?;
         if let Some(target) = target.filter(|target| !self.is_raised(old_steps, target)) {
             let check = |counts| self.check_step_counts(counts, target).map(|()| target.clone());
             return self.swap_frozen(old_steps, lease, check).map(Some);
@@ -182,19 +187,23 @@ impl<'a> StepControl<'a> {
         let keeps_pause = !matches!(change, Change::Limit(_)) && target == pause_steps.as_ref();
         let limits = if keeps_pause { old_limits.clone() } else { self.build_limits(target) };
         let limits = RunLimits { step_limits: self.build_limits(target).step_limits, ..limits };
-        self.swap_limits(old_steps, &limits, None).map(|()| target.cloned())
+        let advance_id =
+            if let Change::Advance(advance) = change { Some(advance.id) } else { None };
+        self.swap_limits(old_steps, &limits, None, advance_id).map(|()| target.cloned())
     }
 
-    /// Waits until what must precede the steps of `target` is handled.
+    /// Waits until what must precede the steps of `target` is handled. `may_skip` exempts messages
+    /// that an error has reported as endless.
     fn complete_messages(
         self,
         old_limits: &RunLimits,
         target: Option<&StepCounts>,
+        may_skip: bool,
     ) -> Result<(), StepError> {
         let (is_paused, mut history) = (old_limits.are_timers_held, self.lock_history());
         if history.step_limits != old_limits.step_limits {
             history.step_limits.clone_from(&old_limits.step_limits);
-            (history.blocked_work, history.has_endless_messages) = (None, false);
+            (history.blocked_work, history.endless_send_count) = (None, None);
         }
         let first_send_index = if is_paused { history.first_send_index } else { u64::MAX };
         drop(history);
@@ -207,7 +216,7 @@ impl<'a> StepControl<'a> {
         if let Some((actor, error)) = refusal {
             self.lock_history().first_send_index = send_count;
             return Err(StepError::RefusedMessage { actor: self.app.format_address(actor), error });
-        } else if self.lock_history().has_endless_messages
+        } else if may_skip && self.lock_history().endless_send_count == Some(send_count)
             || !(is_paused
                 || self.is_reached_limit_raised(old_limits.step_limits.as_ref(), target)?)
         {
@@ -217,13 +226,17 @@ impl<'a> StepControl<'a> {
         let mut wait = self.start_wait(WaitGoal::Messages);
         let result = wait.wait_with_timeout();
         if result.is_err() && self.has_endless_messages(&wait) {
-            self.lock_history().has_endless_messages = true;
+            self.lock_history().endless_send_count = Some(send_count);
             return Err(StepError::EndlessMessages(wait.describe_obstacle()));
         }
         let work = result?;
         let earlier_work = self.lock_history().blocked_work.replace(work.clone());
         let is_own = |sender| Some(sender) == self.client.get_id();
-        match work.find_new_recipient(earlier_work.as_ref(), is_own).filter(|_| is_paused) {
+        // Another client has paused the run, or this one has restarted.
+        let held_senders = old_limits.held_senders.as_ref().filter(|_| earlier_work.is_none());
+        let recipient = (work.find_new_recipient(earlier_work.as_ref(), is_own))
+            .or_else(|| work.find_caused_recipient(held_senders?));
+        match recipient.filter(|_| is_paused) {
             Some(actor) => Err(StepError::BlockedMessage(self.app.format_address(actor))),
             None => Ok(()),
         }
@@ -237,7 +250,7 @@ impl<'a> StepControl<'a> {
         choose: impl FnOnce(StepCounts) -> Result<StepCounts, StepError>,
     ) -> Result<StepCounts, StepError> {
         self.client.check_application(self.app)?;
-        let id = getrandom::u64().map_err(|error| ClientError::Driver(error.to_string()))?;
+        let id = generate_id()?;
         let set_freeze = |lease: Option<Duration>, deadline| {
             self.client.update_all_limits(deadline, |limits| {
                 let mut limits = limits.clone();
@@ -249,7 +262,7 @@ impl<'a> StepControl<'a> {
         let swap = || {
             set_freeze(Some(*lease), self.client.shared.start_deadline("set_run_limits"))?;
             let limits = choose(self.count_steps()?)?;
-            self.swap_limits(old_steps, &self.build_limits(Some(&limits)), Some(id))
+            self.swap_limits(old_steps, &self.build_limits(Some(&limits)), Some(id), None)
                 .map(|()| limits)
         };
         let deadline = Deadline::new("the freeze", *lease);
@@ -268,6 +281,7 @@ impl<'a> StepControl<'a> {
         old_steps: Option<&StepCounts>,
         limits: &RunLimits,
         freeze_id: Option<u64>,
+        advance_id: Option<u64>,
     ) -> Result<(), StepError> {
         let (client, deadline) = (self.client, self.client.shared.start_deadline("set_run_limits"));
         let has_freeze =
@@ -278,11 +292,13 @@ impl<'a> StepControl<'a> {
         {
             let mut next = table.limits.with_limits(self.owner, limits);
             next.freezes.retain(|id, _| Some(*id) != freeze_id);
+            next.advance_id = advance_id.unwrap_or(next.advance_id);
             client.confirm_session(deadline)?;
             client.administer(Administration::SetRunLimits(next), deadline)?;
             table = client.wait_for_table(deadline, 1)?;
             if table.limits.get_limits(self.owner) == *limits
                 && has_freeze(&table.limits) != Some(true)
+                && advance_id.is_none_or(|id| id == table.limits.advance_id)
             {
                 return Ok(());
             }
@@ -304,4 +320,8 @@ impl<'a> StepControl<'a> {
     fn lock_history(self) -> MutexGuard<'a, StepHistory> {
         self.client.step_history.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+fn generate_id() -> Result<u64, ClientError> {
+    getrandom::u64().map_err(|error| ClientError::Driver(error.to_string()))
 }

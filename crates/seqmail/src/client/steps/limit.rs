@@ -58,7 +58,7 @@ pub enum StepError {
     RefusedMessage { actor: String, error: SendError },
     #[error(
         "the messages of the pause have not ended within the client's timeout: {0}. Repeat this \
-         call to continue without waiting for them"
+         call to wait for them, or else call set_step_limit or release_steps, which now do not"
     )]
     EndlessMessages(String),
 }

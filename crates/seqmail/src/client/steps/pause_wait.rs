@@ -62,25 +62,32 @@ pub struct PauseWait<'a> {
     suspension: Option<StepError>,
 }
 
-/// Tells messages that cause further ones from a long queue that drains.
+/// Tells messages that cause further ones from long queues that drain. A *round* starts when the
+/// queued count has more than doubled.
 #[derive(Default)]
 struct MessageChain {
+    /// Of the current round.
     max_queued_count: u64,
     /// Since the cut with `max_queued_count`.
     min_queued_count: u64,
     /// For how long messages have been handled without a new minimum.
     duration: Duration,
+    /// The part of `duration` before the current round, so that endless rounds time out too.
+    earlier_duration: Duration,
 }
 
 impl MessageChain {
-    /// For a cut with newly handled messages, `interval` after the last such cut.
-    fn add_cut(&mut self, backlog: &Backlog, interval: Duration) {
-        let count = backlog.messages.iter().map(|queue| queue.count).sum();
+    /// For a cut with newly handled messages and `count` queued ones, `interval` after the last such cut.
+    fn add_cut(&mut self, count: u64, interval: Duration) {
         self.duration += interval.min(MAX_CHAIN_INTERVAL);
-        if count > self.max_queued_count {
+        let is_new_round = self.max_queued_count > 0 && count > 2 * self.min_queued_count;
+        if is_new_round {
+            self.earlier_duration = self.duration;
+        }
+        if is_new_round || count > self.max_queued_count {
             (self.max_queued_count, self.min_queued_count) = (count, count);
         } else if count < self.min_queued_count {
-            (self.min_queued_count, self.duration) = (count, Duration::ZERO);
+            (self.min_queued_count, self.duration) = (count, self.earlier_duration);
         }
     }
 }
@@ -140,8 +147,7 @@ impl<'a> PauseWait<'a> {
             let senders = work.build_held_senders();
             let held = self.cut_limits.held_senders.clone().unwrap_or_default();
             // Otherwise one of them may have continued since the cut.
-            let is_exact = senders.relays.is_subset(&held.relays)
-                && senders.retrying_actors.is_subset(&held.retrying_actors);
+            let is_exact = held.includes(&senders);
             self.set_hold(true, Some(senders))?;
             if is_exact {
                 return Ok(Some(work));
@@ -339,7 +345,8 @@ impl<'a> PauseWait<'a> {
         let (_, time) = *self.message_progress.get_or_insert((backlog.handled_count, start_time));
         self.message_stall_time = start_time - time;
         if let Some((_, earlier_time)) = earlier {
-            self.chain.add_cut(&backlog, start_time - earlier_time);
+            let count = backlog.messages.iter().map(|queue| queue.count).sum();
+            self.chain.add_cut(count, start_time - earlier_time);
         }
         self.backlog = Some(backlog);
         if self.is_lagging() || matches!(self.goal, WaitGoal::Steps(_)) {
@@ -374,5 +381,29 @@ impl<'a> PauseWait<'a> {
             }
             WaitGoal::Messages | WaitGoal::Hold => None,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the longest duration of the chain, with one cut each second.
+    fn measure_chain(counts: impl Iterator<Item = u64>) -> u64 {
+        let mut chain = MessageChain::default();
+        let add_cut = |count| {
+            chain.add_cut(count, Duration::from_secs(1));
+            chain.duration.as_secs()
+        };
+        counts.map(add_cut).max().unwrap()
+    }
+
+    #[test]
+    fn each_round_of_jobs_counts_only_while_it_does_not_drain() {
+        let round = (1..=40).rev();
+        assert!(measure_chain(round.clone().cycle().take(3 * 40)) <= 3);
+        assert!(measure_chain(round.cycle().take(100 * 40)) >= 99);
+        assert!(measure_chain([100, 110].into_iter().cycle().take(100)) >= 97);
+        assert!(measure_chain([1].into_iter().cycle().take(100)) >= 99);
     }
 }
