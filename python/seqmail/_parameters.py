@@ -23,9 +23,14 @@ _SEQUENCE_TYPES: dict[type, type] = {
 }
 
 
-def parse_parameters(config_text: str, parameter_type: type) -> Any:
+def parse_parameters(
+    config_text: str, parameter_type: type, fork_keys: abc.Iterable[str] = ()
+) -> Any:
     if not dataclasses.is_dataclass(parameter_type):
         raise TypeError(f"parameter_type must be a dataclass, not {parameter_type!r}")
+    keys = [field.name for field in dataclasses.fields(parameter_type) if field.init]
+    if unknown_keys := [key for key in fork_keys if key not in keys]:
+        raise ValueError(f"on_fork names the unknown key `{unknown_keys[0]}`; expected {keys}")
     table = tomllib.loads(config_text.removeprefix("\ufeff")).get("application", {})
     try:
         return _convert_table("application", _restore_none(table), parameter_type)

@@ -9,9 +9,9 @@ from pathlib import Path
 import pytest
 
 import seqmail
-from launch_support import Workspace
+from launch_support import Workspace, build_launch_arguments
 from process_support import list_children, wait_until
-from stored_results_application import KEYS, STEP_COUNT
+from stored_results_application import KEYS, STEP_COUNT, Cell, app
 
 RECORDER_LINE = 'app.add_recorder("scores", Cell, ["score"])'
 MIX_ERROR = "does not belong to the stored outputs"
@@ -67,6 +67,56 @@ def test_abandon_goes_back_to_a_snapshot_that_is_newer_than_every_checkpoint(
     # The run has not repeated step 20.
     assert list_snapshots(tmp_path / "run") == [5, 25, 40]
     assert read_scores(tmp_path / "run/results/export") == list(range(1, STEP_COUNT + 1))
+
+
+@pytest.mark.parametrize("is_fork", [True, False])
+def test_abandon_goes_back_to_the_checkpoint_of_the_origin(tmp_path: Path, is_fork: bool) -> None:
+    workspace = create_workspace(tmp_path)
+    workspace.launch_run("base", 0, "--stop-at-step=5")
+    arguments = ["--from=base", *["--from-step=5", "--set=rate=100"] * is_fork]
+    workspace.kill_run("later", *arguments)
+    shutil.rmtree(tmp_path / "later/checkpoints")
+    (tmp_path / "base").rename(tmp_path / "moved")
+    workspace.launch_run("base", 0, "--stop-at-step=5")
+    output = workspace.launch_run("later", 1, *arguments, "--abandon=1")
+    assert "has been removed or replaced" in output
+    shutil.rmtree(tmp_path / "base")
+    (tmp_path / "moved").rename(tmp_path / "base")
+    assert "goes back to" in workspace.launch_run("later", 0, *arguments, "--abandon=1")
+    rate = 100 if is_fork else 1
+    expected = [*range(1, 5), *range(5, 6 + (STEP_COUNT - 5) * rate, rate)]
+    assert read_scores(tmp_path / "later/results/export") == expected
+
+
+@pytest.mark.parametrize("checkpoint", ["none", "final", "periodic"])
+def test_abandon_takes_the_result_files_back(tmp_path: Path, checkpoint: str) -> None:
+    workspace, run = create_workspace(tmp_path), tmp_path / "run"
+    workspace.edit_model("while step == 10", "while step == 30")
+    if checkpoint == "final":
+        workspace.launch_run("run", 0, "--stop-at-step=25")
+        # Its files would serve too.
+        shutil.rmtree(run / "snapshots")
+    workspace.kill_run("run", *["--snapshot-every=25"] * (checkpoint == "periodic"))
+    number = 1 + (checkpoint == "final")
+    workspace.launch_run("run", 0, f"--abandon={number}", "--stop-at-step=27")
+    assert (run / "results/scores.csv").read_text().split() == ["10,10", "20,20"]
+    assert (run / "results/outside").resolve() == tmp_path / "notes.txt"
+    assert "30,30" in (run / f"launch-{number + 1}/abandoned-results/scores.csv").read_text()
+    assert not (run / "run-record/checkpoint-files").exists()
+    workspace.launch_run("fork", 0, "--from=run", "--from-step=27", "--set=rate=100")
+    assert (tmp_path / "fork/results/scores.csv").read_text().split()[2:] == ["30,327", "40,1327"]
+
+
+def test_launch_has_a_record_that_earlier_releases_refuse(base: Workspace) -> None:
+    assert (
+        json.loads((base.directory / "base/launch-1/code.json").read_text())["format_version"] > 1
+    )
+
+
+def test_misspelled_key_of_on_fork_fails_the_first_launch(tmp_path: Path) -> None:
+    workspace = create_workspace(tmp_path)
+    workspace.edit_model('on_fork("rate")', 'on_fork("rat")')
+    assert "on_fork names the unknown key `rat`" in workspace.launch_run("run", 1)
 
 
 # With the larger limit, all rows are still in the cluster.
@@ -178,3 +228,24 @@ def test_killed_launch_continues_with_a_shorter_snapshot_interval(tmp_path: Path
     workspace.kill_run("run", "--snapshot-every=1000")
     workspace.launch_run("run", 0, "--snapshot-every=15")
     assert list_snapshots(tmp_path / "run") == [15, 30]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_snapshot_has_a_component_that_the_hook_starts_later(tmp_path: Path) -> None:
+    workspace = create_workspace(tmp_path)
+    calls = """def train_model(run: Run) -> None:
+    run.start_model(Cell, [(0, 1), (1, 0)])
+    deadline = time.monotonic() + 200
+    while not Path("run/snapshots/step-5.seqmail").exists() and time.monotonic() < deadline:
+        time.sleep(0.05)
+    run.start_model(Cell, [(2, 3), (3, 2)])
+    return
+"""
+    workspace.edit_model("def train_model(run: Run) -> None:\n", calls)
+    # This process cannot import the class from the copy of the model.
+    workspace.edit_model("import time\n", "import time\nimport types\n")
+    workspace.edit_model("0, Parameters()", "0, types.SimpleNamespace(**vars(Parameters()))")
+    if workspace.run_command(*build_launch_arguments("run"), "--stop-at-step=5")[0] != 0:
+        pytest.fail("the launch has failed")
+    checkpoint = seqmail.Checkpoint(tmp_path / "run/snapshots/step-5.seqmail", app)
+    assert [cell.score for cell in checkpoint.read_all(Cell).values()] == [5] * 4

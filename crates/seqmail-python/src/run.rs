@@ -483,8 +483,11 @@ fn parse_parameters<'py>(
     config: &Config,
     parameter_type: &Bound<'py, PyAny>,
 ) -> PyResult<Bound<'py, PyAny>> {
-    import_cached!(parameter_type.py(), "seqmail._parameters", "parse_parameters")?
-        .call1((config.get_text(), parameter_type))
+    import_cached!(parameter_type.py(), "seqmail._parameters", "parse_parameters")?.call1((
+        config.get_text(),
+        parameter_type,
+        config.get_fork_keys(),
+    ))
 }
 
 /// An exception becomes an error that holds its traceback.

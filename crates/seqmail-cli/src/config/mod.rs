@@ -19,7 +19,7 @@ use seqmail::NodeOptions;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use self::parameters::parse_parameters;
+use self::parameters::{check_fork_keys, parse_parameters};
 pub(crate) use self::values::parse_size;
 use self::values::{Interval, PortRange, Size};
 
@@ -28,6 +28,8 @@ use self::values::{Interval, PortRange, Size};
 pub struct Config {
     text: String,
     document: Document,
+    /// The keys of `on_fork`, in the configuration of a hook.
+    fork_keys: Vec<String>,
 }
 
 impl Config {
@@ -43,7 +45,8 @@ impl Config {
 
     /// Fails on an unknown key, except in `[application]`: see [`Config::parse_parameters`].
     pub fn parse(text: &str) -> Result<Self> {
-        let config = Self { text: text.to_owned(), document: toml::from_str(text)? };
+        let config =
+            Self { text: text.to_owned(), document: toml::from_str(text)?, fork_keys: Vec::new() };
         config.build_node_options(PathBuf::new())?;
         Ok(config)
     }
@@ -52,10 +55,21 @@ impl Config {
     /// must be in the result when it is serialized. For a type with an `alias` or `skip_serializing`,
     /// use [`Config::get_parameter_table`].
     pub fn parse_parameters<T: Serialize + DeserializeOwned>(&self) -> Result<T> {
+        check_fork_keys::<T>(&self.fork_keys)?;
         parse_parameters(&self.document.application).map_err(|error| {
             let advice = if self.text.is_empty() { "; pass a file with --config" } else { "" };
             anyhow::anyhow!("{error}{advice}")
         })
+    }
+
+    /// For an interpreter: the keys that its type of the parameters must have.
+    #[doc(hidden)]
+    pub fn get_fork_keys(&self) -> &[String] {
+        &self.fork_keys
+    }
+
+    pub(crate) fn with_fork_keys(self, keys: &[String]) -> Self {
+        Self { fork_keys: keys.to_vec(), ..self }
     }
 
     /// Returns the `[application]` section, unchecked.

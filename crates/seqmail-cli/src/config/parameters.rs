@@ -1,5 +1,7 @@
 //! Parses the `[application]` section into the program's type, without ignoring any of it.
 
+use std::any::type_name;
+
 use anyhow::{Result, anyhow, bail, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -25,6 +27,17 @@ pub(super) fn parse_parameters<T: Serialize + DeserializeOwned>(table: &Table) -
         .map_err(|error| anyhow!("cannot check the keys of [application]: {error}; {REMEDY}"))?;
     check_value(&Input::Table(table.clone()), Some(&output), &[])?;
     Ok(parameters)
+}
+
+/// Fails if `T` ignores one of `keys`. A key with a default may be in no configuration.
+pub(super) fn check_fork_keys<T: DeserializeOwned>(keys: &[String]) -> Result<()> {
+    for key in keys {
+        let (table, mut is_ignored) = (Table::from_iter([(key.clone(), false.into())]), false);
+        // The value's type and the other keys do not matter.
+        let _: Result<T, _> = serde_ignored::deserialize(table, |_| is_ignored = true);
+        ensure!(!is_ignored, "on_fork names the key `{key}`, which {} lacks", type_name::<T>());
+    }
+    Ok(())
 }
 
 const REMEDY: &str = "`get_parameter_table` returns the section unchecked";

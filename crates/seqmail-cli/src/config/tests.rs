@@ -267,3 +267,18 @@ fn input_that_the_serialized_value_lacks_is_refused() {
         assert!(error.contains(&format!("`{key}")), "{text}: {error}");
     }
 }
+
+#[test]
+fn misspelled_key_of_on_fork_is_an_error() {
+    #[derive(Debug, Serialize, Deserialize)]
+    struct Parameters {
+        count: u32,
+        rate: Option<f64>,
+    }
+    let parse = |key: &str| {
+        let config = Config::parse("application.count = 1").unwrap();
+        config.with_fork_keys(&[key.to_owned()]).parse_parameters::<Parameters>()
+    };
+    parse("rate").unwrap();
+    assert!(parse("rat").unwrap_err().to_string().contains("on_fork names the key `rat`"));
+}

@@ -12,7 +12,9 @@ use super::origin::read_origin;
 use super::parameters::{find_changed_parameter, find_input_config};
 use super::records::{LaunchDirectory, Outcome, Plan, Record, Status};
 use super::saved_code::RunCode;
-use super::shared_file::{read_record, read_text, replace_text};
+use super::shared_file::{
+    FORMAT_VERSION, MAX_FORMAT_VERSION, read_record, read_text, replace_text,
+};
 use crate::{Config, Program};
 
 #[derive(Debug, clap::Args)]
@@ -109,7 +111,11 @@ impl CodeArguments {
             Some(record) => record,
             None => {
                 let version = self.propose_code(launch, plan, own)?;
-                launch.publish(&CodeRecord { host: host.to_owned(), version })?
+                // An earlier launcher reads it before it changes anything. Kept code must read it too.
+                let format_version =
+                    if version.id == own.id { MAX_FORMAT_VERSION } else { FORMAT_VERSION };
+                let record = CodeRecord { host: host.to_owned(), version };
+                launch.publish_with_version(&record, format_version)?
             }
         };
         let (CodeRecord { host: first_host, version }, is_created) =

@@ -127,7 +127,7 @@ pub struct Driver {
     pub client: Client,
     pub lost_hosts: Vec<String>,
     steps: StepArguments,
-    results: ResultsDirectory,
+    pub results: ResultsDirectory,
     pub events: EventCopier,
     pub hook_activity: Arc<HookActivity>,
     plots: Plots,

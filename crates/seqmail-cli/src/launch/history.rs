@@ -7,7 +7,7 @@ use seqmail::{Checkpoint, CopyCount, GenesisError};
 
 use super::driver::fence::{DriverId, revoke_earlier_drivers};
 use super::latest_checkpoint::{find_latest_checkpoint, get_checkpoint_name};
-use super::origin::read_origin;
+use super::origin::{MISSING_CHECKPOINT_ADVICE, read_origin};
 use super::records::{
     CLUSTER_FILE_NAME, LaunchDirectory, Outcome, Plan, RESULTS_DIRECTORY_NAME,
     RUN_RECORD_DIRECTORY_NAME, Status, Stopped,
@@ -132,8 +132,17 @@ fn publish_plan(
     revoke_earlier_drivers(request.run_directory, DriverId { launch: number, term: 0 })?;
     let checkpoint = Checkpoint::find_newest(launch.get_checkpoint_directory())?;
     let checkpoint = checkpoint.as_ref().map(get_checkpoint_name);
+    ensure!(
+        checkpoint.is_some()
+            || cluster_launch != number
+            || read_origin(request.run_directory)?.is_none(),
+        "the run in {} has started from another run, and has no checkpoint. {MISSING_CHECKPOINT_ADVICE}",
+        request.run_directory.display()
+    );
     create_directory(&launch.get_path())?;
-    launch.publish(&Plan { hosts: request.hosts.to_vec(), cluster_launch, checkpoint, copies })
+    let has_abandoned = number > 1 && request.abandoned_launch == Some(number - 1);
+    let hosts = request.hosts.to_vec();
+    launch.publish(&Plan { hosts, cluster_launch, checkpoint, copies, has_abandoned })
 }
 
 fn check_copy_count(request: &Request, launch: &LaunchDirectory, plan: &Plan) -> Result<()> {

@@ -230,6 +230,7 @@ pub fn replace_checkpoint(driver: &Driver) -> Result<Checkpoint> {
     if let Some(name) = older_name {
         directory.writer.remove_entry(&directory.get_checkpoint_directory().join(name))?;
     }
+    driver.results.store_checkpoint_files(&checkpoint);
     Ok(checkpoint)
 }
 

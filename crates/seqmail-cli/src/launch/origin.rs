@@ -2,8 +2,10 @@
 
 use std::fs;
 use std::path::{self, Path, PathBuf};
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
+use seqmail::Checkpoint;
 use serde::{Deserialize, Serialize};
 
 use super::code::{CodePeriod, read_code_history};
@@ -25,6 +27,9 @@ const FIRST_CHECKPOINT_NAME: &str = "checkpoint-000001.seqmail";
 /// For a source that replaces its periodic checkpoint between the choice and the link.
 const MAX_IMPORT_ATTEMPTS: u32 = 10;
 
+pub const MISSING_CHECKPOINT_ADVICE: &str =
+    "Restore the run's checkpoints directory, or pass another --run-dir";
+
 /// Release `606d2c2` has only the first three fields.
 #[derive(Serialize, Deserialize)]
 pub struct Origin {
@@ -40,6 +45,8 @@ pub struct Origin {
     /// Of this run and the earlier ones, oldest first.
     #[serde(default)]
     forks: Vec<Fork>,
+    /// Tells the checkpoint from a later file with its path. `None` up to release `0bea083a`.
+    pub checkpoint_time: Option<SystemTime>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -54,6 +61,23 @@ impl Origin {
         let directory = LaunchDirectory::new(&self.run_directory, 1).get_checkpoint_directory();
         let get_path = |step| get_snapshot_path(&self.run_directory, step);
         self.fork_step.map_or_else(|| directory.join(&self.checkpoint), get_path)
+    }
+
+    /// For `--abandon`: returns the checkpoint from which the run has started, if its origin still has it.
+    pub fn reopen_checkpoint(&self) -> Result<Checkpoint> {
+        let path = self.get_checkpoint_path();
+        let checkpoint = path.try_exists()?.then(|| Checkpoint::open(&path)).transpose()?;
+        checkpoint.filter(|it| Some(it.get_time()) == self.checkpoint_time).with_context(|| {
+            let problem = match self.checkpoint_time {
+                Some(_) => "has been removed or replaced",
+                None => "may have been replaced since an earlier release imported it",
+            };
+            format!(
+                "--abandon finds no checkpoint or snapshot of the run, and {}, from which the run \
+                 has started, {problem}. {MISSING_CHECKPOINT_ADVICE}",
+                path.display()
+            )
+        })
     }
 }
 
@@ -161,6 +185,7 @@ pub fn supply_input(launch: &LaunchDirectory, program: &Program, run: &Run) -> R
             let original = versions.first().unwrap_or(&config);
             let previous = (configs[..index].last())
                 .map(|previous| previous.revert_changes(&program.fork_keys, &config, original));
+            let config = config.with_fork_keys(&program.fork_keys);
             let run = run.with_configs(config, previous.transpose()?, versions);
             hook(&run).context("the input hook failed")?;
         }
@@ -211,7 +236,7 @@ pub fn supply_fork_input(
     let (configs, forks) = read_configs(run_directory, config)?;
     let Some(fork) = forks.last() else { return Ok(()) };
     let run = connect(forks.len())?.with_configs(
-        configs[fork.config_index].clone(),
+        configs[fork.config_index].clone().with_fork_keys(&program.fork_keys),
         Some(Config::parse(&fork.previous_config)?),
         Vec::new(),
     );
@@ -288,10 +313,12 @@ fn link_source_checkpoint(
     run_directory: &Path,
 ) -> Result<Origin> {
     let link_checkpoint = || {
-        let origin = read_source(source, fork_step)?;
+        let mut origin = read_source(source, fork_step)?;
         create_private_directory(run_directory)?;
         check_unused(run_directory)?;
-        link_file(&origin.get_checkpoint_path(), &get_link_path(run_directory, &origin))?;
+        let path = origin.get_checkpoint_path();
+        origin.checkpoint_time = Some(Checkpoint::open(&path)?.get_time());
+        link_file(&path, &get_link_path(run_directory, &origin))?;
         anyhow::Ok(origin)
     };
     (1..MAX_IMPORT_ATTEMPTS)
@@ -329,6 +356,7 @@ fn read_source(source: &Path, fork_step: Option<u64>) -> Result<Origin> {
     Ok(Origin {
         run_directory: source.to_owned(),
         checkpoint,
+        checkpoint_time: None,
         fork_step,
         forks,
         configs,

@@ -54,7 +54,10 @@ pub fn compare_parameters(path: &Path, config: &Config) -> Result<()> {
     if read_text(path)?.is_some()
         && let Some(key) = find_changed_parameter(&Config::load(path)?, config)
     {
-        bail!("application.{key} differs from {}, {ADVICE}", path.display());
+        bail!(
+            "application.{key} differs from {}, {ADVICE}. `--config` with that file restores it",
+            path.display()
+        );
     }
     Ok(())
 }

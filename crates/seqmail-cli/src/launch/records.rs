@@ -7,7 +7,9 @@ use seqmail::CopyCount;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::shared_file::{Writer, list_names, read_record};
+use super::shared_file::{
+    FORMAT_VERSION, Writer, format_versioned_record, list_names, read_record,
+};
 
 /// One start of the run on a set of hosts: the subdirectory `launch-NUMBER` of the run directory.
 #[derive(Clone, Debug)]
@@ -34,7 +36,14 @@ pub struct Plan {
     pub checkpoint: Option<PathBuf>,
     #[serde(default)]
     pub copies: CopyCount,
+    /// Whether `--abandon` has given up the previous launch.
+    #[serde(default)]
+    pub has_abandoned: bool,
 }
+
+/// The results have gone back to the checkpoint of a plan with `has_abandoned`.
+#[derive(Serialize, Deserialize)]
+pub struct ResultsReverted {}
 
 /// The cluster has been created, so its disks may hold accepted messages.
 #[derive(Serialize, Deserialize)]
@@ -132,7 +141,12 @@ impl LaunchDirectory {
 
     /// Returns the record that counts: `record`, unless another was published first.
     pub fn publish<T: Record>(&self, record: &T) -> Result<T> {
-        self.writer.publish_record(&self.get_path().join(T::FILE_NAME), record)?;
+        self.publish_with_version(record, FORMAT_VERSION)
+    }
+
+    pub fn publish_with_version<T: Record>(&self, record: &T, format_version: u32) -> Result<T> {
+        let text = format_versioned_record(record, format_version)?;
+        self.writer.publish_bytes(&self.get_path().join(T::FILE_NAME), text.as_bytes())?;
         self.read()?.with_context(|| format!("{} has been removed", self.get_path().display()))
     }
 
@@ -179,6 +193,10 @@ pub const RUN_RECORD_DIRECTORY_NAME: &str = "run-record";
 
 impl Record for Plan {
     const FILE_NAME: &str = "plan.json";
+}
+
+impl Record for ResultsReverted {
+    const FILE_NAME: &str = "results-reverted.json";
 }
 
 impl Record for Created {

@@ -125,8 +125,8 @@ pub fn read_record<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
         // The version comes first, because another version may have other keys.
         let Version { format_version } = serde_json::from_str(&text)?;
         ensure!(
-            format_version == FORMAT_VERSION,
-            "format_version is {format_version}, but this program reads version {FORMAT_VERSION}"
+            (FORMAT_VERSION..=MAX_FORMAT_VERSION).contains(&format_version),
+            "format_version is {format_version}, but this program reads up to version {MAX_FORMAT_VERSION}"
         );
         Ok(serde_json::from_str(&text)?)
     };
@@ -184,7 +184,9 @@ pub fn create_private_directory(path: &Path) -> Result<()> {
     create_directory(path)
 }
 
-const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 1;
+/// It has the same layout, and keeps release `0bea083a` from changing the run.
+pub const MAX_FORMAT_VERSION: u32 = 2;
 
 #[derive(Deserialize)]
 struct Version {
@@ -199,7 +201,11 @@ struct RecordFile<T> {
 }
 
 fn format_record(record: &impl Serialize) -> Result<String> {
-    Ok(serde_json::to_string_pretty(&RecordFile { format_version: FORMAT_VERSION, record })? + "\n")
+    format_versioned_record(record, FORMAT_VERSION)
+}
+
+pub fn format_versioned_record(record: &impl Serialize, format_version: u32) -> Result<String> {
+    Ok(serde_json::to_string_pretty(&RecordFile { format_version, record })? + "\n")
 }
 
 pub fn sync_parent(path: &Path) -> io::Result<()> {
@@ -260,8 +266,8 @@ mod tests {
     #[test]
     fn record_of_another_version_is_an_error() {
         let file = NamedTempFile::new().unwrap();
-        fs::write(&file, r#"{"format_version": 2}"#).unwrap();
+        fs::write(&file, r#"{"format_version": 3}"#).unwrap();
         let error = read_record::<serde_json::Value>(file.path()).unwrap_err();
-        assert!(format!("{error:#}").contains("format_version is 2"), "{error:#}");
+        assert!(format!("{error:#}").contains("format_version is 3"), "{error:#}");
     }
 }

@@ -11,6 +11,7 @@ use super::driver::results_directory::find_results;
 use super::driver::snapshot_files::SnapshotFiles;
 use super::history::find_latest_launch;
 use super::latest_checkpoint::{find_last_checkpoint_number, parse_checkpoint_number};
+use super::origin::read_origin;
 use super::records::{LaunchDirectory, Outcome, Status};
 use super::shared_file::{create_directory, link_file, list_names, sync_parent};
 
@@ -100,10 +101,10 @@ pub fn remove_snapshot(launch: &LaunchDirectory, step: u64) -> Result<()> {
 }
 
 /// Makes the newest snapshot a checkpoint again, if the user has deleted those since. The run then
-/// never repeats the steps of a snapshot, so every snapshot stays a part of its history.
+/// never repeats the steps of a snapshot, so every snapshot stays a part of its history. The first
+/// one of a fork or a continuation is in its origin.
 pub fn restore_newest_snapshot(run_directory: &Path, abandoned_launch: u32) -> Result<()> {
-    let steps = list_snapshots(run_directory)?;
-    let latest = (!steps.is_empty()).then(|| find_latest_launch(run_directory)).transpose()?;
+    let latest = run_directory.exists().then(|| find_latest_launch(run_directory)).transpose()?;
     let Some((launch, _)) = latest.flatten().filter(|(it, _)| it.number == abandoned_launch) else {
         return Ok(());
     };
@@ -116,22 +117,9 @@ pub fn restore_newest_snapshot(run_directory: &Path, abandoned_launch: u32) -> R
     {
         return Ok(());
     }
-    // A name is the highest limit, which no actor may have reached, and a time depends on its host.
-    // So they only choose the candidates.
-    let open_snapshot = |step: &u64| Checkpoint::open(get_snapshot_path(run_directory, *step));
-    let mut snapshots = steps.iter().map(open_snapshot).collect::<Result<Vec<_>, _>>()?;
-    let highest = snapshots.pop().expect("`steps` is not empty");
-    let latest = snapshots.into_iter().filter(|it| it.get_time() > highest.get_time());
-    let latest = latest.max_by_key(Checkpoint::get_time);
-    let measure_progress =
-        |it: &Checkpoint| it.audit().map(|report| report.accepted_count + report.handled_count);
-    let (mut max_progress, mut newest) =
-        (checkpoint.as_ref().map_or(Ok(0), measure_progress)?, None);
-    for snapshot in latest.into_iter().chain([highest]) {
-        let progress = measure_progress(&snapshot)?;
-        if progress > max_progress {
-            (max_progress, newest) = (progress, Some(snapshot));
-        }
+    let mut newest = find_newer_snapshot(run_directory, checkpoint.as_ref())?;
+    if newest.is_none() && checkpoint.is_none() {
+        newest = read_origin(run_directory)?.map(|it| it.reopen_checkpoint()).transpose()?;
     }
     let Some(snapshot) = newest else { return Ok(()) };
     let path = snapshot.get_path();
@@ -142,6 +130,31 @@ pub fn restore_newest_snapshot(run_directory: &Path, abandoned_launch: u32) -> R
     create_directory(&directory)?;
     // Every host chooses the same name.
     link_file(path, &directory.join(format!("checkpoint-{:06}.seqmail", last_number + 1)))
+}
+
+/// Returns the run's newest snapshot, if it is ahead of `checkpoint`.
+fn find_newer_snapshot(
+    run_directory: &Path,
+    checkpoint: Option<&Checkpoint>,
+) -> Result<Option<Checkpoint>> {
+    let steps = list_snapshots(run_directory)?;
+    // A name is the highest limit, which no actor may have reached, and a time depends on its host.
+    // So they only choose the candidates.
+    let open_snapshot = |step: &u64| Checkpoint::open(get_snapshot_path(run_directory, *step));
+    let mut snapshots = steps.iter().map(open_snapshot).collect::<Result<Vec<_>, _>>()?;
+    let Some(highest) = snapshots.pop() else { return Ok(None) };
+    let latest = snapshots.into_iter().filter(|it| it.get_time() > highest.get_time());
+    let latest = latest.max_by_key(Checkpoint::get_time);
+    let measure_progress =
+        |it: &Checkpoint| it.audit().map(|report| report.accepted_count + report.handled_count);
+    let (mut max_progress, mut newest) = (checkpoint.map_or(Ok(0), measure_progress)?, None);
+    for snapshot in latest.into_iter().chain([highest]) {
+        let progress = measure_progress(&snapshot)?;
+        if progress > max_progress {
+            (max_progress, newest) = (progress, Some(snapshot));
+        }
+    }
+    Ok(newest)
 }
 
 fn parse_steps(text: Option<&str>, app: &App) -> Result<Option<StepCounts>> {

@@ -4,6 +4,8 @@
 //! runs, `results` is a link to the current copy. At its end, it becomes a directory. Neither change
 //! is atomic, so `drivers/results` always names the copy that counts, if there is one.
 
+mod rollback;
+
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -21,7 +23,9 @@ use super::result_links::{ImportedLink, import_link, relocate_link};
 use super::snapshot_files::SnapshotFiles;
 use crate::launch::origin::read_origin;
 use crate::launch::parameters::has_run_record;
-use crate::launch::records::{LaunchDirectory, RESULTS_DIRECTORY_NAME, RUN_RECORD_DIRECTORY_NAME};
+use crate::launch::records::{
+    LaunchDirectory, RESULTS_DIRECTORY_NAME, RUN_RECORD_DIRECTORY_NAME, ResultsReverted,
+};
 use crate::launch::shared_file::{
     create_directory, list_names, list_numbers, read_record, read_text, sync_parent,
 };
@@ -54,17 +58,24 @@ impl ResultsDirectory {
         }
         let source = find_results(run_directory)?;
         let (link, published) = (get_link_path(run_directory), self.get_published_path());
+        let abandoning_launch = self.find_abandoning_launch()?;
         // An earlier attempt may have failed after it set the link.
         if source != self.path {
             writer.remove_entry(&self.path)?;
             create_directory(&self.path)?;
             // A directory beside the link is newer than the copy, or is the user's.
-            if source != published && !published.is_symlink() {
-                self.add_files(&published)?;
-            }
-            self.add_files(&source)?;
+            let has_newer = source != published && !published.is_symlink();
+            let sources =
+                Vec::from_iter(has_newer.then_some(&*published).into_iter().chain([&*source]));
             if !source.try_exists()? && !has_run_record(run_directory)? {
+                self.add_files(&sources)?;
                 self.import_origin_files()?;
+            } else if let Some(launch) = &abandoning_launch
+                && self.restore_checkpoint_files(launch)?
+            {
+                self.keep_abandoned_files(launch, &sources)?;
+            } else {
+                self.add_files(&sources)?;
             }
         }
         if !link.is_symlink() {
@@ -78,6 +89,8 @@ impl ResultsDirectory {
         if read_text(&self.get_export_marker())?.is_some() {
             self.remove_export()?;
         }
+        abandoning_launch.map(|launch| launch.publish(&ResultsReverted {})).transpose()?;
+        self.store_initial_files();
         for earlier in self.id.list_earlier(run_directory)? {
             writer.remove_entry(&earlier.get_path(run_directory, SUFFIX))?;
         }
@@ -133,7 +146,8 @@ impl ResultsDirectory {
         let link = get_link_path(&self.launch.run_directory);
         self.launch.writer.remove_entry(&link)?;
         sync_parent(&link)?;
-        self.launch.writer.remove_entry(&self.path)
+        self.launch.writer.remove_entry(&self.path)?;
+        SnapshotFiles::of_checkpoints(&self.launch.run_directory).remove_all(&self.launch.writer)
     }
 
     /// While it exists, the export's entries in the current results are a driver's.
@@ -205,9 +219,11 @@ impl ResultsDirectory {
         Ok(File::open(directory)?.sync_all()?)
     }
 
-    fn add_files(&self, source: &Path) -> Result<()> {
-        self.copy_results(source, &self.path, copy_file, &self.path)
-            .with_context(|| format!("cannot copy {}", source.display()))
+    fn add_files(&self, sources: &[&Path]) -> Result<()> {
+        sources.iter().try_for_each(|source| {
+            self.copy_results(source, &self.path, copy_file, &self.path)
+                .with_context(|| format!("cannot copy {}", source.display()))
+        })
     }
 
     /// The links in `target` are for `final_path`, which is in the run directory.

@@ -1,4 +1,4 @@
-//! Keeps the result files as they were at each snapshot, for its forks.
+//! Keeps the result files as they were at each snapshot, for its forks, and at a checkpoint, for `--abandon`.
 //!
 //! Files are split into chunks that are named by their digests. An unchanged file, or the start of
 //! a growing log, is therefore stored once for all snapshots.
@@ -17,7 +17,7 @@ use crc_fast::crc32_iscsi;
 use rayon::iter::{IntoParallelIterator, IntoParallelRefIterator, ParallelIterator};
 use serde::{Deserialize, Serialize};
 
-use super::result_links::{ImportedLink, import_link};
+use super::result_links::{ImportedLink, import_link, relocate_link};
 use super::results_directory::run_in_pool;
 use crate::launch::records::RUN_RECORD_DIRECTORY_NAME;
 use crate::launch::shared_file::{Writer, create_directory, link_file, list_names};
@@ -25,6 +25,8 @@ use crate::launch::shared_file::{Writer, create_directory, link_file, list_names
 /// A directory with a record `step-N` for each snapshot, and their `chunks/`.
 pub struct SnapshotFiles {
     directory: PathBuf,
+    /// Otherwise a link that leaves the results is stored as a copy of its content.
+    keeps_links: bool,
 }
 
 type Tree = BTreeMap<OsString, Entry>;
@@ -63,12 +65,19 @@ const MIN_VERSION_AGE_SECONDS: i64 = 3;
 
 impl SnapshotFiles {
     pub fn of_run(run_directory: &Path) -> Self {
-        Self { directory: run_directory.join(RUN_RECORD_DIRECTORY_NAME).join("snapshot-files") }
+        let directory = run_directory.join(RUN_RECORD_DIRECTORY_NAME).join("snapshot-files");
+        Self { directory, keeps_links: false }
+    }
+
+    /// Its records are numbered by the time of their checkpoint, and fit only a driver's directory.
+    pub fn of_checkpoints(run_directory: &Path) -> Self {
+        let directory = run_directory.join(RUN_RECORD_DIRECTORY_NAME).join("checkpoint-files");
+        Self { directory, keeps_links: true }
     }
 
     /// A fork's own links to those of its origin's snapshot, which `--keep-snapshots` may remove.
     pub fn of_fork(run_directory: &Path) -> Self {
-        Self { directory: run_directory.join("origin-files") }
+        Self { directory: run_directory.join("origin-files"), keeps_links: false }
     }
 
     /// Call it after the snapshot's cut, and before the steps continue.
@@ -98,6 +107,11 @@ impl SnapshotFiles {
         chunks
             .iter()
             .try_for_each(|name| writer.remove_entry(&self.get_chunk_directory().join(name)))
+    }
+
+    /// Also removes the chunks of an interrupted `store_files`.
+    pub fn remove_all(&self, writer: &Writer) -> Result<()> {
+        if self.directory.try_exists()? { writer.remove_entry(&self.directory) } else { Ok(()) }
     }
 
     /// Returns false if `source` has no record of `step`, like a snapshot of an earlier release.
@@ -178,7 +192,7 @@ impl SnapshotFiles {
         Ok(chunks)
     }
 
-    fn list_steps(&self) -> Result<BTreeSet<u64>> {
+    pub fn list_steps(&self) -> Result<BTreeSet<u64>> {
         let names =
             self.directory.try_exists()?.then(|| list_names(&self.directory)).transpose()?;
         let parse = |name: String| name.strip_prefix("step-")?.parse().ok();
@@ -235,6 +249,8 @@ impl TreeWriter<'_> {
             Entry::Directory(self.store_tree(root, path, previous_tree, ancestors)?)
         } else if file_type.is_file() {
             Entry::File(self.store_file(path, previous)?)
+        } else if file_type.is_symlink() && self.files.keeps_links {
+            Entry::Link(relocate_link(root, path, &root.canonicalize()?)?.into())
         } else if file_type.is_symlink() {
             match import_link(root, path, ancestors)? {
                 ImportedLink::Link(target) => Entry::Link(target.into()),
