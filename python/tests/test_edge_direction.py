@@ -52,6 +52,14 @@ def test_punctuated_commented_header_has_weights(tmp_path: Path, header: str) ->
     [
         "# source: column 2\n# target: column 1\n11 12\n",
         "# first column is the target\n11 12\n",
+        "# from: second, to: first\n5 7\n",
+        "# edges point to the first id\n5 7\n",
+        "# edges go from right to left\n5 7\n",
+        "# target neuron: 1\n5 7\n",
+        "# target/source\n5 7\n",
+        "source,target\n# target column 1\n5,7\n",
+        "# u v weight\n1 2 0.5\n# v u weight\n5 7 0.5\n",
+        "# u v weight\n1 2 0.5\n# u v delay\n5 7 3.5\n",
         "# source target weight delay\n5 7 0.5 2\n# source target delay weight\n11 12 3 0.25\n",
     ],
 )
@@ -73,3 +81,13 @@ def test_later_header_that_moves_the_weight_is_refused_with_columns(
     with pytest.raises(ValueError, match=r"line 3: .* moves a column"):
         Topology.load(path, columns=columns)
     assert list(Topology.load(path, columns=(0, 1), weight=2).get_in_weights(2)) == [3]
+
+
+@pytest.mark.parametrize(
+    "comment",
+    ["source,target\n# cortical column 1", "#src/make_graph.py --out x", "# target degree: 25"],
+)
+def test_comment_that_describes_no_column_is_ignored(tmp_path: Path, comment: str) -> None:
+    path = tmp_path / "edges.txt"
+    path.write_text(f"{comment}\n5,7\n")
+    assert Topology.load(path).edges.tolist() == [[5, 7]]

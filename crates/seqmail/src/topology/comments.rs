@@ -31,7 +31,7 @@ pub fn check_comment(
     let has_same_ids = names.len() == 2 && find_directed_columns(&names) == Some(layout.columns);
     if options.columns.is_none()
         && !has_same_ids
-        && may_describe_columns(&String::from_utf8_lossy(text))
+        && may_describe_columns(&String::from_utf8_lossy(text), head.has_direction(&layout.names))
     {
         return Err(
             "the comment may describe the columns, but is not the header; set `columns`".into()
@@ -51,10 +51,17 @@ fn check_header(head: &Head, layout: &Layout, names: &[String]) -> Result<bool, 
         (columns, _) => columns.ok().flatten(),
     };
     let has_ids = columns.is_some() && head.has_direction(names);
+    // Names without a direction, such as `u v`, identify the columns that they had in the header.
+    let indexes = layout.columns.map(|column| {
+        layout.names.get(column).and_then(|name| names.iter().position(|other| other == name))
+    });
+    let repeated_columns = indexes[0].zip(indexes[1]).filter(|(source, target)| source != target);
+    let repeated_columns = repeated_columns.map(<[usize; 2]>::from);
+    let columns = columns.or(repeated_columns);
     let weight = EdgeColumn::find_weight_index(options.weight.as_ref(), names).ok().flatten();
     let has_other_weight = options.reads_weights
         && !layout.has_attributes
-        && (has_ids || weight.is_some())
+        && (has_ids || repeated_columns.is_some() || weight.is_some())
         && weight != layout.weight_index;
     if has_other_weight || columns.is_some_and(|columns| columns != layout.columns) {
         return Err(

@@ -66,18 +66,39 @@ pub fn find_named_columns(names: &[impl AsRef<str>]) -> Option<[usize; 2]> {
 }
 
 /// Whether `comment` may say which column is which. An attribution such as `Source: FlyWire` does not.
-pub fn may_describe_columns(comment: &str) -> bool {
+/// Nor does `cortical column 1` beside a header that names the source and the target.
+pub fn may_describe_columns(comment: &str, has_directed_header: bool) -> bool {
+    let tokens = comment.split_whitespace().filter(|token| !is_file_path(token));
+    let comment = &tokens.collect::<Vec<_>>().join(" ");
     let words = split_words(comment);
+    let has_word = |names: &[&str]| words.iter().any(|word| is_among(word, names));
     let is_position = |word: &String| {
         is_among(word, POSITION_WORDS) || (word.len() == 1 && word.parse::<u8>().is_ok())
     };
     let is_attribution = comment.split_once(':').is_some_and(|(label, text)| {
-        split_words(label).last().is_some_and(|word| word == "source")
-            && split_words(text).first().is_some_and(|word| !is_position(word))
-            && !words.iter().any(|word| is_among(word, POSITION_WORDS))
+        let is_source = split_words(label).last().is_some_and(|word| word == "source")
+            && split_words(text).first().is_some_and(|word| !is_position(word));
+        // As in `target degree: 25`.
+        let is_quantity = text.trim().len() > 1 && text.trim().parse::<f64>().is_ok();
+        (is_source || is_quantity) && !has_word(POSITION_WORDS)
     });
-    words.iter().any(|word| is_among(word, COLUMN_WORDS))
+    let is_label = has_directed_header
+        && matches!(&words[..], [_, noun, number] if noun == "column" && number.parse::<u64>().is_ok());
+    // As in "from right to left" and "edges point to the first id".
+    let has_positional_direction = has_word(POSITION_WORDS)
+        && ((has_word(&["from"]) && has_word(&["to"]))
+            || (has_word(&["from", "to"]) && has_word(&["id", "node", "key", "field"])));
+    (has_word(COLUMN_WORDS) && !is_label)
+        || has_positional_direction
         || list_directions(comment).len() > usize::from(is_attribution)
+}
+
+/// As in `src/make_graph.py`, and unlike `target/source`.
+fn is_file_path(token: &str) -> bool {
+    let extension = token.rsplit_once('/').and_then(|(_, name)| name.rsplit_once('.'));
+    extension.is_some_and(|(_, extension)| {
+        extension.starts_with(char::is_alphabetic) && !is_among(extension, KEY_WORDS)
+    })
 }
 
 /// Returns true for each word of `text` that may mean the source, and false for the target.

@@ -1,0 +1,7 @@
+# Comments on an edge list were misjudged
+
+- **Found by** a tester of the fixes to stacked steps and simulations, a model.
+- **Symptom.** `# from right to left` and a later `# v u weight` loaded reversed. `# target degree: 25` was refused.
+- **Cause.** `from` and `to` counted as prose beside positions, only names with a direction identified a column, and any single direction word was refused.
+- **Fix.** Prepositions with a position are refused, and a later header is matched by the accepted names. File paths, quantities, and a numbered label under a header with a direction pass. It remains a heuristic for English prose.
+- **Test.** `test_comments_that_move_a_column_are_refused`, `test_comment_that_describes_no_column_is_ignored`.
