@@ -3,6 +3,7 @@
 Saved states name the `restore_` and `fill_` functions, so those keep their names and signatures.
 """
 
+import ctypes
 import functools
 import gc
 import io
@@ -44,11 +45,20 @@ from seqmail._user_code import is_user_class
 _ARRAY_PICKLING_NAMES = "__reduce__", "__reduce_ex__", "__setstate__"
 _TENSOR_HOOK_NAMES = "_backward_hooks", "_post_accumulate_grad_hooks"
 
-# The name of each type's view of the dictionary, and the function that iterates over it
+# The name of each type's view of the dictionary, and the function that iterates over it. Keys
+# cannot change during an iteration, so Python's list of the remaining ones is equivalent.
 _DICT_ITERATORS: dict[type, tuple[str, Any]] = {
     type(iterate(getattr({}, name)())): (name, iterate)
-    for name in ("keys", "values", "items")
+    for name in ("values", "items")
     for iterate in (iter, reversed)
+}
+# One type serves every view of an `OrderedDict`. The keys are the values of its C field `kind`.
+_ORDERED_ITERATOR_TYPE = type(iter(OrderedDict[Any, Any]()))
+_ORDERED_ITERATOR_KINDS: dict[int, tuple[str, Any]] = {
+    4: ("values", iter),
+    5: ("values", reversed),
+    6: ("items", iter),
+    7: ("items", reversed),
 }
 
 _reducers: dict[type, Reducer | None] = {}
@@ -119,6 +129,8 @@ def _choose_reducer(value: Any) -> Reducer | None:
         return _reduce_polynomial
     if type(value) in _DICT_ITERATORS:
         return _reduce_dict_iterator
+    if type(value) is _ORDERED_ITERATOR_TYPE:
+        return _reduce_ordered_iterator
     if is_instance_of_library(value, "scipy.spatial", "cKDTree"):
         return None if has_user_pickling(type(value)) else _reduce_tree
     return None
@@ -142,15 +154,49 @@ def _reduce_dict_iterator(iterator: Any) -> Any:
     return restore_dict_iterator, (source, *_DICT_ITERATORS[type(iterator)], length, count)
 
 
-def restore_dict_iterator(source: Any, name: str, iterate: Any, length: int, count: int) -> Any:
+def _reduce_ordered_iterator(iterator: Any) -> Any:
+    kind = ctypes.c_int.from_address(id(iterator) + object.__basicsize__).value
+    if kind not in _ORDERED_ITERATOR_KINDS or not (count := len(iterator.__reduce__()[1][0])):
+        return NotImplemented
+    source = next(it for it in gc.get_referents(iterator) if isinstance(it, OrderedDict))
+    length = dict.__len__(source)
+    arguments = source, *_ORDERED_ITERATOR_KINDS[kind], length, count, OrderedDict
+    return restore_dict_iterator, arguments
+
+
+def restore_dict_iterator(
+    source: Any, name: str, iterate: Any, length: int, count: int, cls: type = dict
+) -> Any:
     if dict.__len__(source) != length:
-        raise StateError(
-            "an iterator of a dictionary is loaded before that dictionary is complete; keep an "
-            "iterator of a list of its keys instead"
-        )
-    iterator = iterate(getattr(dict, name)(source))
+        arguments = source, name, iterate, length, count
+        return _DeferredDictIterator(arguments if cls is dict else (*arguments, cls))
+    iterator = iterate(getattr(cls, name)(source))
     next(itertools.islice(iterator, length - count, length - count), None)
     return iterator
+
+
+class _DeferredDictIterator:
+    """An iterator in a reference cycle, which is loaded before its dictionary is complete."""
+
+    def __init__(self, arguments: tuple[Any, ...]) -> None:
+        self._arguments = arguments
+        self._iterator: Any = None
+
+    def __iter__(self) -> Any:
+        return self
+
+    def __next__(self) -> Any:
+        if self._iterator is None:
+            if isinstance(iterator := restore_dict_iterator(*self._arguments), type(self)):
+                raise RuntimeError("dictionary changed size during iteration")
+            self._iterator = iterator
+        return next(self._iterator)
+
+    def __reduce__(self) -> Any:
+        if self._iterator is None:
+            return restore_dict_iterator, self._arguments
+        reduced = reduce_special_object(self._iterator)
+        return self._iterator.__reduce__() if reduced is NotImplemented else reduced
 
 
 def _has_polynomial_pickling(value: Any) -> bool:

@@ -1,6 +1,8 @@
 """States and messages with a library's object whose own pickling copies or changes a value."""
 
 import pickle
+from collections import OrderedDict
+from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -78,6 +80,36 @@ def test_iterator_keeps_its_position(iterate: Any, view: Any) -> None:
     loaded, loaded_rates = reload_values(original, rates)
     rates["d"] = loaded_rates["d"] = 2
     assert list(loaded) == list(original)
+
+
+@pytest.mark.parametrize("iterate", [iter, reversed])
+@pytest.mark.parametrize("view", [OrderedDict.keys, OrderedDict.values, OrderedDict.items])
+def test_iterator_keeps_reading_its_ordered_dictionary(iterate: Any, view: Any) -> None:
+    rates = OrderedDict.fromkeys("abcde", 1)
+    rates.move_to_end("b")
+    next(original := iterate(view(rates)))
+    loaded, loaded_rates = reload_values(original, rates)
+    rates["e"] = loaded_rates["e"] = 2
+    assert list(loaded) == list(original)
+
+
+def test_iterator_of_keys_does_not_save_the_values() -> None:
+    [loaded] = reload_values(iter({name: (it for it in name) for name in "abc"}))
+    assert list(loaded) == ["a", "b", "c"]
+
+
+@pytest.mark.parametrize("cls", [dict, OrderedDict])
+def test_iterators_in_a_reference_cycle_are_loaded(cls: Any) -> None:
+    scheduler = SimpleNamespace()
+    tasks = cls({name: [name, scheduler] for name in "abc"})
+    scheduler.names, scheduler.tasks = iter(tasks), iter(tasks.values())
+    for name in "abc":
+        # The second load saves an iterator that has not advanced since the first.
+        tasks, scheduler = reload_values(*reload_values(tasks, scheduler))
+        tasks[name] = ["replaced", scheduler]
+        assert next(scheduler.names) == name
+        assert next(scheduler.tasks) is tasks[name]
+    assert list(reload_values(tasks, scheduler)[1].tasks) == []
 
 
 class CopyingIndex:
