@@ -201,3 +201,14 @@ def test_stacked_steps_are_compared(tmp_path: Path, rate: str, expected: str) ->
     result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=False)
     assert expected in result.stdout, result.stdout + result.stderr
     assert result.returncode == (rate != "2")
+
+
+def test_stacked_rows_are_checked(tmp_path: Path) -> None:
+    model = STACKED_MODEL.format(rate="state.value.mean()")
+    model = model.replace("[(0, 0), (1, 1)]", "[(key, key) for key in range(600)]")
+    model = model.replace("read_many(Cell, [0, 1])", "read_many(Cell, range(600))")
+    (tmp_path / "model.py").write_text(model.replace(" + context[0].random.random()", ""))
+    command = [sys.executable, "model.py", "check-reloads", "--timeout", "600"]
+    result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=False)
+    assert "depends on the other actors" in result.stderr, result.stdout + result.stderr
+    assert result.returncode == 1

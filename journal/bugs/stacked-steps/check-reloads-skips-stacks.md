@@ -4,5 +4,5 @@
 - **Symptom.** It printed "No call differs" for a stale cache.
 - **Cause.** Only the handlers of single actors went through the recorder.
 - **Fix.** While it records, a node runs single rows. An object with the stacked attributes stands for the actor, so the recorder and the comparison are the same.
-- **Cost.** The recorded run is slower, and has no row check.
+- **Cost.** The recorded run is slower.
 - **Test.** `test_stacked_steps_are_compared`.

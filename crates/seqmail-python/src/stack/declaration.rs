@@ -87,9 +87,20 @@ impl StackDeclaration {
         Ok(())
     }
 
-    /// Whether the handler's results have depended on the number of rows, or its calls are recorded.
+    /// Whether the handler's results have depended on the number of rows.
     pub fn needs_single_rows(&self) -> bool {
-        self.should_record_calls || self.needs_single_rows.load(Ordering::Relaxed)
+        self.needs_single_rows.load(Ordering::Relaxed)
+    }
+
+    /// How many of `member_count` actors get their own call at `step`, so that it can be recorded.
+    /// The row check needs real stacks, starting with the initial states. Their interval is odd,
+    /// since models often act on every second or tenth step.
+    pub fn count_recorded_members(&self, step: u64, member_count: usize) -> usize {
+        match (self.should_record_calls, step % 3) {
+            (false, _) => 0,
+            (true, 0) if member_count > 2 => member_count / 4,
+            (true, _) => member_count,
+        }
     }
 
     /// Takes and returns the number and the bytes of an actor's votes that are not empty. The result
@@ -118,7 +129,7 @@ impl StackDeclaration {
     ) -> PyResult<Bound<'py, PyAny>> {
         let (py, mut checked_result) = (context.py(), None);
         self.check_row_error()?;
-        if self.should_record_calls {
+        if self.should_record_calls && context.len()? == 1 {
             let record = import_cached!(py, "seqmail._stack_records", "call_and_record")?;
             return record.call1((&self.declaration, context, state, votes));
         }

@@ -81,7 +81,9 @@ pub fn run_steps(
             false => (MAX_STACK_BYTES / partition.member_bytes.max(1)).max(1),
         };
         let length = member_count.div_ceil(member_count.div_ceil(max_length));
-        for members in partition.members.chunks_mut(length) {
+        let recorded_count = stack.count_recorded_members(step, member_count);
+        let (recorded, stacked) = partition.members.split_at_mut(recorded_count);
+        for members in recorded.chunks_mut(1).chain(stacked.chunks_mut(length)) {
             let Err(failure) = run_stack(py, loader, stack, step, members, &votes) else {
                 continue;
             };
