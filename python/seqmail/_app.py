@@ -134,7 +134,8 @@ class App:
         def register(actor_class: ActorClass) -> ActorClass:
             _check_class(actor_class)
             voters = _resolve_voter_groups(actor_class, group, vote, voter_groups)
-            stack = declare_stack(actor_class, stacked, pad_votes, allow_rounding)
+            find_format = functools.partial(_find_vote_format, self._types, group)
+            stack = declare_stack(actor_class, stacked, pad_votes, allow_rounding, find_format)
             if stack and not isinstance(vote, Array):
                 raise TypeError(f"vote must be a seqmail.Array for handle_steps, not {vote!r}")
             options = placement, verify_every_save, stack
@@ -374,6 +375,11 @@ def _list_running_modules() -> list[str]:
             names.append(frame.f_globals.get("__name__", ""))
         frame = frame.f_back
     return names
+
+
+def _find_vote_format(types: list[ActorType], voter_group: int, recipient_group: int) -> Format:
+    recipient = next((it for it in types if it.group == recipient_group), None)
+    return None if recipient is None else recipient.vote_formats.get(voter_group, recipient.vote)
 
 
 def _get_group(actor_type: type | int) -> int:

@@ -17,6 +17,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from seqmail._formats import Array
 from seqmail._native import (
     Address,
     Context,
@@ -96,7 +97,7 @@ class _CheckedCall:
             name: it.function for name, it in values.items() if type(it) is EventSourcedStack
         }
         self._old_votes = votes._select_rows(all_rows)
-        self._reads = _SharedReads(context, self._old_votes)
+        self._reads = _SharedReads(declaration, context, self._old_votes)
         self._outputs: Outputs = {}
         self._repeatability: dict[str, bool] = {}
 
@@ -175,7 +176,18 @@ class _CallLog(pickle.Pickler):
         for value in (method, *arguments, *options.items()):
             # A generator of keys cannot be pickled. The real call reports an invalid argument.
             with contextlib.suppress(Exception):
-                self.dump(value)
+                self._record_value(value)
+
+    def _record_value(self, value: Any) -> None:
+        float_count = len(self.floats)
+        try:
+            self.dump(value)
+        except (ValueError, RecursionError):
+            # A reference cycle needs the memo.
+            (log := _CallLog()).fast = False
+            log.dump(value)
+            self.buffer.write(log.buffer.getvalue())
+            self.floats[float_count:] = log.floats
 
     def persistent_id(self, value: Any) -> Any:
         if isinstance(value, type):
@@ -195,7 +207,10 @@ class _CallLog(pickle.Pickler):
 class _SharedReads:
     """What a call and its repetitions read from the actors, before the call changes it."""
 
-    def __init__(self, context: StackContext, votes: StackedVotes) -> None:
+    def __init__(
+        self, declaration: StackDeclaration, context: StackContext, votes: StackedVotes
+    ) -> None:
+        self.find_vote_format = declaration.find_vote_format
         self._context, self._votes = context, votes
         self._keys: dict[tuple[str, int], list[list[int]]] = {}
         self.generators: dict[int, Any] = {}
@@ -249,9 +264,7 @@ class _ContextProxy:
             "the value for context.contribute": contributions,
             "the result of context.set_voters": [[_convert_keys(it)] for it in self._voters],
             "a call of a context method": [[np.array(log.buffer.getvalue())] for log in logs],
-            "a float argument of a context method": [
-                [np.concatenate(log.floats or [np.empty(0)])] for log in logs
-            ],
+            "a float argument of a context method": [log.floats for log in logs],
         }
 
     def send_vote(self, actor_type: Any, keys: Any, votes: Any, **options: Any) -> None:
@@ -259,13 +272,13 @@ class _ContextProxy:
         self._forward("send_vote", actor_type, keys, votes, **options)
         group, step = Address(actor_type, 0).group, options.get("step")
         step = -1 if step is None else int(step)
-        values = _convert_rows(votes, options.get("is_empty"))
+        values = _convert_rows(votes, options.get("is_empty"), self._reads.find_vote_format(group))
         for effects, row, value in zip(self._votes, self._resolve_keys(keys), values, strict=True):
             effects += [((group, key, step), value) for key in row]
 
     def contribute(self, reduction: Any, values: Any, **options: Any) -> None:
         self._forward("contribute", reduction, values, **options)
-        rows = _convert_rows(values, options.get("is_empty"))
+        rows = _convert_rows(values, options.get("is_empty"), reduction.value)
         for effects, value in zip(self._contributions, rows, strict=True):
             effects.append(((reduction.group,), value))
 
@@ -358,14 +371,21 @@ def _list_key_rows(keys: Any) -> Any:
     return [list(row) if isinstance(row, Iterator) else row for row in keys]
 
 
-def _convert_rows(values: Any, is_empty: Any) -> list[Row]:
+def _convert_rows(values: Any, is_empty: Any, value_format: object) -> list[Row]:
     """The values of the empty rows are arbitrary."""
     mask = [False] * len(values) if is_empty is None else is_empty
-    return [[] if it else _convert_value(value) for value, it in zip(values, mask, strict=True)]
+    return [
+        [] if it else _convert_value(value, value_format)
+        for value, it in zip(values, mask, strict=True)
+    ]
 
 
-def _convert_value(value: Any) -> Row:
+def _convert_value(value: Any, value_format: object) -> Row:
     """Returns a copy of an array of numbers, or else the pickle and the floats of `value`."""
+    with contextlib.suppress(Exception):
+        if isinstance(value_format, Array):
+            # The dtype that NumPy infers for a stack can depend on the other rows.
+            return [value_format.convert_value(value).copy()]
     with contextlib.suppress(Exception):
         if (array := np.asarray(value)).dtype.kind in "biufcV" and not array.dtype.hasobject:
             return [array.copy()]

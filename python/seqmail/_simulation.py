@@ -20,7 +20,11 @@ from seqmail._handler_process import prepare_simulation
 from seqmail._native import Address, Client, Received
 from seqmail._parameters import NONE_TABLE
 from seqmail._recorders import Recording, read_recording
-from seqmail._turn_settings import capture_simulation_settings
+from seqmail._turn_settings import (
+    capture_simulation_settings,
+    release_simulation_settings,
+    select_simulation_settings,
+)
 
 Value = TypeVar("Value")
 StepLimit = int | dict[type, int]
@@ -32,6 +36,8 @@ class Simulation:
     Handlers run on the calling thread, and only during a call. That call raises a handler's first
     exception. Reads then still work, and the next call that runs the model repeats the failed
     turn. Time is simulated, so no timer or step rate makes a call wait.
+
+    Handlers start with the library settings and context variables in effect at its creation.
 
     It starts with a step limit of 0. `on_start` runs on another thread, as far as the limit allows.
 
@@ -74,17 +80,23 @@ class Simulation:
         else:
             self.results_directory, self._remove_results = Path(results_directory), lambda: None
             self.results_directory.mkdir(parents=True, exist_ok=True)
-        self._simulation = _native.Simulation(
+        self._native_simulation = _native.Simulation(
             application, hooks, text, overrides, checkpoint, self.results_directory
         )
-        self._close = weakref.finalize(self, self._simulation.close)
-        self._release_settings = weakref.finalize(self, capture_simulation_settings())
-        self.client: Client = self._simulation.create_client()
+        self._close = weakref.finalize(self, self._native_simulation.close)
+        self._settings = capture_simulation_settings()
+        self._release_settings = weakref.finalize(self, release_simulation_settings, self._settings)
+        self._client: Client = self._simulation.create_client()
         try:
             self._simulation.wait_for_start()
         except BaseException:
             self.close()
             raise
+
+    @property
+    def client(self) -> Client:
+        select_simulation_settings(self._settings)
+        return self._client
 
     def send(self, address: Address, message: Any) -> None:
         """Like `Client.send`. The message is handled before the next step or read."""
@@ -190,6 +202,11 @@ class Simulation:
         self.close()
 
     _has_unhandled_input = False
+
+    @property
+    def _simulation(self) -> _native.Simulation:
+        select_simulation_settings(self._settings)
+        return self._native_simulation
 
     def _continue(self) -> Client:
         self._simulation.continue_turns()

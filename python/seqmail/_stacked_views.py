@@ -1,5 +1,6 @@
 """Finds the references to a stacked array that a `__getstate__` hides from the save."""
 
+import contextlib
 import gc
 from types import BuiltinMethodType, FrameType, FunctionType
 from typing import Any
@@ -49,6 +50,18 @@ def _list_referents(value: Any) -> list[Any]:
     referents = gc.get_referents(value)
     if issubclass(type(value), np.ndarray) and value.dtype == object:
         referents += np.asarray(value).ravel().tolist()
+    elif issubclass(type(value), (np.void, np.flatiter)):
+        referents.append(value.base)
+    elif type(value) is np.broadcast:
+        referents += value.iters
+    elif type(value) is np.nditer:
+        # A closed one has no operands.
+        with contextlib.suppress(ValueError):
+            referents += value.operands
+    elif is_instance_of_library(value, "numba.typed", "List"):
+        referents += value
+    elif is_instance_of_library(value, "numba.typed", "Dict"):
+        referents += value.values()
     elif is_instance_of_library(value, "torch", "Tensor"):
         if value.device.type == "cpu" and str(value.layout) == "torch.strided":
             memory = value.detach().new_empty(0).byte().set_(value.untyped_storage())

@@ -28,6 +28,8 @@ class StackDeclaration:
     has_own_getstate: bool
     should_pad_votes: bool
     allows_rounding: bool
+    # Returns the format of this class's votes to a group.
+    find_vote_format: Callable[[int], object]
 
     @property
     def handler(self) -> Callable[..., object]:
@@ -35,7 +37,11 @@ class StackDeclaration:
 
 
 def declare_stack(
-    actor_class: Any, stacked: Iterable[str] | None, pad_votes: bool, allow_rounding: bool
+    actor_class: Any,
+    stacked: Iterable[str] | None,
+    pad_votes: bool,
+    allow_rounding: bool,
+    find_vote_format: Callable[[int], object],
 ) -> StackDeclaration | None:
     """Returns `None` for a class without `handle_steps`."""
     name = actor_class.__name__
@@ -72,7 +78,13 @@ def declare_stack(
     state_class = type(f"stacked state of {name}", (), {"__slots__": names})
     has_own_getstate = actor_class.__getstate__ is not object.__getstate__
     return StackDeclaration(
-        actor_class, names, state_class, has_own_getstate, pad_votes, allow_rounding
+        actor_class,
+        names,
+        state_class,
+        has_own_getstate,
+        pad_votes,
+        allow_rounding,
+        find_vote_format,
     )
 
 

@@ -6,8 +6,10 @@ A turn starts with the script's settings and the actor's earlier changes, which 
 
 import contextlib
 import contextvars
+import dataclasses
 import importlib
 import sys
+import threading
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
@@ -114,18 +116,30 @@ _LIBRARIES = {
 # The user's context variables, by the path of their global
 _VARIABLES_NAME = "variables"
 
-# For each library that has been imported
-_script_values: dict[str, Values] = {}
-# The libraries whose values a copy of `_context` does not provide
-_explicit_names: set[str] = set()
-_context = contextvars.Context()
-# Replaces `_context` for the event functions of a process that is not a node.
+
+@dataclasses.dataclass(eq=False)
+class ScriptSettings:
+    """What each turn of a node or of one simulation starts with."""
+
+    # For each library that has been imported
+    values: dict[str, Values] = dataclasses.field(default_factory=dict)
+    # The libraries whose values a copy of `context` does not provide
+    explicit_names: set[str] = dataclasses.field(default_factory=set)
+    context: contextvars.Context = dataclasses.field(default_factory=contextvars.Context)
+
+
+_node_settings = ScriptSettings()
+# Those of the open simulations
+_simulation_settings: list[ScriptSettings] = []
+# Its `settings` are those of the simulation that the thread has used last.
+_selection = threading.local()
+# A finalizer may close a simulation on a thread that holds it.
+_publication_lock = threading.RLock()
+# Replaces `ScriptSettings.context` for the event functions of a process that is not a node.
 _script_context = contextvars.Context()
 # What a copy of `_script_context` does not provide
 _script_context_values: dict[str, Values] = {}
 _script_torch_modes: tuple[object, ...] | None = None
-# One for each open simulation
-_simulation_tokens: set[object] = set()
 
 
 def capture_script_context() -> None:
@@ -148,31 +162,42 @@ def get_script_context() -> contextvars.Context:
 def capture_script_settings() -> None:
     for module_name in sys.modules.keys() & MODULE_NAMES:
         install_setter_guards(module_name)
-    _add_libraries(set(sys.modules), contextvars.copy_context())
-    _publish_context(dict(contextvars.copy_context()))
+    _add_libraries(_node_settings, set(sys.modules), contextvars.copy_context())
+    _publish_context(_node_settings, dict(contextvars.copy_context()))
 
 
-def capture_simulation_settings() -> Callable[[], None]:
-    """The current settings count as the script's, until each simulation has called its result."""
-    _clear_script_settings()
-    _add_libraries(set(sys.modules), contextvars.copy_context())
-    _publish_context(dict(contextvars.copy_context()))
-    _simulation_tokens.add(token := object())
-
-    def release_settings() -> None:
-        _simulation_tokens.discard(token)
-        if not _simulation_tokens:
-            _clear_script_settings()
-
-    return release_settings
+def capture_simulation_settings() -> ScriptSettings:
+    """The current settings count as the script's for one simulation, until their release."""
+    script = ScriptSettings()
+    _add_libraries(script, set(sys.modules), contextvars.copy_context())
+    _publish_context(script, dict(contextvars.copy_context()), is_new_simulation=True)
+    select_simulation_settings(script)
+    return script
 
 
-def _clear_script_settings() -> None:
-    global _context
-    set_turn_context(None, False)
-    _context = contextvars.Context()
-    _script_values.clear()
-    _explicit_names.clear()
+def select_simulation_settings(script: ScriptSettings) -> None:
+    """The turns that run on this thread then start with `script`."""
+    _selection.settings = script
+
+
+def release_simulation_settings(script: ScriptSettings) -> None:
+    with _publication_lock:
+        _simulation_settings.remove(script)
+        _publish_template()
+
+
+def _get_script_settings() -> ScriptSettings:
+    if not (scripts := _simulation_settings.copy()):
+        return _node_settings
+    selected: Any = getattr(_selection, "settings", None)
+    return selected if selected in scripts else scripts[-1]
+
+
+def _restore_script_variables(script: ScriptSettings) -> None:
+    """With several simulations, the native half starts from an empty context."""
+    if script is not _node_settings:
+        for variable, value in script.context.items():
+            variable.set(value)
 
 
 def accept_settings_of_import(spec: Any, import_module: Callable[[], Any]) -> Any:
@@ -183,35 +208,38 @@ def accept_settings_of_import(spec: Any, import_module: Callable[[], Any]) -> An
     module = import_module()
     if spec.name in MODULE_NAMES:
         install_setter_guards(spec.name)
-    for name, values in list(_script_values.items()):
-        values |= _list_changes(old_values.get(name, values), _read_values(name))
-    _add_libraries({spec.name}, contextvars.Context())
-    _publish_context(_list_changed_variables(old_context))
+    for script in _simulation_settings.copy() or [_node_settings]:
+        for name, values in list(script.values.items()):
+            values |= _list_changes(old_values.get(name, values), _read_values(name))
+        _add_libraries(script, {spec.name}, contextvars.Context())
+        _publish_context(script, _list_changed_variables(old_context))
     return module
 
 
 def apply_settings() -> None:
+    _restore_script_variables(script := _get_script_settings())
     streams = get_streams(should_create=False)
     settings = {} if streams is None else streams.settings
     if PROCESS_SETTINGS_NAME in settings:
         check_process_settings(settings[PROCESS_SETTINGS_NAME])
-    for name in _explicit_names | (settings.keys() - {PROCESS_SETTINGS_NAME}):
+    for name in script.explicit_names | (settings.keys() - {PROCESS_SETTINGS_NAME}):
         if name == _VARIABLES_NAME:
             _set_variables(settings[name])
             continue
         library = _LIBRARIES[name]
         module = __import__(library.module_name)
-        values = _script_values[name] | settings.get(name, {})
+        values = script.values[name] | settings.get(name, {})
         if library.uses_context or values != library.read_values(module):
             library.write_values(module, values)
 
 
 def collect_settings() -> None:
     """A value that is not a constant, such as a `Context`, lasts only until the turn's end."""
-    variables = _list_changed_variables(_context)
+    script = _get_script_settings()
+    variables = _list_changed_variables(script.context)
     changes = {
         name: _list_changes(values, _read_values(name))
-        for name, values in list(_script_values.items())
+        for name, values in list(script.values.items())
         if variables or not _LIBRARIES[name].uses_context
     }
     changes[_VARIABLES_NAME] = _index_by_path(variables)
@@ -229,9 +257,10 @@ def enter_event_settings() -> tuple[contextlib.ExitStack, bool]:
 
 def enter_script_settings() -> contextlib.ExitStack:
     """Call it in a copy of the script's context. Closing the result restores the settings."""
-    settings = {name: _script_values[name] for name in list(_explicit_names)}
+    _restore_script_variables(script := _get_script_settings())
+    settings = {name: script.values[name] for name in list(script.explicit_names)}
     with contextlib.ExitStack() as stack:
-        for name, values in (settings if _script_values else _script_context_values).items():
+        for name, values in (settings if script.values else _script_context_values).items():
             library, old_values = _LIBRARIES[name], _read_values(name)
             if values != old_values:
                 module = sys.modules[library.module_name]
@@ -249,7 +278,8 @@ def call_with_script_settings(function: Callable[[], Any]) -> Any:
         with enter_script_settings():
             return function()
 
-    return _context.copy().run(call_function) if _script_values else function()
+    script = _get_script_settings()
+    return script.context.copy().run(call_function) if script.values else function()
 
 
 def list_differences_from_script(settings: dict[str, Values]) -> list[str]:
@@ -276,26 +306,41 @@ def _set_variables(values: Values) -> None:
             resolve_path(path).set(value)
 
 
-def _add_libraries(module_names: set[str], context: contextvars.Context) -> None:
+def _add_libraries(
+    script: ScriptSettings, module_names: set[str], context: contextvars.Context
+) -> None:
     global _script_torch_modes
     if "torch" in module_names:
         _script_torch_modes = _read_torch_modes()
     for name, library in _LIBRARIES.items():
         if library.module_name in module_names:
-            _script_values[name] = context.run(_read_values, name)
+            script.values[name] = context.run(_read_values, name)
 
 
-def _publish_context(variables: Values) -> None:
-    global _context
-    context, decimal = _context.copy(), sys.modules.get("decimal")
+def _publish_context(
+    script: ScriptSettings, variables: Values, *, is_new_simulation: bool = False
+) -> None:
+    context, decimal = script.context.copy(), sys.modules.get("decimal")
     for variable, value in variables.items():
         # That of `decimal` is mutable, so each turn needs its own.
         if not isinstance(value, getattr(decimal, "Context", ())):
             context.run(variable.set, value)
-    for name, values in list(_script_values.items()):
+    for name, values in list(script.values.items()):
         if not _LIBRARIES[name].uses_context or values != context.copy().run(_read_values, name):
-            _explicit_names.add(name)
-    set_turn_context(_context := context, bool(_explicit_names))
+            script.explicit_names.add(name)
+    with _publication_lock:
+        script.context = context
+        if is_new_simulation:
+            _simulation_settings.append(script)
+        _publish_template()
+
+
+def _publish_template() -> None:
+    if len(_simulation_settings) > 1:
+        set_turn_context(contextvars.Context(), True)
+    else:
+        script = _get_script_settings()
+        set_turn_context(script.context if script.values else None, bool(script.explicit_names))
 
 
 def _read_values(name: str) -> Values:
@@ -304,7 +349,7 @@ def _read_values(name: str) -> Values:
 
 
 def _read_all_values() -> dict[str, Values]:
-    return {name: _read_values(name) for name in list(_script_values)}
+    return {name: _read_values(name) for name in list(_get_script_settings().values)}
 
 
 def _list_changes(old: Values, new: Values) -> Values:

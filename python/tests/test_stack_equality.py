@@ -3,6 +3,11 @@
 import contextvars
 import functools
 import pickle
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -67,6 +72,40 @@ def test_unsaved_view_follows_its_stacked_attribute() -> None:
     assert not INITIAL_WEIGHTS.any()
 
 
+def create_numba_list(weights: Any) -> Any:
+    return pytest.importorskip("numba.typed").List([weights[:2], weights[2:]])
+
+
+def create_numba_dict(weights: Any) -> Any:
+    layers = pytest.importorskip("numba.typed").Dict()
+    layers[0] = weights[:2]
+    return layers
+
+
+@pytest.mark.parametrize(
+    "wrap",
+    [
+        create_numba_list,
+        create_numba_dict,
+        lambda weights: weights.view([("gain", "f8"), ("bias", "f8")])[0],
+        lambda weights: weights.flat,
+        np.nditer,
+    ],
+)
+def test_view_that_the_garbage_collector_misses_follows_its_attribute(
+    monkeypatch: pytest.MonkeyPatch, wrap: Any
+) -> None:
+    def create_view(weights: Any) -> Any:
+        view = wrap(weights)
+        return lambda: np.ravel(view[0])[0]
+
+    monkeypatch.setitem(VIEWS, "reshape", create_view)
+    with Simulation(app) as simulation:
+        simulation.start_model(Viewer, LOOPS[:2])
+        simulation.run_to_step(3)
+        assert simulation.request(Address(Viewer, 0), None) == 3
+
+
 @app.actor(2, vote=VOTE, stacked=["total", "is_raising"])
 class Amplifier:
     def __init__(self, key: int) -> None:
@@ -122,6 +161,48 @@ def test_simulation_keeps_settings_for_each_actor() -> None:
         assert [it.total for it in actors] == [script_gain, 2, 3] * 2
         assert [it.is_raising for it in actors] == [False, True] * 3
         assert (GAIN.get(), np.geterr()["over"]) == (script_gain, "warn")
+
+
+def create_amplifiers(script_gain: float) -> Simulation:
+    token = GAIN.set(script_gain)
+    simulation = Simulation(app)
+    GAIN.reset(token)
+    simulation.start_model(Amplifier, LOOPS[:3])
+    return simulation
+
+
+def read_totals(simulation: Simulation, step: int) -> list[float]:
+    simulation.run_to_step(step)
+    actors: list[Any] = simulation.read_many(Amplifier, range(3))
+    return [it.total for it in actors]
+
+
+def test_open_simulations_keep_their_own_settings() -> None:
+    with create_amplifiers(5.0) as baseline:
+        with create_amplifiers(7.0) as variant:
+            assert read_totals(baseline, 1) == [5, 2, 3]
+            assert read_totals(variant, 1) == [7, 2, 3]
+        assert read_totals(baseline, 2) == [10, 4, 6]
+
+
+def sweep_gains() -> None:
+    barrier = threading.Barrier(4)
+
+    def run_variant(gain: int) -> list[float]:
+        with create_amplifiers(gain) as simulation:
+            barrier.wait(60)
+            return read_totals(simulation, 10)
+
+    for _ in range(3):
+        with ThreadPoolExecutor(4) as executor:
+            totals = list(executor.map(run_variant, range(4)))
+        assert totals == [[10 * gain, 20, 30] for gain in range(4)]
+
+
+def test_threads_run_simulations_and_exit() -> None:
+    """The failure is a crash of the interpreter."""
+    command = [sys.executable, "-c", f"import {__name__}; {__name__}.sweep_gains()"]
+    subprocess.run(command, cwd=Path(__file__).parent, check=True)
 
 
 def test_aligned_array_keeps_its_elements_when_it_is_resized() -> None:
@@ -208,6 +289,46 @@ def test_set_of_keys_that_mixes_rows_fails(monkeypatch: pytest.MonkeyPatch) -> N
         run_cells(monkeypatch, send_to_sum)
 
 
+def test_cyclic_output_that_mixes_rows_fails(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    def emit_sums(context: StackContext, state: Any, votes: StackedVotes) -> None:
+        for row in range(len(context)):
+            output: list[Any] = []
+            output += [output, int(state.value.sum())]
+            context[row].emit("log", output)
+
+    with pytest.raises(RuntimeError, match="context method of one actor depends"):
+        run_cells(monkeypatch, emit_sums)
+
+
+@app.actor(6, vote=VOTE, stacked=["value"], allow_rounding=True)
+class Logger(Cell):
+    @staticmethod
+    def handle_steps(context: StackContext, state: Any, votes: StackedVotes) -> None:
+        for row in range(len(context)):
+            context[row].emit("log", {"time": 1e9, "mean": state.value.mean()})
+
+
+def test_large_float_does_not_hide_a_mixed_one() -> None:
+    with Simulation(app) as simulation:
+        simulation.start_model(Logger, LOOPS)
+        with pytest.raises(RuntimeError, match=r"float argument .* of one actor depends"):
+            simulation.run_to_step(1)
+
+
+def send_inferred_dtype(context: StackContext, state: Any, votes: StackedVotes) -> None:
+    values = np.array([0.5 if key % 4 == 0 else 0 for key in context.keys])
+    context.send_vote(Cell, context.keys[:, None], values)
+
+
+def test_votes_are_compared_in_the_format_of_their_recipient(
+    monkeypatch: pytest.MonkeyPatch, capfd: pytest.CaptureFixture[str]
+) -> None:
+    assert run_cells(monkeypatch, send_inferred_dtype) == list(KEYS)
+    assert "warning" not in capfd.readouterr().err
+
+
 def send_for_each_delay(context: StackContext, state: Any, votes: StackedVotes) -> None:
     for delay in np.unique(state.delays):
         rows = zip(context.keys, state.delays, strict=True)
@@ -268,6 +389,17 @@ def test_keyed_generator_passes_and_unseeded_one_fails(monkeypatch: pytest.Monke
     assert run_cells(monkeypatch, draw_keyed) == list(map(draw_keyed_number, KEYS))
     with pytest.raises(RuntimeError, match="global or unseeded"):
         run_cells(monkeypatch, draw_unseeded)
+
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="jumped draws entropy and discards it")
+def test_jumped_generator_passes(monkeypatch: pytest.MonkeyPatch) -> None:
+    def draw_number(key: int) -> float:
+        return np.random.Generator(np.random.PCG64(key).jumped()).random()
+
+    def draw_jumped(context: StackContext, state: Any, votes: StackedVotes) -> None:
+        state.value[:] = [draw_number(int(key)) for key in context.keys]
+
+    assert run_cells(monkeypatch, draw_jumped) == list(map(draw_number, KEYS))
 
 
 def test_any_byte_but_0_marks_an_empty_vote(monkeypatch: pytest.MonkeyPatch) -> None:

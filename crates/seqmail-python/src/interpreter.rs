@@ -1,5 +1,6 @@
 //! Taking and releasing the interpreter's lock, and calling the package's Python half.
 
+use std::cell::OnceCell;
 use std::time::Duration;
 
 use pyo3::exceptions::PyValueError;
@@ -25,12 +26,24 @@ pub(crate) use import_cached;
 /// It also takes the turn lock.
 #[inline]
 pub fn attach_worker<R>(run: impl FnOnce(Python<'_>) -> R) -> R {
-    thread_local!(static RETAINED: RetainedThreadState = Python::attach(|_| RetainedThreadState::new()));
+    thread_local!(static RETAINED: OnceCell<RetainedThreadState> = const { OnceCell::new() });
     let align_and_run = |py: Python<'_>| {
         align_new_arrays(py).unwrap_or_else(|error| error.write_unraisable(py, None));
         run(py)
     };
-    RETAINED.with(|_| run_exclusively(|| Python::attach(align_and_run)))
+    RETAINED.with(|retained| {
+        // Python deletes the state of its own thread before a thread-local's destructor runs.
+        if retained.get().is_none() && !has_thread_state() {
+            retained.get_or_init(|| Python::attach(|_| RetainedThreadState::new()));
+        }
+    });
+    run_exclusively(|| Python::attach(align_and_run))
+}
+
+#[allow(unsafe_code)]
+fn has_thread_state() -> bool {
+    // SAFETY: it only reads a thread-local value, and needs no lock.
+    !unsafe { ffi::PyGILState_GetThisThreadState() }.is_null()
 }
 
 /// Runs a blocking client call without the lock. An exception from a signal handler, such as
