@@ -6,6 +6,7 @@ import json
 import os
 import shutil
 import tempfile
+import threading
 import weakref
 from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
@@ -28,6 +29,9 @@ from seqmail._turn_settings import (
 
 Value = TypeVar("Value")
 StepLimit = int | dict[type, int]
+
+# The first simulation replaces the process's generators, which only one thread may do.
+_preparation_lock = threading.Lock()
 
 
 class Simulation:
@@ -67,8 +71,9 @@ class Simulation:
             f"application.{key}={_format_toml(key, value)}"
             for key, value in _list_fields("parameters", {} if parameters is None else parameters)
         ]
-        application = app._freeze()
-        prepare_simulation()
+        with _preparation_lock:
+            application = app._freeze()
+            prepare_simulation()
         hooks = (
             app._hooks if should_call_on_start else dataclasses.replace(app._hooks, on_start=None)
         )
