@@ -17,8 +17,9 @@ use crate::turn::{TypeFormats, VoterGroups};
 
 /// Longer than the probe interval, so that a node which got the table from a peer has shown it.
 const REPEAT_DELAY: Duration = Duration::from_millis(400);
-/// The nodes that get the table in one round. They pass it on, so most nodes never need a turn.
-const MAX_RECIPIENTS_PER_ROUND: usize = 8;
+/// The nodes that get the table in one round, as many as the controller has members. They pass it
+/// on, so most nodes never need a turn.
+const MAX_RECIPIENTS_PER_ROUND: usize = 5;
 /// A step reads the state of every seed, so with many seeds the steps are spaced.
 const SEEDS_PER_STEP_MILLISECOND: usize = 100;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);

@@ -221,7 +221,14 @@ impl TableCopy {
     pub fn push_to_root(&self, node_id: NodeId, is_urgent: bool, links: &mut Links) {
         let (tree, fan_out) = self.build_tree();
         let peers = tree.into_iter().take(1 + fan_out * usize::from(is_urgent));
-        peers.filter(|peer| *peer != node_id).for_each(|peer| self.push_to(peer, links));
+        for (index, peer) in peers.enumerate().filter(|(_, peer)| *peer != node_id) {
+            // The root has sent the earlier deltas to its children.
+            if index > 0 {
+                let link = links.get_link_mut(peer);
+                link.table_version = link.table_version.max(self.get_version() - 1);
+            }
+            self.push_to(peer, links);
+        }
     }
 
     /// Returns the members that are up, level by level, and the number of children of each.
