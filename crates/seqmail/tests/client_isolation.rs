@@ -22,6 +22,8 @@ const SERVER: Address<Server> = Address::new(0);
 /// Their replies are many times `SMALL_BYTES`, and more than a client's window.
 const REQUEST_COUNT: u64 = 60;
 const REPLY_BYTES: usize = 100_000;
+/// That many outputs of `REPLY_BYTES` are several parts of a lane, and half of a client's window.
+const BURST_LENGTH: usize = 20;
 const SMALL_BYTES: usize = 256 << 10;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -38,6 +40,8 @@ enum Command {
     ReplyToAll,
     /// Emits to `ABSENT_NAME` until it waits for room.
     Flood,
+    /// Emits `BURST_LENGTH` outputs to the client before the reply.
+    EmitBurst(ReplyTo<()>),
 }
 
 impl Actor for Server {
@@ -55,6 +59,11 @@ impl Actor for Server {
             Command::ReplyToAll => {
                 let Some(reply_to) = self.requests.pop() else { return };
                 context.reply(reply_to, &"x".repeat(REPLY_BYTES)).unwrap();
+            }
+            Command::EmitBurst(reply_to) => {
+                (0..BURST_LENGTH)
+                    .for_each(|_| context.emit(NAME, &"x".repeat(REPLY_BYTES)).unwrap());
+                return context.reply(reply_to, &()).unwrap();
             }
             Command::Flood => context.emit(ABSENT_NAME, &"x".repeat(REPLY_BYTES)).unwrap(),
         }
@@ -94,6 +103,18 @@ fn send_pipelined(
         }
     }
     Ok(accepted_count)
+}
+
+#[test]
+fn reply_follows_the_outputs_of_its_turn() {
+    let cluster = TestCluster::start(build_app());
+    let client = cluster.connect(NAME);
+    for round in 0..80 {
+        client.request(Address::<Server>::new(round / 10), Command::EmitBurst).unwrap();
+        let outputs = Vec::from_iter(std::iter::from_fn(|| client.try_receive()));
+        assert_eq!(outputs.len(), BURST_LENGTH, "in round {round}");
+        client.acknowledge(outputs[BURST_LENGTH - 1].number).unwrap();
+    }
 }
 
 #[test]

@@ -13,6 +13,7 @@ use super::source_route::SourceRoute;
 use crate::format::chunk::{ChunkView, DirectoryEntry, DirectoryReader, expect_valid};
 use crate::format::data::RouteId;
 use crate::format::message::Message;
+use crate::format::reply::is_transient_reply;
 use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::id::{ActorId, CLIENT_GROUP, ShardId};
 use crate::placement::{ShardLookup, ShardMap};
@@ -146,6 +147,12 @@ impl<'a> ChunkCursor<'a> {
 
     pub fn is_finished(&self) -> bool {
         self.directory.is_finished()
+    }
+
+    fn is_reply(&self, recipient: ActorId, message: u32) -> bool {
+        let offset = self.message_offsets[message as usize];
+        recipient.group == CLIENT_GROUP
+            && is_transient_reply(Message::read_validated(self.bytes, offset).payload)
     }
 
     #[inline(always)]
@@ -408,7 +415,8 @@ impl RoundBuilder {
         }
         let shard = self.list_delivery(tag, (message.number, message.length), cursor);
         // A pair's first delivery is often its only one.
-        if is_next && found.is_none() {
+        // A routed reply would overtake the listed outputs of its round, which have another pair.
+        if is_next && found.is_none() && !cursor.is_reply(recipient, message.number) {
             self.new_pairs.push(NewPair { message: message.number, recipient, shard });
         }
         false

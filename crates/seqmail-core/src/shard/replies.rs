@@ -35,7 +35,10 @@ impl ShardHost {
             let tick_count = previous.map_or(0, |(_, count)| count + 1);
             let owner = self.find_session_slot(slot);
             let max_count = owner.map_or(MAX_DISCONNECTED_TICK_COUNT, |_| MAX_SILENT_TICK_COUNT);
-            if tick_count < max_count || self.count_transient_replies(slot) == 0 {
+            // In a full inbox, even a mailbox with a few replies holds its senders.
+            let is_full = self.runtimes[slot].inputs.get_counts().parked_bytes
+                >= limits.client_backlog_bytes.min(limits.shard_inbox_bytes / 4);
+            if tick_count < max_count || !is_full || self.count_transient_replies(slot) == 0 {
                 self.reply_mailboxes.idle_ticks.insert(slot, (since, tick_count.min(max_count)));
                 continue;
             }
