@@ -6,6 +6,7 @@ This module imports only the standard library, because `_saved_code` loads it be
 
 import builtins
 import contextlib
+import ctypes
 import fcntl
 import functools
 import gc
@@ -30,6 +31,7 @@ _SEARCH_FUNCTIONS = {
 
 # An update opens an existing file for reading and writing. A miss finds that a path is absent.
 Access = Literal["read", "update", "write", "list", "miss"]
+_MFD_CLOEXEC = 1
 
 
 class StartupFiles:
@@ -53,7 +55,8 @@ class StartupFiles:
         self._is_spawned, self._process_id = parent_log is not None, os.getpid()
         # A memory file, to which child processes append their accesses. It is never closed, since
         # a spawned process opens it by its descriptor at any later time.
-        self._child_log = os.memfd_create("startup-files")
+        # conda-forge's builds of Python lack `os.memfd_create`.
+        self._child_log: int = ctypes.CDLL(None).memfd_create(b"startup-files", _MFD_CLOEXEC)
         if parent_log is not None:
             with contextlib.suppress(FileNotFoundError):
                 os.dup2(descriptor := os.open(parent_log, os.O_RDWR), self._child_log, False)
