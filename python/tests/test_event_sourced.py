@@ -442,7 +442,7 @@ def test_a_view_of_the_value_as_an_argument_follows_the_call(wrap: Any) -> None:
     assert weights.value.tolist() == [2, 2]
 
 
-@pytest.mark.xfail(strict=True, reason="a stack's function gets a copy of a view of its value")
+@pytest.mark.xfail(raises=AssertionError, reason="a stack's function gets a copy of the view")
 def test_a_view_of_a_stack_as_an_argument_follows_the_call() -> None:
     stack = EventSourcedStack._from_values([EventSourced(np.zeros(2), add_one_and_alias)])
     stack.apply(stack.value)
