@@ -61,6 +61,7 @@ describe today's system.
 | [placement-by-speed](design/placement-by-speed.md) | One planner for slow, restarted and overloaded nodes | partly superseded by [shares-by-speed](design/shares-by-speed.md) |
 | [shares-by-speed](design/shares-by-speed.md) | Dividing the primaries by predicted path, when a plan repays its moves, and the cost of a pause | partly superseded by [many-slow-machines](design/many-slow-machines.md) |
 | [many-slow-machines](design/many-slow-machines.md) | Why the planner stalled on 200 busy machines, and emptying against partial shares | current |
+| [overload](design/overload.md) | Why an overload must add no work to a step, and what is still missed | current |
 | [three-copies](design/three-copies.md) | The option that survives two disk faults | current |
 | [handover](design/handover.md) | Planned moves in batches, which wait for no slow node | current |
 | [control-plane-scaling](design/control-plane-scaling.md) | The control plane at 2,000 nodes | current |
