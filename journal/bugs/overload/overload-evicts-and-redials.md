@@ -8,6 +8,6 @@
   A connection that its host has accepted doubles its timeout after each expiry, up to eight times. A dial that nobody has accepted keeps the short one,
   so a healed partition is found as soon. The first handshake after an echo counts as an answer.
 - **Wrong guesses.** Four times the whole median: idle echoes come up to 300 ms apart, so an idle cluster had a longer timeout. A backoff for all dials would add to TCP's own after a partition.
-- **Cost.** While most partners of a node are over 370 ms late, and for up to about 15 s afterwards, it reports a silent machine later: after about 4 s at a median of 1 s.
+- **Cost.** While most partners of a node are over 370 ms late, and for up to 5 s afterwards, it reports a silent machine later: after about 4 s at a median of 1 s.
   If most of its partners hang and still answer pings, it reports them after 26 s. An exited process is found at once, as before.
 - **Tests.** `overloaded_machines_do_no_more_work_for_a_step`, `redials_back_off_only_while_the_host_accepts_them`, and `failure_detector/tests.rs`.

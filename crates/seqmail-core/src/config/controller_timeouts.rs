@@ -6,7 +6,7 @@ use std::time::Duration;
 pub struct ControllerTimeouts {
     /// The silence after which the first follower polls.
     pub(crate) election: Duration,
-    /// The silence of a quorum after which a leader steps down. It must exceed a round trip.
+    /// The silence of a quorum after which a leader steps down.
     pub(crate) quorum: Duration,
     /// For how long a heartbeat or a vote makes a member refuse polls. More than `heartbeat`
     /// shorter than `election`, because followers may have received different last heartbeats.

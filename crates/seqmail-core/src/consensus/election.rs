@@ -41,6 +41,7 @@ pub struct Election {
     started_at: Instant,
     /// The votes that the last campaign has received.
     votes: BTreeMap<NodeId, Sender>,
+    campaign_started_at: Instant,
     /// The last time at which a vote of that campaign was requested or known to be in a write queue.
     vote_awaited_at: Instant,
     /// The last term whose leader has resigned. Its delayed messages do not renew the lease.
@@ -66,6 +67,10 @@ struct Response {
 impl Election {
     pub fn get_deadline(&self) -> Instant {
         self.deadline
+    }
+
+    pub fn get_campaign_start(&self) -> Instant {
+        self.campaign_started_at
     }
 
     pub fn record_vote(&mut self, sender: Sender) {
@@ -409,6 +414,7 @@ impl<S: StateMachine> Consensus<S> {
     fn start_campaign(&mut self, round: u64) {
         let term = round << TERM_RANDOM_BITS | self.random.u64(1..1 << TERM_RANDOM_BITS);
         self.election.vote_awaited_at = self.now;
+        self.election.campaign_started_at = self.now;
         self.election.votes.clear();
         self.grant_lease(self.node_id, self.incarnation);
         // `become_candidate` increments the term.

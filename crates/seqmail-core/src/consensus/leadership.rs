@@ -26,6 +26,9 @@ pub struct Leadership {
     /// The barrier of this leader's own recovery.
     barrier_index: Option<u64>,
     elected_at: Instant,
+    /// The first responses are due by then. Like the votes, they need a round trip, which may exceed
+    /// `Timeouts::quorum`. Later ones arrive a heartbeat apart.
+    first_response_deadline: Instant,
     heartbeat_deadline: Instant,
     /// Since when each heartbeat has found a committed entry that is not on this leader's disk.
     behind_since: Option<Instant>,
@@ -84,11 +87,14 @@ impl<S: StateMachine> Consensus<S> {
             tracing::info!(node = %self.node_id, term, "controller leadership started");
             self.overruled_voters.clear();
             self.removal_barrier_index = None;
+            let round_trip = self.now - self.election.get_campaign_start();
+            let timeout = (round_trip * 2).min(self.timeouts.candidacy).max(self.timeouts.quorum);
             self.leadership = Some(Leadership {
                 term,
                 first_index: self.get_last_position().index,
                 barrier_index: None,
                 elected_at: self.now,
+                first_response_deadline: self.now + timeout,
                 heartbeat_deadline: self.now + self.timeouts.heartbeat,
                 behind_since: None,
                 followers: BTreeMap::new(),
@@ -116,7 +122,7 @@ impl<S: StateMachine> Consensus<S> {
         let behind_since = (raft_log.committed > raft_log.persisted)
             .then(|| leadership.behind_since.unwrap_or(self.now));
         leadership.behind_since = behind_since;
-        let is_isolated = self.now - leadership.elected_at >= self.timeouts.quorum
+        let is_isolated = self.now >= leadership.first_response_deadline
             && !self.has_active_quorum(&self.build_quorum(), 0);
         // If the followers cannot commit without this disk, no other leader would do better. Nor would
         // one whose queue is nearly as long, and its election would wait for two such queues.

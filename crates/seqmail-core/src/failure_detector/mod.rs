@@ -11,6 +11,7 @@
 //! While most partners run and answer late, the cluster or this node is overloaded, and an eviction or a
 //! redial would add load. The failure timeout then follows their delay.
 
+mod overload_delay;
 mod partners;
 mod pings;
 mod recent_max;
@@ -23,6 +24,7 @@ use std::time::Duration;
 
 pub(crate) use self::partners::find_partners;
 
+use self::overload_delay::OverloadDelay;
 use self::pings::Pings;
 use self::recent_max::RecentMax;
 use crate::id::{Incarnation, NodeId};
@@ -63,6 +65,7 @@ pub(crate) struct FailureDetector {
     partners: BTreeMap<NodeId, Partner>,
     /// How late this node's ticks have been. A node that is late itself waits longer for pings.
     own_delay: RecentMax,
+    own_overload_delay: OverloadDelay,
     /// The median of the recent delays of this node and its partners.
     median_delay: Duration,
     joined_at: Option<Instant>,
@@ -79,8 +82,8 @@ struct Partner {
     excused_until: Instant,
     /// It outlasts the connection.
     last_progress_at: Option<Instant>,
-    /// For how long the link had been silent when a ping was answered.
-    answered_silence: RecentMax,
+    /// The echo delays, and for how long the link had been silent when a ping was answered.
+    overload_delay: OverloadDelay,
     pings: Pings,
     is_silent: bool,
 }
@@ -99,6 +102,7 @@ impl FailureDetector {
             failure_timeout,
             partners: BTreeMap::new(),
             own_delay: RecentMax::default(),
+            own_overload_delay: OverloadDelay::default(),
             median_delay: Duration::ZERO,
             joined_at: None,
             startup_timeout: Duration::ZERO,
@@ -147,6 +151,7 @@ impl FailureDetector {
     ) {
         self.own_delay.record(delay);
         self.own_delay.decay();
+        self.own_overload_delay.record(delay);
         // A node that was paused cannot tell whether others are late.
         let was_paused = delay > self.failure_timeout / STALL_DIVISOR;
         if was_paused {
@@ -157,6 +162,7 @@ impl FailureDetector {
         for (&peer, partner) in &mut self.partners {
             let echo_delay = links.take_echo_delay(peer);
             partner.echo_delay.record(echo_delay);
+            partner.overload_delay.record(echo_delay);
             partner.pings.handle_tick(echo_delay);
             if let Some(write_age) = write_age {
                 partner.excuse_disk_stall(
@@ -174,20 +180,23 @@ impl FailureDetector {
 
     /// Only a delay after which the partner has answered counts, so failed partners lengthen no timeout.
     fn update_median_delay(&mut self) {
-        let delays = self.partners.values_mut().map(|partner| {
-            let delay = partner.echo_delay.get().max(partner.answered_silence.get());
-            partner.answered_silence.decay();
-            delay
-        });
-        let mut delays: Vec<_> = delays.chain([self.own_delay.get()]).collect();
+        let usual_delay = self.get_usual_delay();
+        let mut delays: Vec<_> = (self.partners.values_mut().map(|it| &mut it.overload_delay))
+            .chain([&mut self.own_overload_delay])
+            .map(|delay| delay.handle_tick(usual_delay))
+            .collect();
         let index = (delays.len() - 1) / 2;
         self.median_delay = *delays.select_nth_unstable(index).1;
     }
 
+    fn get_usual_delay(&self) -> Duration {
+        self.failure_timeout / USUAL_DELAY_DIVISOR + USUAL_TICK_DELAY
+    }
+
     fn get_overload_timeout(&self) -> Duration {
         let max_timeout = self.failure_timeout * MAX_OVERLOAD_FACTOR;
-        let usual_delay = self.failure_timeout / USUAL_DELAY_DIVISOR + USUAL_TICK_DELAY;
-        let added_time = self.median_delay.saturating_sub(usual_delay) * MEDIAN_DELAY_FACTOR;
+        let added_time =
+            self.median_delay.saturating_sub(self.get_usual_delay()) * MEDIAN_DELAY_FACTOR;
         (self.failure_timeout + added_time).min(max_timeout)
     }
 
@@ -290,7 +299,7 @@ impl FailureDetector {
 impl Partner {
     fn handle_pong(&mut self, now: Instant) {
         self.pings.handle_pong(now);
-        self.answered_silence.record(now - self.last_progress_at.unwrap_or(now));
+        self.overload_delay.record(now - self.last_progress_at.unwrap_or(now));
     }
 
     fn is_echo_overdue(
@@ -315,6 +324,7 @@ impl Partner {
         let times = observation.disk_stalled_since.zip(observation.last_progress_at);
         let Some((stalled_since, last_progress_at)) = times else { return };
         self.echo_delay.record(write_age);
+        self.overload_delay.record(write_age);
         if write_age > failure_timeout {
             let end = last_progress_at.min(stalled_since + write_age * 2);
             self.excused_until = self.excused_until.max(end);

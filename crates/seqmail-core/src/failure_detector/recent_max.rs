@@ -17,6 +17,10 @@ impl RecentMax {
         self.0 = self.0.max(delay);
     }
 
+    pub fn limit_to(&mut self, max_delay: Duration) {
+        self.0 = self.0.min(max_delay);
+    }
+
     /// Call once for each tick of the node.
     pub fn decay(&mut self) {
         self.0 -= self.0 / DECAY_DIVISOR;

@@ -79,3 +79,20 @@ fn timeout_grows_only_while_most_partners_are_late_and_answer_pings() {
     });
     assert_eq!(times, [850, 850, 25_650]);
 }
+
+#[test]
+fn timeout_returns_to_its_setting_soon_after_one_long_delay() {
+    let mut monitor = Monitor::new(3);
+    monitor.start_monitoring(0);
+    let Monitor { detector, links, .. } = &mut monitor;
+    for partner in detector.partners.values_mut() {
+        partner.last_progress_at = Some(to_instant(0));
+        partner.handle_pong(to_instant(30_000));
+    }
+    let has_usual_timeout = |time: &u64| {
+        detector.handle_tick(to_instant(*time), Duration::ZERO, None, links);
+        links.get_failure_timeout() == detector.failure_timeout
+    };
+    let time = (30_000..).step_by(TICK_MILLIS).find(has_usual_timeout).unwrap();
+    assert!((32_000..35_500).contains(&time), "{time}");
+}

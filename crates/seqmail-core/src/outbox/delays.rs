@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::Outbox;
+use super::chunks::Delivery;
 use crate::id::CLIENT_GROUP;
 use crate::metrics::DelayCause;
 use crate::time::Instant;
@@ -19,17 +20,22 @@ impl Outbox {
         visit: &mut impl FnMut(DelayCause, Duration, Duration),
     ) {
         let get_age = |chunk| now - self.chunks.get_written_at(chunk);
+        let is_step_input =
+            |delivery: &Delivery| application.takes_step_input(delivery.tag.get_recipient().group);
+        let max_usual_age = park_delay + park_delay / 2;
         let queued = self.iter_used_lanes().filter_map(|lane| {
             let queue = lane.get_queue()?;
             let delivery = queue.iter().next()?;
             let (age, idle_time) = (get_age(delivery.chunk), now - lane.acked_at);
-            let is_step_input = application.takes_step_input(delivery.tag.get_recipient().group);
-            // A vote that has left waits for its step, and its recipient reports if that is late.
-            if is_step_input && lane.get_unsent_bytes() == 0 {
+            // A vote that has left waits for its step, and its recipient reports if that is late. Until
+            // then, the other messages of its section are unacknowledged too, even if they were handled.
+            if age <= max_usual_age
+                || (lane.get_unsent_bytes() == 0 && queue.iter().any(is_step_input))
+            {
                 return None;
             }
             // The time that early input has spent in a hold is no delay.
-            let was_early = age >= now - queue.released_chunk_time && is_step_input;
+            let was_early = age >= now - queue.released_chunk_time && is_step_input(delivery);
             Some((delivery, if was_early { age.min(idle_time) } else { age }, idle_time))
         });
         // A client reads when it chooses to, and a held pair's votes are early. So may be a
@@ -40,7 +46,7 @@ impl Outbox {
             .filter_map(|(_, queue)| queue.first())
             .map(|delivery| (delivery, get_age(delivery.chunk), Duration::ZERO));
         for (delivery, age, idle_time) in queued.chain(held) {
-            if age > park_delay + park_delay / 2 {
+            if age > max_usual_age {
                 let cause = DelayCause::Outbox { recipient: delivery.tag.get_recipient() };
                 visit(cause, age, idle_time.min(age));
             }

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use bytes::Bytes;
 
 use super::Outbox;
@@ -12,13 +14,14 @@ use crate::format::message::{DELIVERY_OVERHEAD_BYTES, Message};
 use crate::format::peer::{Hold, LaneAck, LaneMessage};
 use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::frame::FrameWriter;
-use crate::id::{ActorId, Epoch, NodeId, RecordIndex, SequenceNumber, ShardId};
+use crate::id::{ActorId, Epoch, GroupId, NodeId, RecordIndex, SequenceNumber, ShardId};
 use crate::image::ChunkId;
 use crate::io::MAX_FRAME_BYTES;
 use crate::link::tests::build_links;
 use crate::metrics::Work;
 use crate::placement::ShardMap;
 use crate::time::Instant;
+use crate::turn::{Application, Group, Placement};
 
 const PART_BYTES: usize = 4096;
 const HEADER_BYTES: usize = 8;
@@ -92,6 +95,37 @@ fn closed_lane_queues_the_deliveries_of_parts_and_of_its_queue_in_their_order() 
     let sequences: Vec<_> = queue.map(|delivery| delivery.tag.get_sequence().0).collect();
     assert_eq!(sequences, [2, 2, 3, 3, 4, 4, 5, 5, 6, 6, 7, 7]);
     assert_eq!(lane.get_queued_bytes(), 6 * cost);
+}
+
+#[test]
+fn message_that_was_sent_with_a_vote_is_no_delay() {
+    const STEP_GROUP: GroupId = 2;
+    let group = Group {
+        placement: Placement::Hash,
+        voter_groups: vec![STEP_GROUP],
+        typed_voter_groups: Vec::new(),
+        is_reduction: false,
+        load: Box::new(|_, _| unreachable!()),
+        read_step_count: None,
+        batch_handler: None,
+    };
+    let application = Application { version: String::new(), groups: [(STEP_GROUP, group)].into() };
+    let step_actor = ActorId { group: STEP_GROUP, key: 0 };
+    let vote = DeliveryTag::new(step_actor, SequenceNumber(1), DeliveryKind::Next);
+    let cases = [(vote, true, 0), (vote, false, 1), (build_tag(8, 1), true, 1)];
+    for (second_tag, is_sent, expected_count) in cases {
+        let (mut outbox, shard_map) = build_outbox(1);
+        for tag in [build_tag(7, 1), second_tag] {
+            outbox.add_chunk(Instant(0), ORIGIN, &build_chunk(10, &[tag]), &shard_map);
+        }
+        outbox.expand_unsent_parts(0);
+        if is_sent {
+            run_sweep(&mut outbox);
+        }
+        let (now, park_delay, mut delay_count) = (Instant(15_000_000), Duration::from_secs(2), 0);
+        outbox.visit_delays(now, park_delay, &application, &mut |_, _, _| delay_count += 1);
+        assert_eq!(delay_count, expected_count, "is_sent: {is_sent}");
+    }
 }
 
 /// An unreachable recipient pins many chunks, which must not slow the other lanes.

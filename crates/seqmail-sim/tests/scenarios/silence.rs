@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use seqmail_sim::{Fault, PingBehavior, World, WorldConfig, assert_scenario};
+use seqmail_sim::{DiskCondition, Fault, PingBehavior, World, WorldConfig, assert_scenario};
 
 use super::support::*;
 
@@ -92,6 +92,28 @@ fn machines_that_stop_briefly_or_all_together_are_not_evicted() {
             }
             world.run_for(seconds(1))?;
             assert!((0..5).all(|node| is_up(world, node) && get_join_version(world, node) == 1));
+            world.check_convergence()
+        });
+    }
+}
+
+#[test]
+fn past_stop_of_all_machines_does_not_delay_an_eviction() {
+    let build_faults: [fn(usize) -> Fault; 2] =
+        [Fault::Pause, |node| Fault::Disk(node, DiskCondition::Hung)];
+    for build_fault in build_faults {
+        assert_scenario(build_five_machines, |world| {
+            world.create_cluster()?;
+            world.run_for(seconds(1))?;
+            world.inject_all((0..5).map(build_fault))?;
+            world.run_load(seconds(30))?;
+            world.lift_all()?;
+            world.run_for(seconds(3))?;
+            let (node, start) = ((world.find_leader().unwrap() + 1) % 5, world.get_time());
+            world.inject(build_fault(node))?;
+            world.run_until("it is evicted", |world| !is_up(world, node))?;
+            let duration = world.get_time() - start;
+            assert!(duration < seconds(4), "{duration:?} after {:?}", build_fault(node));
             world.check_convergence()
         });
     }

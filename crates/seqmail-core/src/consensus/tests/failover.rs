@@ -210,3 +210,19 @@ fn idle_members_rarely_wake_and_never_write() {
     assert_eq!(cluster.members[&blank].wakeup_count, 0);
     assert_eq!(cluster.members[&follower].disk.len(), disk_length);
 }
+
+#[test]
+fn leader_commits_although_round_trips_exceed_the_quorum_timeout() {
+    for latency_micros in [400_000, 1_000_000] {
+        run_scenario(&[3, 5], |mut cluster| {
+            let former_leader = cluster.get_leader();
+            cluster.latency_micros = latency_micros..=latency_micros + 10_000;
+            cluster.crash(former_leader);
+            let leader = cluster.wait_for_leader(to_duration(30_000), Some(former_leader));
+            let term_count = cluster.leaders_by_term.len();
+            cluster.commit_commands(1);
+            cluster.run_for(to_duration(5000));
+            assert_eq!((cluster.get_leader(), cluster.leaders_by_term.len()), (leader, term_count));
+        });
+    }
+}
