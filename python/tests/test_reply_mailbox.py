@@ -17,6 +17,7 @@ app = seqmail.App("reply-mailbox")
 REQUEST_COUNT = 5
 # Five such outputs exceed `shard_inbox_bytes`.
 OUTPUT_BYTES = 15 << 20
+BULK_REQUEST_COUNT, BULK_REPLY_BYTES = 400, 100_000
 # Longer than the 10 s for which a full mailbox waits for a disconnected client.
 ABSENCE_SECONDS = 13
 
@@ -36,7 +37,14 @@ class Responder:
             context.reply(*self.requests.pop(0))
 
 
-RESPONDER = Address(Responder, 0)
+@app.actor(2)
+class BulkResponder(Responder):
+    def handle(self, context: Context, sender: Address, client_name: str | None) -> None:
+        time.sleep(0.005)
+        context.reply(self.requests.pop(0)[0], bytes(BULK_REPLY_BYTES))
+
+
+RESPONDER, BULK_RESPONDER = Address(Responder, 0), Address(BulkResponder, 0)
 
 
 def run_monitor(cluster_file: str) -> None:
@@ -46,8 +54,15 @@ def run_monitor(cluster_file: str) -> None:
         print([request.wait() for request in requests])
 
 
-def count_requests(client: seqmail.Client) -> int:
-    responder = client.read(RESPONDER)
+def run_bulk_requester(cluster_file: str) -> None:
+    with seqmail.Client(cluster_file, app, "requester") as client:
+        requests = [client.start_request(BULK_RESPONDER, 0) for _ in range(BULK_REQUEST_COUNT)]
+        sys.stdin.readline()
+        print(len(requests))
+
+
+def count_requests(client: seqmail.Client, address: Address = RESPONDER) -> int:
+    responder = client.read(address)
     return len(responder.requests) if responder else 0
 
 
@@ -65,7 +80,7 @@ def test_few_replies_in_a_full_inbox_wait_for_their_client() -> None:
         candidates = (f"offline-{index}" for index in range(2000))
         neighbors = (name for name in candidates if find_shard(cluster, name) == shard)
         recipients = ["monitor"] * 3 + [next(neighbors), next(neighbors)]
-        command = [sys.executable, __file__, str(cluster.cluster_file)]
+        command = [sys.executable, __file__, "monitor", str(cluster.cluster_file)]
         pipe = subprocess.PIPE
         with subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True) as monitor:
             try:
@@ -83,6 +98,38 @@ def test_few_replies_in_a_full_inbox_wait_for_their_client() -> None:
                 assert monitor.communicate("\n", 120)[0] == f"{list(range(REQUEST_COUNT))}\n"
             finally:
                 monitor.kill()
+
+
+def test_client_that_dies_after_some_replies_does_not_block_their_sender() -> None:
+    with LocalCluster(app, 3) as cluster:
+        feeder = cluster.connect("feeder")
+
+        def count_reply_bytes() -> int:
+            count: int = feeder.audit()["queued"] - count_requests(feeder, BULK_RESPONDER)
+            return count * BULK_REPLY_BYTES
+
+        command = [sys.executable, __file__, "requester", str(cluster.cluster_file)]
+        with subprocess.Popen(command, stdin=subprocess.PIPE) as requester:
+            try:
+                cluster.wait_until(
+                    lambda: count_requests(feeder, BULK_RESPONDER) == BULK_REQUEST_COUNT
+                )
+                time.sleep(0.5)
+                requester.send_signal(signal.SIGSTOP)
+                for send in [
+                    feeder.start_send(BULK_RESPONDER, None) for _ in range(BULK_REQUEST_COUNT)
+                ]:
+                    send.wait()
+                time.sleep(4)
+                # Leaves the mailbox under its limit, and over the half at which senders resume.
+                while count_reply_bytes() > 15 << 20:
+                    requester.send_signal(signal.SIGCONT)
+                    time.sleep(0.001)
+                    requester.send_signal(signal.SIGSTOP)
+                    time.sleep(0.1)
+            finally:
+                requester.kill()
+        cluster.wait_until(lambda: count_requests(feeder, BULK_RESPONDER) == 0)
 
 
 @pytest.mark.xfail(raises=TimeoutError, reason="the name has another mailbox after the restore")
@@ -106,4 +153,4 @@ def test_replies_are_discarded_after_a_restore_onto_other_machines(tmp_path: Pat
 
 
 if __name__ == "__main__":
-    run_monitor(sys.argv[1])
+    {"monitor": run_monitor, "requester": run_bulk_requester}[sys.argv[1]](sys.argv[2])

@@ -140,6 +140,11 @@ pub(super) fn get_backlog_limit(actor: ActorId, limits: &Limits) -> usize {
     }
 }
 
+/// Returns the parked bytes below which a connected client's senders all resume.
+pub(super) fn get_session_allowance(limits: &Limits) -> usize {
+    (limits.client_backlog_bytes / 2).clamp(1, MAX_UNACKNOWLEDGED_BYTES)
+}
+
 impl ShardHost {
     /// Returns the parked bytes below which a client is never held, whatever the inbox contains.
     ///
@@ -147,7 +152,7 @@ impl ShardHost {
     /// for a batch of messages before it acknowledges any. Its paused senders also resume there.
     pub(super) fn get_client_allowance(&self, slot: Slot, limits: &Limits) -> usize {
         match self.find_session_slot(slot).is_some() {
-            true => (limits.client_backlog_bytes / 2).clamp(1, MAX_UNACKNOWLEDGED_BYTES),
+            true => get_session_allowance(limits),
             false => 1,
         }
     }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::ShardHost;
+use super::flow::get_session_allowance;
 use crate::config::Limits;
 use crate::format::client::Response;
 use crate::format::reply::is_transient_reply;
@@ -37,7 +38,7 @@ impl ShardHost {
             let max_count = owner.map_or(MAX_DISCONNECTED_TICK_COUNT, |_| MAX_SILENT_TICK_COUNT);
             // In a full inbox, even a mailbox with a few replies holds its senders.
             let is_full = self.runtimes[slot].inputs.get_counts().parked_bytes
-                >= limits.client_backlog_bytes.min(limits.shard_inbox_bytes / 4);
+                >= get_session_allowance(limits).min(limits.shard_inbox_bytes / 4);
             if tick_count < max_count || !is_full || self.count_transient_replies(slot) == 0 {
                 self.reply_mailboxes.idle_ticks.insert(slot, (since, tick_count.min(max_count)));
                 continue;
