@@ -19,7 +19,7 @@ import seqmail
 from seqmail import EventSourced, StateError
 from seqmail._native import EventSourcedStack
 from seqmail._render import render_actor
-from seqmail.testing import StateRecorder
+from seqmail.testing import Simulation, StateRecorder
 
 SHAPE = (50, 320)
 VALUE_BYTES = 4 * SHAPE[0] * SHAPE[1]
@@ -447,6 +447,30 @@ def test_a_view_of_a_stack_as_an_argument_follows_the_call() -> None:
     stack = EventSourcedStack._from_values([EventSourced(np.zeros(2), add_one_and_alias)])
     stack.apply(stack.value)
     assert stack.value.tolist() == [[2, 2]]
+
+
+def add_uniform_noise(value: NDArray[Any], bounds: tuple[float, float]) -> None:
+    value += np.random.uniform(*bounds, size=value.shape)
+
+
+@app.actor(2)
+class NoiseAdder:
+    def __init__(self, key: int) -> None:
+        self.weights = EventSourced(np.zeros(2), add_uniform_noise)
+
+    def handle_request(
+        self, context: seqmail.Context, reply_to: seqmail.ReplyTo, seed: int
+    ) -> None:
+        view = self.weights.value
+        np.random.seed(seed)
+        self.weights.apply((0.0, 1.0))
+        context.reply(reply_to, view.tolist())
+
+
+def test_view_of_the_value_does_not_repeat_a_draw() -> None:
+    with Simulation(app) as simulation:
+        values = simulation.client.request(seqmail.Address(NoiseAdder, 0), 1)
+    assert values == np.random.RandomState(1).uniform(size=2).tolist()
 
 
 def test_a_change_that_an_argument_cannot_take_is_an_error() -> None:

@@ -195,12 +195,17 @@ impl EventSourced {
     ) -> PyResult<bool> {
         let may_repeat = call.has_mutable_object || call.may_alias_value;
         let previous = may_repeat.then(|| memory.get().get_bytes().to_vec());
-        let mut changes = ArgumentChanges::default();
+        let (mut changes, draw_count) = (ArgumentChanges::default(), get_draw_count());
         let result = run_event(function, memory, &self.array_type, event, Some(&mut changes));
         // Only the function can change an arbitrary object, so it runs again on the originals. It also
         // does if an argument may share memory with the value or a changed array, which no copy does.
-        let should_repeat =
-            changes.has_changed_object || !changes.arrays.is_empty() || call.may_alias_value;
+        let has_alias = if get_draw_count() == draw_count {
+            !changes.arrays.is_empty() || call.may_alias_value
+        } else {
+            // A repetition draws again, so it must not depend on which views this process has.
+            contains_view(call.arguments, &self.get_extent())
+        };
+        let should_repeat = changes.has_changed_object || has_alias;
         if let Some(previous) = previous.filter(|_| should_repeat) {
             let expected = memory.get().get_bytes().to_vec();
             memory.get().assign_bytes(&previous);
