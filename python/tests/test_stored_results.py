@@ -107,6 +107,15 @@ def test_abandon_takes_the_result_files_back(tmp_path: Path, checkpoint: str) ->
     assert (tmp_path / "fork/results/scores.csv").read_text().split()[2:] == ["30,327", "40,1327"]
 
 
+def test_overdue_checkpoint_of_a_new_driver_has_the_result_files(tmp_path: Path) -> None:
+    workspace, run = create_workspace(tmp_path), tmp_path / "run"
+    workspace.kill_run("run")
+    # Without a periodic checkpoint, `checkpoint_interval` counts from this file's time.
+    os.utime(run / "launch-1/config.toml", (0, 0))
+    with workspace.start_run("run"):
+        wait_until(lambda: any(run.glob("run-record/checkpoint-files/step-*")))
+
+
 def test_launch_has_a_record_that_earlier_releases_refuse(base: Workspace) -> None:
     assert (
         json.loads((base.directory / "base/launch-1/code.json").read_text())["format_version"] > 1

@@ -186,7 +186,8 @@ fn write_checkpoints(driver: &Driver) -> Result<()> {
         if let Ok(Some(request)) = directory.read() {
             return driver.stop(request);
         }
-        if checkpoint_time.elapsed() >= delay {
+        // A checkpoint stores the result files, which a new driver must first take over.
+        if checkpoint_time.elapsed() >= delay && driver.results.is_current() {
             if let Err(error) = write_periodic_checkpoint(driver) {
                 tracing::warn!("a periodic checkpoint failed: {error:#}");
             }

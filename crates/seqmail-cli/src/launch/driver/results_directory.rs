@@ -44,6 +44,10 @@ impl ResultsDirectory {
         Self { launch: launch.clone(), id, path, is_current: Mutex::new(false) }
     }
 
+    pub fn is_current(&self) -> bool {
+        *self.is_current.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     pub fn get_published_path(&self) -> PathBuf {
         self.launch.run_directory.join(RESULTS_DIRECTORY_NAME)
     }

@@ -4,7 +4,6 @@
 //! has started, and for the latest periodic one.
 
 use std::path::Path;
-use std::sync::PoisonError;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result};
@@ -20,7 +19,7 @@ use crate::launch::snapshots::{get_snapshot_path, list_snapshots};
 impl ResultsDirectory {
     /// Call it after the cut of a periodic checkpoint.
     pub fn store_checkpoint_files(&self, checkpoint: &Checkpoint) {
-        if *self.is_current.lock().unwrap_or_else(PoisonError::into_inner) {
+        if self.is_current() {
             warn_of_failure(self.replace_stored_files(Some(checkpoint)));
         }
     }
