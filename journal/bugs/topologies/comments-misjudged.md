@@ -5,3 +5,5 @@
 - **Cause.** `from` and `to` counted as prose beside positions, only names with a direction identified a column, and any single direction word was refused.
 - **Fix.** Prepositions with a position are refused, and a later header is matched by the accepted names. File paths, quantities, and a numbered label under a header with a direction pass. It remains a heuristic for English prose.
 - **Test.** `test_comments_that_move_a_column_are_refused`, `test_comment_that_describes_no_column_is_ignored`.
+
+**Second test.** Another model then loaded `# source_index: -1`, `# dst/src/weight.tsv` and a later `# V U weight` reversed. Small integers are now no quantities, a path with both directions counts, and names match in any case. A later `# v u` after `# u v weight` is still ignored.

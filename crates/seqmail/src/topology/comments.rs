@@ -53,7 +53,9 @@ fn check_header(head: &Head, layout: &Layout, names: &[String]) -> Result<bool, 
     let has_ids = columns.is_some() && head.has_direction(names);
     // Names without a direction, such as `u v`, identify the columns that they had in the header.
     let indexes = layout.columns.map(|column| {
-        layout.names.get(column).and_then(|name| names.iter().position(|other| other == name))
+        let name = layout.names.get(column)?;
+        let index = names.iter().position(|other| other == name);
+        index.or_else(|| names.iter().position(|other| other.eq_ignore_ascii_case(name)))
     });
     let repeated_columns = indexes[0].zip(indexes[1]).filter(|(source, target)| source != target);
     let repeated_columns = repeated_columns.map(<[usize; 2]>::from);

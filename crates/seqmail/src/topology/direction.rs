@@ -78,8 +78,9 @@ pub fn may_describe_columns(comment: &str, has_directed_header: bool) -> bool {
     let is_attribution = comment.split_once(':').is_some_and(|(label, text)| {
         let is_source = split_words(label).last().is_some_and(|word| word == "source")
             && split_words(text).first().is_some_and(|word| !is_position(word));
-        // As in `target degree: 25`.
-        let is_quantity = text.trim().len() > 1 && text.trim().parse::<f64>().is_ok();
+        // As in `target degree: 25`. A small integer may be a column's index.
+        let is_quantity = (text.trim().parse::<f64>())
+            .is_ok_and(|number| number.abs() >= 10.0 || number.fract() != 0.0);
         (is_source || is_quantity) && !has_word(POSITION_WORDS)
     });
     let is_label = has_directed_header
@@ -93,8 +94,12 @@ pub fn may_describe_columns(comment: &str, has_directed_header: bool) -> bool {
         || list_directions(comment).len() > usize::from(is_attribution)
 }
 
-/// As in `src/make_graph.py`, and unlike `target/source`.
+/// As in `src/make_graph.py`, and unlike `target/source` or `dst/src/weight.tsv`.
 fn is_file_path(token: &str) -> bool {
+    let directions = list_directions(token);
+    if directions.contains(&true) && directions.contains(&false) {
+        return false;
+    }
     let extension = token.rsplit_once('/').and_then(|(_, name)| name.rsplit_once('.'));
     extension.is_some_and(|(_, extension)| {
         extension.starts_with(char::is_alphabetic) && !is_among(extension, KEY_WORDS)
