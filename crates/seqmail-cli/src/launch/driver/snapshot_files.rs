@@ -9,6 +9,7 @@ use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
@@ -62,6 +63,8 @@ const HEADER: &[u8] = b"seqmail snapshot files, version 1\n";
 const CHUNK_BYTES: u64 = 4 << 20;
 /// Above the resolution of any file system's times.
 const MIN_VERSION_AGE_SECONDS: i64 = 3;
+/// Bounds the listings of a directory whose entries keep being removed.
+const MAX_LISTING_COUNT: usize = 100;
 
 impl SnapshotFiles {
     pub fn of_run(run_directory: &Path) -> Self {
@@ -209,7 +212,8 @@ impl SnapshotFiles {
 }
 
 impl TreeWriter<'_> {
-    /// `root` and `ancestors` are those of `import_link`. It skips what a hook removes meanwhile.
+    /// `root` and `ancestors` are those of `import_link`. If a hook removes an entry meanwhile, it
+    /// lists the directory again, since a file with a new name may have replaced that entry.
     fn store_tree(
         &self,
         root: &Path,
@@ -217,13 +221,17 @@ impl TreeWriter<'_> {
         previous: Option<&Tree>,
         ancestors: &[PathBuf],
     ) -> Result<Tree> {
+        let has_missing_entry = AtomicBool::new(false);
         let store_entry = |name: OsString| {
             let path = directory.join(&name);
             let previous = previous.and_then(|tree| tree.get(&name));
             let result = self.store_entry(root, &path, previous, ancestors);
             let cause = result.as_ref().err().and_then(|it| it.downcast_ref::<io::Error>());
             match cause.map(io::Error::kind) {
-                Some(ErrorKind::NotFound) if !path.exists() => None,
+                Some(ErrorKind::NotFound) if !path.exists() => {
+                    has_missing_entry.store(true, Ordering::Relaxed);
+                    None
+                }
                 Some(ErrorKind::PermissionDenied) if File::open(&path).is_err() => {
                     tracing::warn!("the snapshot omits the unreadable {}", path.display());
                     None
@@ -231,8 +239,18 @@ impl TreeWriter<'_> {
                 _ => result.transpose().map(|result| result.map(|entry| (name, entry))),
             }
         };
-        let names = fs::read_dir(directory)?.map(|entry| Ok(entry?.file_name()));
-        names.collect::<io::Result<Vec<_>>>()?.into_par_iter().filter_map(store_entry).collect()
+        let mut tree = Tree::new();
+        for _ in 0..MAX_LISTING_COUNT {
+            let names = fs::read_dir(directory)?.map(|entry| Ok(entry?.file_name()));
+            let mut names = names.collect::<io::Result<Vec<_>>>()?;
+            names.retain(|name| !tree.contains_key(name));
+            tree.extend(names.into_par_iter().filter_map(&store_entry).collect::<Result<Tree>>()?);
+            if !has_missing_entry.swap(false, Ordering::Relaxed) {
+                return Ok(tree);
+            }
+        }
+        tracing::warn!("the snapshot may omit short-lived files in {}", directory.display());
+        Ok(tree)
     }
 
     fn store_entry(
@@ -334,6 +352,33 @@ mod tests {
         fs::write(imported.get_chunk_directory().join(compute_digest(&[1, 2])), [1, 3]).unwrap();
         let error = imported.restore_files(2, tempfile::tempdir().unwrap().path()).unwrap_err();
         assert!(format!("{error:#}").contains("is damaged"), "{error:#}");
+    }
+
+    #[test]
+    fn rotated_file_is_stored_in_some_version() {
+        let [run, results, fork] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let get_path = |series, version| results.path().join(format!("{series}-{version}"));
+        for index in 0..=u8::MAX {
+            fs::write(results.path().join(index.to_string()), vec![index; 100_000]).unwrap();
+        }
+        (0..4).for_each(|series| fs::write(get_path(series, 0), "").unwrap());
+        let files = SnapshotFiles::of_run(run.path());
+        std::thread::scope(|scope| {
+            let store = scope.spawn(|| files.store_files(1, results.path(), &Writer::default()));
+            for version in (1..).take_while(|_| !store.is_finished()) {
+                for series in 0..4 {
+                    fs::write(get_path(series, version), "").unwrap();
+                    fs::remove_file(get_path(series, version - 1)).unwrap();
+                }
+                std::thread::sleep(Duration::from_millis(5));
+            }
+            store.join().unwrap().unwrap();
+        });
+        assert!(files.restore_files(1, fork.path()).unwrap());
+        let names = list_names(fork.path()).unwrap();
+        for series in 0..4 {
+            assert!(names.iter().any(|name| name.starts_with(&format!("{series}-"))), "{series}");
+        }
     }
 
     #[test]
