@@ -71,6 +71,17 @@ def test_stalled_reader_does_not_stop_a_hook(tmp_path: Path, line_count: int) ->
         assert b"bytes were dropped" in output
 
 
+def test_reader_that_never_continues_does_not_keep_the_launcher(tmp_path: Path) -> None:
+    workspace = Workspace(tmp_path)
+    workspace.edit_model(HOOK_LINE, HOOK_LINE + "        print('.' * 200_000, flush=True)\n")
+    command = [*workspace.command, *build_launch_arguments("run")]
+    with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE) as launcher:
+        try:
+            assert launcher.wait(240) == 0
+        finally:
+            launcher.kill()
+
+
 def test_closed_pipe_does_not_fail_a_hook_that_prints(tmp_path: Path) -> None:
     workspace, (reader, writer) = Workspace(tmp_path), os.pipe()
     workspace.edit_model(HOOK_LINE, HOOK_LINE + "        print('progress')\n")

@@ -49,8 +49,10 @@ impl BackgroundLog {
         drop(self.wait_until(STALL_TIMEOUT, |state| state.queue.is_empty()));
     }
 
-    pub fn is_written(&self) -> bool {
-        self.lock().queue.is_empty()
+    /// Returns when the file last made progress, or `None` if the queue is written.
+    pub fn get_progress_time(&self) -> Option<Instant> {
+        let state = self.lock();
+        (!state.queue.is_empty()).then_some(state.progress_time)
     }
 
     fn wait_until(

@@ -15,3 +15,8 @@ The cost is one copy, and that a killed launcher loses what it has queued.
 ## Test
 
 `test_stalled_reader_does_not_stop_a_hook` and `test_closed_pipe_does_not_fail_a_hook_that_prints` in `python/tests/test_process_environment.py`.
+
+## Regression
+
+The wait at exit had no bound, so a launcher with a dead reader never exited once its driver had logged a line. `test_blocked_logs_stop_neither_handlers_nor_a_failover` showed that in one of two CI runs.
+The wait now ends after 60 s without progress, which costs a pager that rests longer the end of the output. The test is `test_reader_that_never_continues_does_not_keep_the_launcher`.

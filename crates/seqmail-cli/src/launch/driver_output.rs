@@ -50,13 +50,14 @@ impl DriverOutput {
         Ok(())
     }
 
-    /// Call it after the last driver has ended. It waits for a stalled reader until a stop signal.
+    /// Call it after the last driver has ended. A stalled reader gets `EXIT_TIMEOUT`, or until a stop signal.
     pub fn wait_until_written(self, signals: &StopSignals) {
         for Relay { pipe, reader_thread, log, .. } in self.relays {
             drop(pipe);
             let start_time = Instant::now();
+            let is_recent = |time: Instant| time.max(start_time).elapsed() < EXIT_TIMEOUT;
             while !reader_thread.is_finished() && start_time.elapsed() < CLOSE_TIMEOUT
-                || !log.is_written() && signals.poll_signal().is_none()
+                || log.get_progress_time().is_some_and(is_recent) && signals.poll_signal().is_none()
             {
                 thread::sleep(Duration::from_millis(5));
             }
@@ -105,5 +106,7 @@ impl Relay {
 const READ_BYTES: usize = 64 << 10;
 /// Longer than a log's, because a hook's output may be the input of a slow program.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// A reader on a failed host never continues, and must not keep the launcher from exiting.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(60);
 /// A daemon that a hook has started may keep the pipe open.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
