@@ -109,10 +109,11 @@ def test_caused_message_that_waits_for_held_steps_fails_each_launch(
     tmp_path: Path, base: tuple[Path, list[list[int]]]
 ) -> None:
     source, expected = base
+    # Each restore makes room for more frames, so there are enough to block both launches.
     for _ in range(2):
-        status, log = launch_run(tmp_path, "paced relayed", source, 110)
+        status, log = launch_run(tmp_path, "paced relayed", source, 190)
         assert status == 1 and "to actor Sensor/0" in log and "run.release_steps()" in log, log
-    assert finish_fork(tmp_path, "paced relayed release", source, 110) == expected
+    assert finish_fork(tmp_path, "paced relayed release", source, 190) == expected
 
 
 def test_earlier_messages_may_wait_for_the_held_steps(tmp_path: Path) -> None:
