@@ -12,6 +12,8 @@ pub mod checkpoint;
 pub mod client;
 pub mod config;
 pub mod consensus;
+#[doc(hidden)]
+pub mod experiment;
 pub mod format;
 mod frame;
 #[cfg(feature = "fuzzing")]
