@@ -202,6 +202,7 @@ impl Io {
             state.scheduler.dispatch_loans(ready_count);
             runtime.wake_workers(&mut state);
         }
+        self.transport.set_spare_cores(state.scheduler.has_spare_cores);
         self.transport.set_deferral_time(state.core.get_deferral_time());
         let cleared_crashes = state.core.take_cleared_crashes();
         drop(state);

@@ -7,6 +7,7 @@
 mod admission;
 #[cfg(any(test, feature = "fuzzing"))]
 pub(crate) mod buffered_session;
+mod bursts;
 mod close_on_fork;
 mod dialer;
 mod event_sink;
@@ -108,6 +109,8 @@ pub struct Transport {
     scratch: Scratch,
     bytes_sent: u64,
     saturation: Saturation,
+    has_spare_cores: bool,
+    lent_bulk_write_count: usize,
     /// Exists while connections may be lent, or are.
     pool: Option<JobPool<Exchange>>,
 }
@@ -148,6 +151,8 @@ impl Transport {
             scratch: Scratch::default(),
             bytes_sent: 0,
             saturation: Saturation::new(core_count, Instant::now(), read_cpu_time()),
+            has_spare_cores: false,
+            lent_bulk_write_count: 0,
             pool: None,
         })
     }
@@ -167,6 +172,15 @@ impl Transport {
         self.poller.deferral_time = duration;
     }
 
+    /// Says whether other threads would find idle cores for a burst of reads or writes.
+    pub fn set_spare_cores(&mut self, has_spare_cores: bool) {
+        self.poller.may_spin = has_spare_cores;
+        self.has_spare_cores = match seqmail_core::experiment::get_value(8) {
+            0 => has_spare_cores,
+            value => value == 2,
+        };
+    }
+
     /// `Close` takes effect at once. Other commands are queued for the next `flush` or `poll`.
     pub fn execute(&mut self, command: NetworkCommand) {
         match command {
@@ -175,7 +189,12 @@ impl Transport {
             }
             NetworkCommand::Send { connection, frame } => {
                 if let Some(&index) = self.indexes.get(&connection) {
-                    self.connections[index].outgoing.push_frame(frame);
+                    let connection = &mut self.connections[index];
+                    let is_urgent = !frame.is_bulk;
+                    connection.outgoing.push_frame(frame);
+                    if is_urgent && matches!(connection.state, State::Lent { .. }) {
+                        self.try_recall_connection(Some(index));
+                    }
                     self.schedule_connection(index);
                 }
             }
@@ -228,6 +247,7 @@ impl Transport {
         }
         let has_urgent_input = is_woken || self.read_queue.get_length(Priority::Urgent) > 0;
         let mut now = self.run_urgent_work(start, events);
+        self.lend_burst();
         let bulk_wait = now - self.bulk_waiting_since;
         if !has_urgent_input || bulk_wait >= BULK_SLICE {
             now = self.run_bulk_work(now, bulk_wait.clamp(BULK_SLICE, TIME_SLICE), events);
@@ -239,12 +259,12 @@ impl Transport {
 
     /// Whether the next `poll` has something to read or write.
     pub fn has_queued_work(&self) -> bool {
-        !self.read_queue.is_empty() || !self.write_queue.is_empty()
+        !self.read_queue.is_empty() || !self.write_queue.is_empty() || self.can_recall_connection()
     }
 
     /// Whether a socket has room for a queued bulk frame.
     pub fn has_bulk_write(&self) -> bool {
-        self.write_queue.get_length(Priority::Bulk) > 0
+        self.write_queue.get_length(Priority::Bulk) + self.lent_bulk_write_count > 0
     }
 
     /// Calls `allocate_id` for each inbound connection that has finished its handshake. Call it
@@ -293,7 +313,10 @@ impl Transport {
             self.bulk_write_count += usize::from(has_written);
             let may_read =
                 !has_written || self.bulk_write_count.is_multiple_of(BULK_WRITES_PER_READ);
-            if !((may_read && self.read_next(Priority::Bulk, now, events)) || has_written) {
+            if !((may_read && self.read_next(Priority::Bulk, now, events))
+                || has_written
+                || self.try_recall_connection(None))
+            {
                 break;
             }
             now = Instant::now();
@@ -325,7 +348,12 @@ impl Transport {
                         stream.add_readiness(new_readiness);
                         self.schedule_connection(index);
                     }
-                    State::Lent { readiness, .. } => readiness.merge(new_readiness),
+                    State::Lent { readiness, is_closed } => {
+                        readiness.merge(new_readiness);
+                        if !connection.is_deferrable && !*is_closed {
+                            self.try_recall_connection(Some(index));
+                        }
+                    }
                     State::Resolving { .. } | State::Dialing(_) => self.schedule_write(index),
                 }
             }
@@ -498,6 +526,10 @@ impl Connection {
             incoming: Vec::new(),
             is_deferrable: false,
         }
+    }
+
+    fn is_lendable(&self) -> bool {
+        self.id.is_some() && self.deadline.is_none() && matches!(self.state, State::Connected(_))
     }
 
     fn report_drained(&mut self, events: &mut impl EventSink) {

@@ -71,7 +71,9 @@ pub struct Stream {
     /// Ciphertext that the socket has not accepted.
     backlog: Bytes,
     is_deferrable: bool,
-    has_received: bool,
+    congestion_control: u64,
+    /// Zero until the peer has sent something.
+    last_read_bytes: usize,
     is_readable: bool,
     is_writable: bool,
     /// The end of the stream, or an error, waits behind the data and causes no further event.
@@ -92,7 +94,8 @@ impl Stream {
             remainder: Vec::new(),
             backlog: client_hello.into(),
             is_deferrable: false,
-            has_received: false,
+            congestion_control: 0,
+            last_read_bytes: 0,
             is_readable: true,
             is_writable: true,
             is_end_pending: false,
@@ -106,7 +109,7 @@ impl Stream {
 
     /// Whether the peer has sent nothing so far.
     pub fn is_silent(&self) -> bool {
-        !self.has_received && !self.is_readable
+        self.last_read_bytes == 0 && !self.is_readable
     }
 
     pub fn can_read(&self) -> bool {
@@ -121,6 +124,17 @@ impl Stream {
 
     pub fn get_unsent_bytes(&self, queue: &FrameQueue) -> usize {
         self.backlog.len() + queue.get_length()
+    }
+
+    pub fn get_last_read_bytes(&self) -> usize {
+        self.last_read_bytes
+    }
+
+    pub fn set_congestion_control(&mut self, value: u64) {
+        if std::mem::replace(&mut self.congestion_control, value) != value {
+            let name = ["bbr", "reno", "cubic"][value as usize];
+            let _ = socket2::SockRef::from(&*self.socket).set_tcp_congestion(name.as_bytes());
+        }
     }
 
     /// Returns the bytes that wait in the kernel.
@@ -160,7 +174,7 @@ impl Stream {
             }
             Err(error) => return Err(describe_error(error)),
         };
-        self.has_received = true;
+        self.last_read_bytes = length;
         // A short read has emptied the socket (epoll(7)), so more data causes a new event. A FIN
         // that arrived before the last event does not, but that event reported it.
         self.is_readable = start + length == scratch.ciphertext.len() || self.is_end_pending;
@@ -194,6 +208,7 @@ impl Stream {
         queue: &mut FrameQueue,
         scratch: &mut Scratch,
     ) -> Result<usize, CloseReason> {
+        self.set_congestion_control(seqmail_core::experiment::get_value(11));
         if !self.backlog.is_empty() {
             return Ok(self.write_backlog());
         }

@@ -1,6 +1,7 @@
 //! Transports on loopback, driven from the test's thread.
 
 mod authentication;
+mod bursts;
 mod delivery;
 mod node;
 mod offload;
