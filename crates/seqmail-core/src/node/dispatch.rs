@@ -98,7 +98,8 @@ impl Node {
         let Self { now, links, config, .. } = self;
         let has_data = self.outbox.can_transmit(|peer| links.sender.get_backlog(peer));
         let commit_starts = self.shards.iter_commit_starts();
-        let round_end = self.schedule.poll_transmit_deadline(*now, has_data, commit_starts);
+        let round_end = self.schedule.poll_transmit_deadline(*now, has_data, commit_starts.clone());
+        let round_end = round_end.min(self.schedule.poll_partial_sweep(*now, commit_starts));
         if self.schedule.has_unsent_step_round() {
             links.sender.pacer.allow_sweep(*now);
         }

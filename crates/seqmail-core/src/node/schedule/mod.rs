@@ -8,6 +8,7 @@
 //! that is ready, so a node that is behind does less work for each step.
 
 mod barrier;
+mod partial_sweeps;
 mod step_records;
 mod steps;
 mod timer_credit;
@@ -134,6 +135,7 @@ pub(super) struct Schedule {
     /// A round has committed since the last transmission.
     has_unsent_round: bool,
     transmit_pending_since: Option<Instant>,
+    partial_sweep_at: Instant,
     pub counts: WorkCounts,
 }
 
@@ -165,6 +167,7 @@ impl Schedule {
             uncommitted_rounds: VecDeque::new(),
             has_unsent_round: false,
             transmit_pending_since: None,
+            partial_sweep_at: Instant(0),
             counts: WorkCounts::default(),
         }
     }
