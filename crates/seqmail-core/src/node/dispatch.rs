@@ -186,7 +186,9 @@ impl Node {
         let Some((priority, since)) = self.storage.poll_priority(now) else { return };
         let write_at = self.schedule.get_write_deadline(now, priority, since);
         let is_large = priority == Priority::Record
-            && self.schedule.is_write_large(self.storage.get_queued_bytes());
+            && self.schedule.is_write_large(
+                self.storage.get_queued_bytes() << (crate::experiment::get_value(14) & 8),
+            );
         if now < write_at && !is_large {
             self.write_deadline = write_at;
         } else {

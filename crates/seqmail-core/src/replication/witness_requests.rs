@@ -103,7 +103,9 @@ impl WitnessRequests {
             return Instant::NEVER;
         }
         let variant = crate::experiment::get_value(14);
-        let is_half = variant & 4 != 0 && self.held.len() * 2 >= self.replication_times.len();
+        let is_half = variant & 4 != 0
+            && self.held.len() * crate::experiment::get_value(15).max(2) as usize
+                >= self.replication_times.len();
         if variant & 2 != 0 || is_half {
             self.uncommitted.append(&mut self.held);
             return Instant::NEVER;

@@ -174,7 +174,6 @@ impl Transport {
 
     /// Says whether other threads would find idle cores for a burst of reads or writes.
     pub fn set_spare_cores(&mut self, has_spare_cores: bool) {
-        self.poller.may_spin = has_spare_cores;
         self.has_spare_cores = match seqmail_core::experiment::get_value(8) {
             0 => has_spare_cores,
             value => value == 2,

@@ -24,7 +24,6 @@ pub struct Poller {
     deferrable_events: Events,
     /// How long the deferrable sockets' events may wait.
     pub deferral_time: Duration,
-    pub may_spin: bool,
     /// They do not wake `main`.
     is_deferring: bool,
     /// The last poll that had such events, and whether it has continued a burst.
@@ -42,7 +41,6 @@ impl Poller {
             main_events: Events::with_capacity(EVENT_CAPACITY),
             deferrable_events: Events::with_capacity(EVENT_CAPACITY),
             deferral_time: Duration::ZERO,
-            may_spin: false,
             is_deferring: false,
             last_batch: None,
         })
@@ -78,19 +76,7 @@ impl Poller {
         } else if self.is_deferring {
             timeout = timeout.into_iter().chain([self.deferral_time]).min();
         }
-        let spin_time = Duration::from_micros(seqmail_core::experiment::get_value(10));
-        let spin_end = now + spin_time.min(timeout.unwrap_or(spin_time));
-        self.main_events.clear();
-        while self.may_spin && self.main_events.is_empty() && Instant::now() < spin_end {
-            std::thread::yield_now();
-            poll_events(&mut self.main, &mut self.main_events, Some(Duration::ZERO))?;
-        }
-        if self.main_events.is_empty() {
-            if self.may_spin && !spin_time.is_zero() {
-                timeout = timeout.map(|it| it.saturating_sub(now.elapsed()));
-            }
-            poll_events(&mut self.main, &mut self.main_events, timeout)?;
-        }
+        poll_events(&mut self.main, &mut self.main_events, timeout)?;
         let now = Instant::now();
         self.deferrable_events.clear();
         if has_unread_events

@@ -71,7 +71,6 @@ pub struct Stream {
     /// Ciphertext that the socket has not accepted.
     backlog: Bytes,
     is_deferrable: bool,
-    congestion_control: u64,
     /// Zero until the peer has sent something.
     last_read_bytes: usize,
     is_readable: bool,
@@ -94,7 +93,6 @@ impl Stream {
             remainder: Vec::new(),
             backlog: client_hello.into(),
             is_deferrable: false,
-            congestion_control: 0,
             last_read_bytes: 0,
             is_readable: true,
             is_writable: true,
@@ -128,13 +126,6 @@ impl Stream {
 
     pub fn get_last_read_bytes(&self) -> usize {
         self.last_read_bytes
-    }
-
-    pub fn set_congestion_control(&mut self, value: u64) {
-        if std::mem::replace(&mut self.congestion_control, value) != value {
-            let name = ["bbr", "reno", "cubic"][value as usize];
-            let _ = socket2::SockRef::from(&*self.socket).set_tcp_congestion(name.as_bytes());
-        }
     }
 
     /// Returns the bytes that wait in the kernel.
@@ -208,7 +199,6 @@ impl Stream {
         queue: &mut FrameQueue,
         scratch: &mut Scratch,
     ) -> Result<usize, CloseReason> {
-        self.set_congestion_control(seqmail_core::experiment::get_value(11));
         if !self.backlog.is_empty() {
             return Ok(self.write_backlog());
         }

@@ -135,7 +135,7 @@ pub(super) struct Schedule {
     /// A round has committed since the last transmission.
     has_unsent_round: bool,
     transmit_pending_since: Option<Instant>,
-    partial_sweep_at: Instant,
+    partial_sweep: (Instant, usize),
     pub counts: WorkCounts,
 }
 
@@ -167,7 +167,7 @@ impl Schedule {
             uncommitted_rounds: VecDeque::new(),
             has_unsent_round: false,
             transmit_pending_since: None,
-            partial_sweep_at: Instant(0),
+            partial_sweep: (Instant(0), 0),
             counts: WorkCounts::default(),
         }
     }

@@ -26,19 +26,15 @@ impl Schedule {
             + commit_starts
                 .filter(|(it, _)| shards.contains(it) && !self.unfinished_shards.contains(it))
                 .count();
-        let (late_percent, may_repeat) = match experiment::get_value(15) {
-            0 => (50, false),
-            value => (value as usize % 100, value >= 100),
-        };
-        if (self.partial_sweep_at > opened_at && !may_repeat)
-            || late_count == 0
-            || late_count * 100 > shards.len() * late_percent
-        {
+        let unsent_count =
+            if self.partial_sweep.0 > opened_at { self.partial_sweep.1 } else { shards.len() };
+        let wave_count = experiment::get_value(15).max(2) as usize;
+        if late_count == 0 || unsent_count.saturating_sub(late_count) * wave_count < shards.len() {
             return Instant::NEVER;
         }
         let start = since + (wait - Duration::from_millis(1));
         if start <= now {
-            (self.partial_sweep_at, self.has_unsent_round) = (now, true);
+            (self.partial_sweep, self.has_unsent_round) = ((now, late_count), true);
         }
         start
     }
