@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use clap::Parser;
 use seqmail::App;
 
+use crate::launch::hook_gate::run_hook;
 use crate::{Command, CommandLine, Run};
 
 /// An application as a command-line program, with the hooks that `launch` calls.
@@ -50,7 +51,7 @@ impl Program {
     /// Sets the hook that places graphs and supplies input with [`Run::send`].
     #[must_use]
     pub fn on_start(mut self, hook: impl Fn(&Run) -> Result<()> + Send + Sync + 'static) -> Self {
-        self.input_hook = Some(Arc::new(hook));
+        self.input_hook = Some(wrap_hook(hook));
         self
     }
 
@@ -63,7 +64,7 @@ impl Program {
         mut self,
         hook: impl Fn(&Run) -> Result<()> + Send + Sync + 'static,
     ) -> Self {
-        self.continuation_hook = Some(Arc::new(hook));
+        self.continuation_hook = Some(wrap_hook(hook));
         self
     }
 
@@ -77,7 +78,7 @@ impl Program {
         keys: impl IntoIterator<Item = impl Into<String>>,
         hook: impl Fn(&Run) -> Result<()> + Send + Sync + 'static,
     ) -> Self {
-        self.fork_hook = Some(Arc::new(hook));
+        self.fork_hook = Some(wrap_hook(hook));
         self.fork_keys = keys.into_iter().map(Into::into).collect();
         self
     }
@@ -89,7 +90,7 @@ impl Program {
         mut self,
         condition: impl Fn(&Run) -> Result<bool> + Send + Sync + 'static,
     ) -> Self {
-        self.finish_condition = Some(Arc::new(condition));
+        self.finish_condition = Some(wrap_hook(condition));
         self
     }
 
@@ -104,7 +105,7 @@ impl Program {
     /// Sets the hook that writes the application's own files to [`Run::get_results_directory`].
     #[must_use]
     pub fn on_finish(mut self, hook: impl Fn(&Run) -> Result<()> + Send + Sync + 'static) -> Self {
-        self.results_hook = Some(Arc::new(hook));
+        self.results_hook = Some(wrap_hook(hook));
         self
     }
 
@@ -178,6 +179,10 @@ pub fn parse_and_run<A: Parser>(
 }
 
 type Hook<T> = Arc<dyn Fn(&Run) -> Result<T> + Send + Sync>;
+
+fn wrap_hook<T>(hook: impl Fn(&Run) -> Result<T> + Send + Sync + 'static) -> Hook<T> {
+    Arc::new(move |run| run_hook(|| hook(run)))
+}
 
 pub(crate) fn report_error(error: anyhow::Error) -> u8 {
     let _ = writeln!(io::stderr(), "error: {error:#}");

@@ -1,9 +1,29 @@
-# A periodic checkpoint's result files are ahead of its cut
+# A periodic checkpoint's result files were ahead of its cut
 
-**Found by** a model that tested the rollback of result files. **Open.**
+**Found by** a model that tested the rollback of result files. The test for it then showed that SIGTERM also published a file in the middle of its rewrite.
 
 **Symptom.** With freely running steps and 64 MB of states, the files had rows of 9 to 11 later steps. After `--abandon`, a fork copied them without a warning.
+A file could be empty or missing, and a kill could leave a checkpoint without any.
 
-**Cause.** The files are stored after the checkpoint is written, while the hook continues.
+**Cause.** The files were stored after the checkpoint was published, while the hooks continued.
 
-**To try.** Hold the hook at its next call from before the cut until the files are stored, and publish the checkpoint only then.
+**Fix.** The order is now: hold the hooks, store the files, take the cut, release the hooks, write the checkpoint, write the files' record, publish the checkpoint.
+
+- Files that are read *before* the cut cannot be ahead of it, whatever the hook has read them from.
+- The hold blocks the start and the return of each call (`hook_gate.rs`). So nothing is acknowledged or sent that follows a write which the stored files lack, and a hook is not in the middle of a write.
+- A thread may never make another call, such as one that joins a pool. While there is one, the store waits until the files have been unchanged for 2 s, or for 10 s.
+  It is repeated if the tree's change time differs afterwards (`result_capture.rs`), which also covers unknown threads and processes.
+- If the cut is lost and a file has changed before the next one, the checkpoint starts over and holds the hooks until its end.
+- Snapshots and stops take the same hold. Checks of the hooks' progress add the longest hold to their timeouts.
+
+| Rejected | Why |
+|-|-|
+| Storing after the cut, with the hooks held | `live_client` and other clients would need a hold too |
+| Holding the hooks until the checkpoint is written | 4.6 s for 1 GB, in which a real-time sensor is not read |
+| Waiting for files that `/proc/self/fd` shows open for writing | A log stays open for the whole run, and an update of two files has none open in between |
+
+**What remains.** A thread that pauses for over 2 s between two writes, without a call, is stored in between. That is what a kill of the driver leaves too, and nothing tells it from a thread that is done.
+
+**Cost.** The hooks' calls wait for the changed files' hashes and the cut. A first pass without the hold stores the files that do not change. A periodic checkpoint fails if its files cannot be stored, and the previous one stays.
+
+**Tests.** `python/tests/test_checkpoint_files.py` (6 of its 7 cases failed before), and `read_is_repeated_after_a_change_by_an_unknown_writer`.

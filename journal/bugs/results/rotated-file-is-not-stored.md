@@ -8,6 +8,6 @@
 
 **Fix.** After a missing name, the directory is listed again and the new names are stored.
 
-**What remains.** The hook runs meanwhile, so a file that moves between directories can still be missed. See [files-ahead-of-checkpoint](files-ahead-of-checkpoint.md).
+**Later.** A file that moved between directories could still be missed, until the hooks were held. See [files-ahead-of-checkpoint](files-ahead-of-checkpoint.md).
 
 **Test.** `rotated_file_is_stored_in_some_version`.

@@ -9,5 +9,5 @@
 - **Rejected.** Refusing a fork whose snapshot has files that are newer than the checkpoint: a log that is appended to stays suspect for good, and the run's
   own results would still mix two histories.
 - **Cost.** Until a launch ends with a checkpoint, the result files take up to three times their space. A resumption hashes them once, and each periodic
-  checkpoint or snapshot hashes those that have changed. A periodic checkpoint does not pause the hook, so its files are those of just after its cut.
+  checkpoint or snapshot hashes those that have changed. The files were at first [stored after the cut](files-ahead-of-checkpoint.md).
 - **Test.** `test_abandon_takes_the_result_files_back`.

@@ -6,10 +6,12 @@
 pub(super) mod backlog_poller;
 pub(super) mod fence;
 pub(super) mod finishing;
+pub(super) mod result_capture;
 pub(super) mod results_directory;
 pub(super) mod snapshot_files;
 
 mod foreign_stop;
+mod periodic_checkpoint;
 mod result_links;
 mod step_hold;
 mod step_schedule;
@@ -29,11 +31,13 @@ use seqmail::{
 
 use self::fence::{acquire_files, fence_earlier_clients, install_client_fence};
 use self::finishing::FinalCut;
+use self::result_capture::wait_for_writes;
 use self::results_directory::ResultsDirectory;
 use self::step_hold::StepHold;
 use super::Launch;
 use super::code::{check_own_code, get_code_record_path, write_code_history};
 use super::events::EventCopier;
+use super::hook_gate::HookHold;
 use super::latest_checkpoint::get_checkpoint_name;
 use super::lease::Terms;
 use super::monitor::{Monitor, spawn_final_task, start_checkpoints};
@@ -178,11 +182,12 @@ impl Driver {
 
     pub fn stop(&self, StopRequest { status, reason }: StopRequest) -> Result<()> {
         let (_guard, directory) = (self.lock_ending(), &self.launch.directory);
+        let hold = HookHold::start();
         if !directory.has_ended()? {
             let checkpoint = self.write_final_checkpoint()?;
             let path = checkpoint.get_path().display();
             if let Some(StopStep { step, has_hook_input: false }) = directory.read()? {
-                add_snapshot(directory, &checkpoint, step)?;
+                add_snapshot(directory, &checkpoint, step, &hold)?;
             }
             let change = if status == Status::Paused { " without --stop-at-step" } else { "" };
             let message = format!(
@@ -192,6 +197,7 @@ impl Driver {
             let outcome = Outcome { status, message, is_cluster_needed: false, checkpoint };
             directory.publish(&Stopped(outcome))?;
             tracing::info!("stopped at {path}; publishing the results");
+            wait_for_writes(&self.results.path, &directory.writer, &hold)?;
         }
         self.complete_stop()
     }
@@ -439,7 +445,7 @@ impl Driver {
     }
 
     fn write_final_checkpoint(&self) -> Result<Checkpoint> {
-        let write = |client: &Client, path: &Path| client.write_checkpoint_and_stop(path);
+        let write = |client: &Client, path: &Path| Ok(client.write_checkpoint_and_stop(path)?);
         (self.record_own_stop().and_then(|()| self.write_checkpoint(write)))
             .context("cannot write a checkpoint")
     }
@@ -461,7 +467,7 @@ impl Driver {
     /// `write` gets a staging directory, so that a replaced driver cannot add an older cut.
     pub fn write_checkpoint(
         &self,
-        write: impl FnOnce(&Client, &Path) -> Result<Checkpoint, CheckpointError>,
+        write: impl FnOnce(&Client, &Path) -> Result<Checkpoint>,
     ) -> Result<Checkpoint> {
         let directory = &self.launch.directory;
         let target = directory.get_checkpoint_directory();

@@ -10,6 +10,7 @@ mod driver;
 mod driver_output;
 mod events;
 mod history;
+pub(crate) mod hook_gate;
 mod hosts;
 pub(crate) mod input_log;
 mod journal_owner;

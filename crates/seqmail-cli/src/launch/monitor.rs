@@ -7,15 +7,14 @@ use std::time::{Duration, Instant};
 use std::{mem, process, thread};
 
 use anyhow::{Result, ensure};
-use seqmail::{ActorFault, ActorId, App, Checkpoint, Client, ClusterStatus, NodeReport};
+use seqmail::{ActorFault, ActorId, App, Client, ClusterStatus, NodeReport};
 
 use super::Launch;
 use super::driver::Driver;
 use super::history::describe_abandoning;
-use super::latest_checkpoint::get_checkpoint_name;
+use super::hook_gate::HookHold;
 use super::records::{Status, StopRequest};
 use super::rendezvous::read_host_start;
-use super::shared_file::read_text;
 use super::stalls::StallMonitor;
 use crate::status::{check_serving, describe_unknown_step};
 
@@ -184,7 +183,11 @@ fn write_checkpoints(driver: &Driver) -> Result<()> {
     loop {
         // The launcher reports an outage of the shared storage.
         if let Ok(Some(request)) = directory.read() {
-            return driver.stop(request);
+            let hold = HookHold::start();
+            driver.stop(request)?;
+            // The published files are links to the hooks' files, so no hook may run until the exit.
+            mem::forget(hold);
+            return Ok(());
         }
         // A checkpoint stores the result files, which a new driver must first take over.
         if checkpoint_time.elapsed() >= delay && driver.results.is_current() {
@@ -212,27 +215,15 @@ fn write_periodic_checkpoint(driver: &Driver) -> Result<()> {
     if driver.launch.directory.has_ended()? {
         return Ok(());
     }
-    let checkpoint = replace_checkpoint(driver)?;
+    let checkpoint = (driver.results.store_checkpoint_files(None))
+        .and_then(|earlier_files| driver.replace_checkpoint(Some(&earlier_files)))
+        .inspect_err(|_| driver.results.remove_unused_chunks())?;
     tracing::info!("wrote {}", checkpoint.get_path().display());
     let app = &driver.app;
     if let Some(reason) = app.find_omitted_contribution(|| checkpoint.measure_backlog(app))? {
         driver.launch.directory.publish(&StopRequest { status: Status::Failed, reason })?;
     }
     Ok(())
-}
-
-/// Replaces the launch's previous periodic checkpoint, whichever driver wrote it. Hold `lock_ending`.
-pub fn replace_checkpoint(driver: &Driver) -> Result<Checkpoint> {
-    let checkpoint = driver.write_checkpoint(|client, path| client.write_checkpoint(path))?;
-    let (directory, name) = (&driver.launch.directory, get_checkpoint_name(&checkpoint));
-    let record_path = directory.get_periodic_record_path();
-    let older_name = read_text(&record_path)?.filter(|older_name| name != *older_name);
-    directory.writer.replace_bytes(&record_path, name.as_os_str().as_encoded_bytes())?;
-    if let Some(name) = older_name {
-        directory.writer.remove_entry(&directory.get_checkpoint_directory().join(name))?;
-    }
-    driver.results.store_checkpoint_files(&checkpoint);
-    Ok(checkpoint)
 }
 
 /// Exits the process when `task` returns.

@@ -7,9 +7,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use seqmail::{App, Checkpoint, StepCounts, StepLimit};
 
+use super::driver::result_capture::capture_files;
 use super::driver::results_directory::find_results;
 use super::driver::snapshot_files::SnapshotFiles;
 use super::history::find_latest_launch;
+use super::hook_gate::HookHold;
 use super::latest_checkpoint::{find_last_checkpoint_number, parse_checkpoint_number};
 use super::origin::read_origin;
 use super::records::{LaunchDirectory, Outcome, Status};
@@ -72,18 +74,27 @@ pub fn list_snapshots(run_directory: &Path) -> Result<Vec<u64>> {
 }
 
 /// Gives `checkpoint` the name of a snapshot, unless that exists.
-pub fn add_snapshot(launch: &LaunchDirectory, checkpoint: &Checkpoint, step: u64) -> Result<()> {
+pub fn add_snapshot(
+    launch: &LaunchDirectory,
+    checkpoint: &Checkpoint,
+    step: u64,
+    hold: &HookHold,
+) -> Result<()> {
     let LaunchDirectory { run_directory, writer, .. } = launch;
     let path = get_snapshot_path(run_directory, step);
     if path.try_exists()? {
         return Ok(());
     }
     create_directory(&get_snapshot_directory(run_directory))?;
-    SnapshotFiles::of_run(run_directory).store_files(
-        step,
-        &find_results(run_directory)?,
-        writer,
-    )?;
+    let (files, results) = (SnapshotFiles::of_run(run_directory), find_results(run_directory)?);
+    let mut store_count = 0;
+    capture_files(&results, writer, hold, || {
+        store_count += 1;
+        files.store_files(step, &results, writer)
+    })?;
+    if store_count > 1 {
+        files.remove_unused_chunks(writer)?;
+    }
     let describe_failure = || format!("cannot write {}", path.display());
     // A replaced driver has no staging directory.
     let staging = writer.create_temporary_directory(&path).with_context(describe_failure)?;

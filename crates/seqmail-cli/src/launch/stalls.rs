@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use seqmail::metrics::DelayCause;
 use seqmail::{ActorId, App, ClusterStatus, LimitOwner, ShardId};
 
+use super::hook_gate::extend_timeout;
 use crate::Run;
 
 pub struct StallMonitor {
@@ -137,7 +138,7 @@ impl HookActivity {
         app: &App,
         timeout: Duration,
     ) -> Option<String> {
-        self.get_idle_time().filter(|idle_time| *idle_time >= timeout)?;
+        self.get_idle_time().filter(|idle_time| *idle_time >= extend_timeout(timeout))?;
         let nodes = status.nodes.iter().flat_map(|node| &node.status);
         let delays =
             nodes.flat_map(|node| &node.metrics.delays).filter(|delay| delay.duration >= timeout);

@@ -45,7 +45,19 @@ impl Client {
         &self,
         directory: impl AsRef<Path>,
     ) -> Result<Checkpoint, CheckpointError> {
-        self.write_snapshot(directory.as_ref(), SnapshotKind::Live(SnapshotContent::Everything))
+        self.write_checkpoint_with_check(directory, || true)
+    }
+
+    /// Like [`Client::write_checkpoint`], and calls `is_cut_usable` just after each attempt has taken
+    /// its cut. If that returns false, it fails with [`CheckpointError::Unstable`].
+    #[doc(hidden)]
+    pub fn write_checkpoint_with_check(
+        &self,
+        directory: impl AsRef<Path>,
+        is_cut_usable: impl FnMut() -> bool,
+    ) -> Result<Checkpoint, CheckpointError> {
+        let kind = SnapshotKind::Live(SnapshotContent::Everything);
+        self.write_snapshot(directory.as_ref(), kind, is_cut_usable)
     }
 
     /// Like [`Client::write_checkpoint`], but nothing is accepted, handled or emitted after the
@@ -57,7 +69,7 @@ impl Client {
         directory: impl AsRef<Path>,
     ) -> Result<Checkpoint, CheckpointError> {
         self.confirm_session(self.shared.start_deadline("write_checkpoint"))?;
-        self.write_snapshot(directory.as_ref(), SnapshotKind::Final).inspect_err(|_| {
+        self.write_snapshot(directory.as_ref(), SnapshotKind::Final, || true).inspect_err(|_| {
             let run = self.shared.lock().core.get_table().map(|table| table.run);
             if let Some(expected) = run.filter(|run| matches!(run.phase, RunPhase::Paused { .. })) {
                 let phase = RunPhase::Running;
@@ -234,6 +246,7 @@ impl Client {
         &self,
         directory: &Path,
         kind: SnapshotKind,
+        mut is_cut_usable: impl FnMut() -> bool,
     ) -> Result<Checkpoint, CheckpointError> {
         self.check_fence()?;
         prepare_directory(directory)?;
@@ -252,6 +265,9 @@ impl Client {
         loop {
             match reader.read_step()? {
                 SnapshotStep::Started { description, shard_map } => {
+                    if !is_cut_usable() {
+                        return Err(CheckpointError::Unstable(reader.attempt_count));
+                    }
                     self.check_fence()?;
                     if kind == SnapshotKind::Final {
                         let run = self.shared.lock().core.get_table().map(|table| table.run);

@@ -91,8 +91,8 @@ impl Client {
     /// Removes the received messages up to `number` from the durable inbox, and waits for that
     /// to commit.
     pub fn acknowledge(&self, number: u64) -> Result<(), ClientError> {
-        let deadline = self.shared.start_deadline("acknowledge");
         self.start_acknowledge(number)?;
+        let deadline = self.shared.start_deadline("acknowledge");
         self.shared
             .wait_on_session(deadline, |state| (state.inbox.consumed_count >= number).then_some(()))
     }
@@ -100,11 +100,13 @@ impl Client {
     /// Like [`Client::acknowledge`], without waiting. After a crash, the messages may come again.
     pub fn start_acknowledge(&self, number: u64) -> Result<(), ClientError> {
         self.get_id().ok_or(ClientError::Anonymous)?;
-        self.shared.update(self.shared.lock(), |state| {
-            state.check_session()?;
-            state.inbox.acknowledge(number)?;
-            state.core.consume(state.inbox.get_consumable_count());
-            Ok(())
+        self.run_guarded(|| {
+            self.shared.update(self.shared.lock(), |state| {
+                state.check_session()?;
+                state.inbox.acknowledge(number)?;
+                state.core.consume(state.inbox.get_consumable_count());
+                Ok(())
+            })
         })
     }
 
@@ -114,8 +116,10 @@ impl Client {
         deadline: Deadline,
         check: impl Fn(&mut VecDeque<Received>) -> Option<T>,
     ) -> Result<T, ClientError> {
-        self.shared.wait_on_session(deadline, |state| {
-            state.check_session().ok().and_then(|()| check(&mut state.inbox.queue))
+        self.run_guarded(|| {
+            self.shared.wait_on_session(deadline, |state| {
+                state.check_session().ok().and_then(|()| check(&mut state.inbox.queue))
+            })
         })
     }
 

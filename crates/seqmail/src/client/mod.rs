@@ -283,8 +283,11 @@ impl Client {
         kind: ReadKind,
     ) -> Result<Vec<Option<Bytes>>, ClientError> {
         self.guard.as_ref().map_or(Ok(()), |guard| guard.check_read())?;
-        let deadline = self.shared.start_deadline("read");
-        match self.shared.start_operation(|core| core.read(actors, kind)).wait(deadline)? {
+        let read = || {
+            let deadline = self.shared.start_deadline("read");
+            self.shared.start_operation(|core| core.read(actors, kind)).wait(deadline)
+        };
+        match self.run_guarded(read)? {
             Reply::Values(values) => Ok(values),
             reply => unreachable!("a read completed with {reply:?}"),
         }

@@ -73,7 +73,7 @@ impl Client {
         // An anonymous client has no address, and `start_send` reports that.
         let message = build_message(ReplyTo::new(self.get_id().unwrap_or_default(), request_id));
         let send = match self.guard.as_ref().map_or(Ok(()), |guard| guard.check_request()) {
-            Ok(()) => self.queue_message(recipient, message.borrow(), mode),
+            Ok(()) => self.run_guarded(|| self.queue_message(recipient, message.borrow(), mode)),
             Err(error) => PendingSend::fail(error),
         };
         PendingRequest {

@@ -30,6 +30,9 @@ pub struct SnapshotFiles {
     keeps_links: bool,
 }
 
+/// Files whose chunks are stored.
+pub struct StoredTree(Tree);
+
 type Tree = BTreeMap<OsString, Entry>;
 
 #[derive(Serialize, Deserialize)]
@@ -83,33 +86,53 @@ impl SnapshotFiles {
         Self { directory: run_directory.join("origin-files"), keeps_links: false }
     }
 
-    /// Call it after the snapshot's cut, and before the steps continue.
     pub fn store_files(&self, step: u64, results: &Path, writer: &Writer) -> Result<()> {
+        self.write_record(step, &self.store_chunks(results, None, writer)?, writer)
+    }
+
+    /// Reads only the files that have changed since `previous`, by default the last record.
+    pub fn store_chunks(
+        &self,
+        results: &Path,
+        previous: Option<&StoredTree>,
+        writer: &Writer,
+    ) -> Result<StoredTree> {
         create_directory(&self.get_chunk_directory())?;
         create_directory(&self.directory)?;
+        let last_step = self.list_steps()?.pop_last().filter(|_| previous.is_none());
         // A damaged record only costs time here.
-        let previous = self.list_steps()?.pop_last().and_then(|it| self.read_tree(it).ok()?);
+        let last_tree = last_step.and_then(|it| self.read_tree(it).ok()?);
+        let previous = previous.map(|it| &it.0).or(last_tree.as_ref());
         let start_time =
             writer.create_temporary_directory(&self.directory)?.path().metadata()?.ctime();
         let tree_writer = TreeWriter { files: self, writer, start_time };
-        let store_tree = || tree_writer.store_tree(results, results, previous.as_ref(), &[]);
+        let store_tree = || tree_writer.store_tree(results, results, previous, &[]);
         let tree = results.try_exists()?.then(|| run_in_pool(store_tree)).transpose();
         let tree = tree.with_context(|| format!("cannot copy {}", results.display()))?;
-        let body = postcard::to_stdvec(&tree.unwrap_or_default())?;
+        Ok(StoredTree(tree.unwrap_or_default()))
+    }
+
+    pub fn write_record(&self, step: u64, tree: &StoredTree, writer: &Writer) -> Result<()> {
+        let body = postcard::to_stdvec(&tree.0)?;
         let bytes = [HEADER, &crc32_iscsi(&body).to_le_bytes(), &body].concat();
         writer.replace_bytes(&self.get_record_path(step), &bytes)
     }
 
     /// Also removes the chunks that no other snapshot has.
     pub fn remove_files(&self, step: u64, writer: &Writer) -> Result<()> {
-        let mut chunks = self.list_chunks(step)?;
         writer.remove_entry(&self.get_record_path(step))?;
+        self.remove_unused_chunks(writer)
+    }
+
+    /// No `StoredTree` may be awaiting its record.
+    pub fn remove_unused_chunks(&self, writer: &Writer) -> Result<()> {
+        let directory = self.get_chunk_directory();
+        let names = directory.try_exists()?.then(|| list_names(&directory)).transpose()?;
+        let mut chunks = BTreeSet::from_iter(names.into_iter().flatten());
         for step in self.list_steps()? {
             chunks = &chunks - &self.list_chunks(step)?;
         }
-        chunks
-            .iter()
-            .try_for_each(|name| writer.remove_entry(&self.get_chunk_directory().join(name)))
+        chunks.iter().try_for_each(|name| writer.remove_entry(&directory.join(name)))
     }
 
     /// Also removes the chunks of an interrupted `store_files`.

@@ -10,7 +10,8 @@ use anyhow::{Result, ensure};
 use seqmail::{LimitOwner, StepControl, StepCounts, StepError, WaitGoal};
 
 use super::{Driver, poll_until};
-use crate::launch::monitor::{replace_checkpoint, spawn_final_task};
+use crate::launch::hook_gate::{HookHold, extend_timeout};
+use crate::launch::monitor::spawn_final_task;
 use crate::launch::origin::read_origin;
 use crate::launch::outage::retry_storage_errors;
 use crate::launch::parameters::find_input_config;
@@ -122,7 +123,8 @@ impl Driver {
         retry_storage_errors(|| {
             ensure!(!directory.has_ended()?, "the launch has ended");
             if !get_snapshot_path(&directory.run_directory, step).try_exists()? {
-                add_snapshot(directory, &replace_checkpoint(self)?, step)?;
+                let hold = HookHold::start();
+                add_snapshot(directory, &self.replace_checkpoint(None)?, step, &hold)?;
             }
             let kept_count = self.steps.kept_snapshot_count.map_or(usize::MAX, Into::into);
             let steps = list_snapshots(&directory.run_directory)?.into_iter().rev();
@@ -177,10 +179,11 @@ impl Driver {
         let timeout = self.launch.config.get_launch_settings().client_timeout.0;
         let mut wait = self.control_steps(owner).start_wait(WaitGoal::Snapshot(limits.clone()));
         while wait.poll_goal()?.is_none() {
+            let stall_timeout = extend_timeout(timeout);
             if wait.is_limit_reached()
-                && (wait.has_overdue_work(timeout)
-                    || wait.get_stall_time() >= timeout
-                        && (wait.has_lacked_input(timeout)?
+                && (wait.has_overdue_work(stall_timeout)
+                    || wait.get_stall_time() >= stall_timeout
+                        && (wait.has_lacked_input(stall_timeout)?
                             || self.has_crossing_limits(limits, other_owners)?))
             {
                 let obstacle = wait.describe_obstacle();

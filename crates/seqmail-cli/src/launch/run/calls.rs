@@ -14,6 +14,7 @@ use super::failure::{convert_to_stored_failure, decode_failure, encode_failure};
 use super::recorder::run_skippable;
 use super::step_waits::WATCH_INTERVAL;
 use super::{HeldWait, ReplayStall, Run, poll_with_client};
+use crate::launch::hook_gate::{run_call, run_hook};
 use crate::launch::input_log::CallKind;
 
 /// One read, record or wait of the input hook. See [`Run::with_key`].
@@ -144,7 +145,8 @@ impl RecordedCall<'_> {
         let arguments = postcard::to_stdvec(&(STATE_READ_TAG, actors))?;
         let call = (CallKind::Read, self.key.as_deref(), &arguments[..]);
         let recorder = &self.run.shared.recorder;
-        let encoded = recorder.record_call(call, read, encode_timeout, decode_failure)??;
+        let encoded =
+            run_call(|| recorder.record_call(call, read, encode_timeout, decode_failure))??;
         let states: Vec<Option<&[u8]>> =
             postcard::from_bytes(&encoded).context("a recorded read is invalid")?;
         Ok(states.into_iter().map(|state| state.map(<[u8]>::to_vec)).collect())
@@ -197,7 +199,7 @@ impl RecordedCall<'_> {
                 .transpose()?;
         }
         let call = (CallKind::Record, self.key.as_deref(), arguments);
-        recorder.record_call(call, compute, encode_error, decode_error)
+        run_call(|| recorder.record_call(call, || run_hook(compute), encode_error, decode_error))
     }
 
     /// See [`Run::wait_until`].
@@ -214,24 +216,32 @@ impl RecordedCall<'_> {
         encode_error: impl FnOnce(&E) -> Option<Vec<u8>>,
         decode_error: impl FnOnce(&[u8]) -> E,
     ) -> Result<Result<(), E>> {
-        let (run, recorder) = (self.run, &self.run.shared.recorder);
-        run.end_held_part()?;
-        let call = match recorder
-            .start_call(self.key.as_deref(), |log, key| log.start_wait(key))
-            .transpose()?
-        {
-            Some(Ok(result)) => return Ok(result.map(drop).map_err(|bytes| decode_error(&bytes))),
-            Some(Err(call)) => call,
-            // A test of the hooks has no log.
-            None if run.has_earlier_input() && recorder.lock_log().is_none() => return Ok(Ok(())),
-            None => return run.poll_condition(condition),
-        };
-        let result = run.poll_condition(condition);
-        match &result {
-            Ok(result) => recorder.end_call(call, result.as_ref().map(|()| &[][..]), encode_error),
-            Err(_) => drop(recorder.update_log(|log| log.discard_call(call))),
-        }
-        result
+        run_call(|| {
+            let (run, recorder) = (self.run, &self.run.shared.recorder);
+            run.end_held_part()?;
+            let call = match recorder
+                .start_call(self.key.as_deref(), |log, key| log.start_wait(key))
+                .transpose()?
+            {
+                Some(Ok(result)) => {
+                    return Ok(result.map(drop).map_err(|bytes| decode_error(&bytes)));
+                }
+                Some(Err(call)) => call,
+                // A test of the hooks has no log.
+                None if run.has_earlier_input() && recorder.lock_log().is_none() => {
+                    return Ok(Ok(()));
+                }
+                None => return run.poll_condition(condition),
+            };
+            let result = run.poll_condition(condition);
+            match &result {
+                Ok(result) => {
+                    recorder.end_call(call, result.as_ref().map(|()| &[][..]), encode_error)
+                }
+                Err(_) => drop(recorder.update_log(|log| log.discard_call(call))),
+            }
+            result
+        })
     }
 }
 
@@ -250,7 +260,7 @@ impl Run {
         poll_with_client(self.get_live_client(), || {
             // After another thread's error, the input that the condition needs will never be sent.
             recorder.update_log(|log| log.check_error()).transpose()?;
-            result = run_skippable(&mut condition);
+            result = run_skippable(|| run_hook(&mut condition));
             let is_open = matches!(result, Ok(false));
             if is_open {
                 self.lock_input().release_for_earlier_hook()?;

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 
 use super::{ReplayStall, Run};
+use crate::launch::hook_gate::extend_timeout;
 
 /// The driver's side of the hold. `hook_index` is 0 for `on_start`, and counts the continuations.
 /// Each method may be called when the steps are not held.
@@ -101,7 +102,8 @@ impl Run {
     pub(super) fn check_held_wait(&self, name: &str, wait: &mut HeldWait) -> Result<()> {
         let Some(gate) = self.find_held_gate() else { return Ok(()) };
         let timeout = self.config.get_launch_settings().client_timeout.0;
-        if wait.stall.measure_idle_time(Some(wait.is_drained.into())) < timeout / 2 {
+        if wait.stall.measure_idle_time(Some(wait.is_drained.into())) < extend_timeout(timeout / 2)
+        {
             return Ok(());
         } else if !std::mem::replace(&mut wait.is_drained, true) {
             return gate.wait_for_messages();

@@ -30,10 +30,11 @@ use self::held_steps::{HeldSteps, HeldWait};
 pub(super) use self::held_steps::{SendWait, StepGate};
 use self::inbox::Inbox;
 use self::input::Input;
-use self::recorder::{Recorder, check_not_skippable, is_rayon_thread};
+use self::recorder::{LiveGuard, Recorder, check_not_skippable, is_rayon_thread};
 use self::step_limits::HookLimit;
 pub(super) use self::step_limits::RepeatedPause;
 use self::step_waits::WATCH_INTERVAL;
+use super::hook_gate::{extend_timeout, run_call};
 use super::input_log::{CallKind, InputLog, MessageContent, RunHistory, compute_digest};
 use super::outage::retry_storage_errors;
 use super::output_log::OutputStore;
@@ -113,7 +114,8 @@ impl Run {
         input_client.set_timeout(INPUT_TIMEOUT);
         input_client.set_backpressure_timeout(INPUT_TIMEOUT);
         let (input_client, recorder) = (Arc::new(input_client), Arc::<Recorder>::default());
-        let live_client = Arc::new(client.share_connection());
+        let mut live_client = client.share_connection();
+        live_client.set_guard(Arc::new(LiveGuard));
         client.set_guard(recorder.clone());
         // A test of the hooks has no run directory.
         let store =
@@ -127,7 +129,7 @@ impl Run {
             limit: HookLimit::default(),
             send_wait: input.send_wait.clone(),
             client: Arc::new(client),
-            live_client,
+            live_client: Arc::new(live_client),
             results_directory,
             input: Mutex::new(input),
             input_client: input_client.clone(),
@@ -218,12 +220,14 @@ impl Run {
         message: &M,
         fingerprint: Option<u64>,
     ) -> Result<()> {
-        check_not_skippable()?;
-        self.wait_for_stored_calls(recipient)?;
-        self.advance_fork_points(recipient);
-        message.encode_with(|payload| {
-            self.send_content(recipient, MessageContent { payload, fingerprint })
-        })?
+        run_call(|| {
+            check_not_skippable()?;
+            self.wait_for_stored_calls(recipient)?;
+            self.advance_fork_points(recipient);
+            message.encode_with(|payload| {
+                self.send_content(recipient, MessageContent { payload, fingerprint })
+            })?
+        })
     }
 
     /// Like `Client::request`, as input: the actor handles the request exactly once, in order with
@@ -264,34 +268,42 @@ impl Run {
         build_message: impl FnOnce(ReplyTo<R>) -> M,
         fingerprint: Option<u64>,
     ) -> Result<PendingReply> {
-        check_not_skippable()?;
-        self.wait_for_replay("run.request", false)?;
-        let number = match self.shared.recorder.update_log(|log| log.start_request(recipient)) {
-            Some(Ok(number)) => number,
-            Some(Err(key)) => {
-                let reply = self.repeat_version_1_request(&key, recipient, build_message)?.into();
-                return Ok(PendingReply { reply, ..PendingReply::default() });
-            }
-            None => self.shared.request_count.fetch_add(1, Ordering::Relaxed),
-        };
-        let reply_to = ReplyTo::with_number(ActorId::for_client(&self.shared.input_name), number);
-        let is_skipped = self.lock_input().skip_counts.contains_key(&recipient);
-        let fingerprint = fingerprint
-            .map(|hash| compute_digest([hash, number].map(u64::to_le_bytes).as_flattened()));
-        self.send_with_fingerprint(recipient, build_message(reply_to).borrow(), fingerprint)?;
-        Ok(PendingReply { number, is_skipped, reply: OnceLock::new() })
+        run_call(|| {
+            check_not_skippable()?;
+            self.wait_for_replay("run.request", false)?;
+            let number = match self.shared.recorder.update_log(|log| log.start_request(recipient)) {
+                Some(Ok(number)) => number,
+                Some(Err(key)) => {
+                    let reply =
+                        self.repeat_version_1_request(&key, recipient, build_message)?.into();
+                    return Ok(PendingReply { reply, ..PendingReply::default() });
+                }
+                None => self.shared.request_count.fetch_add(1, Ordering::Relaxed),
+            };
+            let reply_to =
+                ReplyTo::with_number(ActorId::for_client(&self.shared.input_name), number);
+            let is_skipped = self.lock_input().skip_counts.contains_key(&recipient);
+            let fingerprint = fingerprint
+                .map(|hash| compute_digest([hash, number].map(u64::to_le_bytes).as_flattened()));
+            self.send_with_fingerprint(recipient, build_message(reply_to).borrow(), fingerprint)?;
+            Ok(PendingReply { number, is_skipped, reply: OnceLock::new() })
+        })
     }
 
     /// For an interpreter: the wait of [`Run::request_with_fingerprint`]. It can be repeated.
     #[doc(hidden)]
     pub fn wait_for_reply(&self, pending: &PendingReply) -> Result<Received> {
-        if let Some(reply) = pending.reply.get() {
-            return Ok(reply.clone());
-        }
-        self.wait_for_replay("run.request", !pending.is_skipped)?;
-        self.wait_for_message("run.request", |inbox| match inbox.replies.remove(&pending.number) {
-            Some(reply) => Some(pending.reply.get_or_init(|| reply).clone()),
-            None => pending.reply.get().cloned(),
+        run_call(|| {
+            if let Some(reply) = pending.reply.get() {
+                return Ok(reply.clone());
+            }
+            self.wait_for_replay("run.request", !pending.is_skipped)?;
+            self.wait_for_message("run.request", |inbox| {
+                match inbox.replies.remove(&pending.number) {
+                    Some(reply) => Some(pending.reply.get_or_init(|| reply).clone()),
+                    None => pending.reply.get().cloned(),
+                }
+            })
         })
     }
 
@@ -299,10 +311,12 @@ impl Run {
     /// gets the same outputs in the same order, so its input may depend on them. Only the hook's
     /// own thread can call it.
     pub fn receive(&self) -> Result<Received> {
-        check_not_skippable()?;
-        self.shared.recorder.update_log(|log| log.check_receive()).transpose()?;
-        self.wait_for_replay("run.receive", false)?;
-        self.wait_for_message("run.receive", |inbox| inbox.outputs.pop_front())
+        run_call(|| {
+            check_not_skippable()?;
+            self.shared.recorder.update_log(|log| log.check_receive()).transpose()?;
+            self.wait_for_replay("run.receive", false)?;
+            self.wait_for_message("run.receive", |inbox| inbox.outputs.pop_front())
+        })
     }
 
     /// Waits until all input is accepted. No more can be sent.
@@ -411,12 +425,11 @@ impl Run {
 
     /// Waits while the next message to `recipient` is new, and must follow another thread's stored call.
     fn wait_for_stored_calls(&self, recipient: ActorId) -> Result<()> {
-        let timeout = self.config.get_launch_settings().client_timeout.0;
         let mut stall = ReplayStall::default();
         loop {
             let check = |log: &mut InputLog| {
                 let idle_time = stall.measure_idle_time(log.get_replay_progress());
-                log.check_send(recipient, idle_time, timeout)
+                log.check_send(recipient, idle_time, self.get_stall_timeout())
             };
             if self.shared.recorder.update_log(check).transpose()? != Some(false) {
                 return Ok(());
@@ -430,7 +443,7 @@ impl Run {
     /// that wait for it. If the replay stalls like that, new input no longer waits for its end.
     fn unblock_pool(&self, stall: &ReplayStall) -> Result<()> {
         let timeout = self.config.get_launch_settings().client_timeout.0;
-        let timeout = MAX_POOL_STALL_TIME.min(timeout / 2);
+        let timeout = extend_timeout(MAX_POOL_STALL_TIME.min(timeout / 2));
         let update = |log: &mut InputLog| log.allow_any_task_order(stall.idle_time, timeout);
         if is_rayon_thread() && self.shared.recorder.update_log(update) == Some(true) {
             self.lock_input().release_deferred()?;
@@ -467,12 +480,17 @@ impl Run {
 
     /// An earlier driver has passed every point of the replay, so a hook that waits there has changed.
     fn check_stall(&self, name: &str, stall: &mut ReplayStall) -> Result<()> {
-        let timeout = self.config.get_launch_settings().client_timeout.0;
+        let timeout = self.get_stall_timeout();
         let check = |log: &mut InputLog| {
             let idle_time = stall.measure_idle_time(log.get_replay_progress());
             log.check_progress(name, idle_time, timeout)
         };
         self.shared.recorder.update_log(check).unwrap_or(Ok(()))
+    }
+
+    /// For a wait that depends on another thread of the hook.
+    fn get_stall_timeout(&self) -> Duration {
+        extend_timeout(self.config.get_launch_settings().client_timeout.0)
     }
 
     fn lock_inbox(&self) -> MutexGuard<'_, Inbox> {

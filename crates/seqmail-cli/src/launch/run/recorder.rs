@@ -7,6 +7,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use anyhow::{Result, ensure};
 use seqmail::{CallGuard, ClientError};
 
+use crate::launch::hook_gate::run_call;
 use crate::launch::input_log::{CallKind, InputLog, LiveCall};
 use crate::launch::outage::retry_storage_errors;
 
@@ -108,6 +109,27 @@ impl CallGuard for Recorder {
             "the input hook can run again and would repeat the request; use run.request, or make a \
              request that changes nothing inside run.record",
         )
+    }
+
+    fn run_call(&self, call: &mut dyn FnMut()) {
+        run_call(call);
+    }
+}
+
+/// Of `Run::get_live_client`, which refuses nothing.
+pub struct LiveGuard;
+
+impl CallGuard for LiveGuard {
+    fn check_read(&self) -> Result<(), ClientError> {
+        Ok(())
+    }
+
+    fn check_request(&self) -> Result<(), ClientError> {
+        Ok(())
+    }
+
+    fn run_call(&self, call: &mut dyn FnMut()) {
+        run_call(call);
     }
 }
 

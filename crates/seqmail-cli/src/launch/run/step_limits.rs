@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use super::failure::{decode_failure, encode_failure};
 use super::recorder::check_not_skippable;
 use super::{INPUT_TIMEOUT, Run, Shared};
+use crate::launch::hook_gate::run_call;
 use crate::launch::input_log::{CallKind, CallResult, LiveCall};
 use crate::launch::records::{Status, StopRequest};
 
@@ -103,15 +104,17 @@ impl Run {
     /// Removes the hook's step limit, and ends the hold of `on_continue`. In a pause or a hold, it
     /// first waits until the messages so far are handled.
     pub fn release_steps(&self) -> Result<()> {
-        check_not_skippable()?;
-        if self.shared.lock_limit().limits.is_some() {
-            self.change_limit(Change::Limit(None))?;
-        }
-        ensure!(
-            self.shared.recorder.is_hook_thread() || self.find_held_gate().is_none(),
-            HOOK_THREAD_ERROR
-        );
-        self.end_held_part()
+        run_call(|| {
+            check_not_skippable()?;
+            if self.shared.lock_limit().limits.is_some() {
+                self.change_limit(Change::Limit(None))?;
+            }
+            ensure!(
+                self.shared.recorder.is_hook_thread() || self.find_held_gate().is_none(),
+                HOOK_THREAD_ERROR
+            );
+            self.end_held_part()
+        })
     }
 
     /// Returns the highest step of the hook's pause, if it is in one.
@@ -161,53 +164,59 @@ impl Run {
 
     /// Returns the highest step limit.
     fn change_limit(&self, change: Change) -> Result<u64> {
-        check_not_skippable()?;
-        let is_input_hook = self.shared.recorder.is_hook_thread();
-        ensure!(is_input_hook && self.shared.input_name == Self::INPUT_NAME, HOOK_THREAD_ERROR);
-        let state = self.shared.lock_limit().clone();
-        let call = self.start_limit_call(&"before the marker")?;
-        let is_checked = call.is_err();
-        let pause_limits = self.end_limit_call(call, || self.prepare_change(&change, &state))?;
-        let (limits, should_wait) = match change {
-            Change::Limit(limits) => (limits, false),
-            Change::RunTo(limits) => (Some(limits), true),
-            Change::Pause { is_by_type } => {
-                (pause_limits.map(|it| self.complete_limits(&it, is_by_type)).transpose()?, true)
+        run_call(|| {
+            check_not_skippable()?;
+            let is_input_hook = self.shared.recorder.is_hook_thread();
+            ensure!(is_input_hook && self.shared.input_name == Self::INPUT_NAME, HOOK_THREAD_ERROR);
+            let state = self.shared.lock_limit().clone();
+            let call = self.start_limit_call(&"before the marker")?;
+            let is_checked = call.is_err();
+            let pause_limits =
+                self.end_limit_call(call, || self.prepare_change(&change, &state))?;
+            let (limits, should_wait) = match change {
+                Change::Limit(limits) => (limits, false),
+                Change::RunTo(limits) => (Some(limits), true),
+                Change::Pause { is_by_type } => (
+                    pause_limits.map(|it| self.complete_limits(&it, is_by_type)).transpose()?,
+                    true,
+                ),
+            };
+            let (is_last, marker_count) =
+                (self.count_skipped_markers() <= 1, state.marker_count + 1);
+            self.send_marker()?;
+            let (call, stored_pause) = self.start_change_call(&limits, should_wait)?;
+            let repeated_pause =
+                stored_pause.as_ref().map_or(state.repeated_pause, |_| limits.clone());
+            *self.shared.lock_limit() = LimitState {
+                limits: limits.clone(),
+                is_paused: should_wait,
+                marker_count,
+                repeated_pause: repeated_pause.clone(),
+                ..LimitState::default()
+            };
+            if marker_count == 1 {
+                self.start_send_watch()?;
             }
-        };
-        let (is_last, marker_count) = (self.count_skipped_markers() <= 1, state.marker_count + 1);
-        self.send_marker()?;
-        let (call, stored_pause) = self.start_change_call(&limits, should_wait)?;
-        let repeated_pause = stored_pause.as_ref().map_or(state.repeated_pause, |_| limits.clone());
-        *self.shared.lock_limit() = LimitState {
-            limits: limits.clone(),
-            is_paused: should_wait,
-            marker_count,
-            repeated_pause: repeated_pause.clone(),
-            ..LimitState::default()
-        };
-        if marker_count == 1 {
-            self.start_send_watch()?;
-        }
-        let mut is_held = false;
-        if is_last {
-            self.shared.limit.repeated_pause.get().map(|it| it.get_or_init(|| repeated_pause));
-            if let Some(limits) = limits.as_ref().filter(|_| !is_checked) {
-                self.shared.control_steps().check_limits(limits)?;
+            let mut is_held = false;
+            if is_last {
+                self.shared.limit.repeated_pause.get().map(|it| it.get_or_init(|| repeated_pause));
+                if let Some(limits) = limits.as_ref().filter(|_| !is_checked) {
+                    self.shared.control_steps().check_limits(limits)?;
+                }
+                is_held = self.apply_change(limits.as_ref(), should_wait, stored_pause.as_ref())?;
+                self.acknowledge_markers(marker_count)?;
             }
-            is_held = self.apply_change(limits.as_ref(), should_wait, stored_pause.as_ref())?;
-            self.acknowledge_markers(marker_count)?;
-        }
-        if should_wait {
-            self.end_held_part()?;
-        }
-        let goal = limits.as_ref().filter(|_| should_wait && is_last);
-        let result: ChangeResult = self.end_limit_call(call, || {
-            let pause = goal.map(|limits| self.wait_for_pause(limits, is_held)).transpose()?;
-            Ok(ChangeResult { limits: limits.clone(), pause })
-        })?;
-        self.shared.lock_limit().pause = result.pause;
-        Ok(limits.iter().flat_map(StepCounts::values).copied().max().unwrap_or(0))
+            if should_wait {
+                self.end_held_part()?;
+            }
+            let goal = limits.as_ref().filter(|_| should_wait && is_last);
+            let result: ChangeResult = self.end_limit_call(call, || {
+                let pause = goal.map(|limits| self.wait_for_pause(limits, is_held)).transpose()?;
+                Ok(ChangeResult { limits: limits.clone(), pause })
+            })?;
+            self.shared.lock_limit().pause = result.pause;
+            Ok(limits.iter().flat_map(StepCounts::values).copied().max().unwrap_or(0))
+        })
     }
 
     /// Sets the hook's limits in one request. Returns whether they hold the timers.

@@ -97,11 +97,11 @@ impl Run {
         }
         let advice = if wait.has_endless_messages(timeout) {
             "Raise that timeout, or continue an endless chain of messages from a paced timer"
-        } else if wait.has_overdue_work(timeout)
-            || !wait.has_timers() && wait.has_lacked_input(timeout)?
+        } else if wait.has_overdue_work(self.get_stall_timeout())
+            || !wait.has_timers() && wait.has_lacked_input(self.get_stall_timeout())?
         {
             "All input of those steps must precede the wait"
-        } else if wait.get_stall_time() >= timeout
+        } else if wait.get_stall_time() >= self.get_stall_timeout()
             && wait.find_full_client()?.is_some_and(|id| !self.is_stored_client(id))
         {
             "A client without room has its outputs. Receive them first, or raise limits.client_backlog_bytes"

@@ -10,23 +10,65 @@ use anyhow::{Context, Result};
 use seqmail::Checkpoint;
 
 use super::{ResultsDirectory, link_file};
-use crate::launch::driver::snapshot_files::SnapshotFiles;
+use crate::launch::driver::snapshot_files::{SnapshotFiles, StoredTree};
 use crate::launch::origin::read_origin;
 use crate::launch::records::{LaunchDirectory, Plan, ResultsReverted};
 use crate::launch::shared_file::create_directory;
 use crate::launch::snapshots::{get_snapshot_path, list_snapshots};
 
 impl ResultsDirectory {
-    /// Call it after the cut of a periodic checkpoint.
-    pub fn store_checkpoint_files(&self, checkpoint: &Checkpoint) {
-        if self.is_current() {
-            warn_of_failure(self.replace_stored_files(Some(checkpoint)));
+    /// Stores the content of the files. See `SnapshotFiles::store_chunks` for `previous`.
+    pub fn store_checkpoint_files(&self, previous: Option<&StoredTree>) -> Result<StoredTree> {
+        (self.get_checkpoint_files().store_chunks(&self.path, previous, &self.launch.writer))
+            .context("cannot store the result files")
+    }
+
+    /// Call it before `checkpoint` is published.
+    pub fn publish_checkpoint_files(
+        &self,
+        tree: &StoredTree,
+        checkpoint: &Checkpoint,
+    ) -> Result<()> {
+        let number = get_number(checkpoint.get_time());
+        self.get_checkpoint_files().write_record(number, tree, &self.launch.writer)
+    }
+
+    /// Call it once `checkpoint` has replaced the previous periodic one.
+    pub fn remove_earlier_files(&self, checkpoint: &Checkpoint) {
+        let remove = || {
+            let (files, writer) = (self.get_checkpoint_files(), &self.launch.writer);
+            let kept_numbers = [self.find_initial_time()?, Some(checkpoint.get_time())]
+                .map(|it| it.map(get_number));
+            let mut numbers = files.list_steps()?;
+            numbers.retain(|it| !kept_numbers.contains(&Some(*it)));
+            numbers.into_iter().try_for_each(|number| files.remove_files(number, writer))?;
+            files.remove_unused_chunks(writer)
+        };
+        if let Err(error) = remove() {
+            tracing::warn!("cannot remove the result files of an earlier checkpoint: {error:#}");
         }
     }
 
-    /// Call it before the hooks.
+    /// Call it after a failed checkpoint, which may have filled the file system.
+    pub fn remove_unused_chunks(&self) {
+        // Otherwise the next checkpoint does it.
+        let _ = self.get_checkpoint_files().remove_unused_chunks(&self.launch.writer);
+    }
+
+    /// Call it before the hooks. It stores the files for the cluster's first checkpoint, once.
     pub(super) fn store_initial_files(&self) {
-        warn_of_failure(self.replace_stored_files(None));
+        let store = || {
+            let Some(number) = self.find_initial_time()?.map(get_number) else { return Ok(()) };
+            let files = self.get_checkpoint_files();
+            if files.list_steps()?.contains(&number) || self.launch.has_ended()? {
+                return Ok(());
+            }
+            files.store_files(number, &self.path, &self.launch.writer)
+        };
+        // The run needs the files only after `--abandon`, which says if they are missing.
+        if let Err(error) = store() {
+            tracing::warn!("cannot store the result files of a checkpoint: {error:#}");
+        }
     }
 
     /// Returns the launch that `--abandon` has started, unless its results have gone back already.
@@ -86,29 +128,16 @@ impl ResultsDirectory {
         Ok(())
     }
 
-    /// Without `periodic`, it stores the files for the cluster's first checkpoint, once.
-    fn replace_stored_files(&self, periodic: Option<&Checkpoint>) -> Result<()> {
-        let LaunchDirectory { run_directory, writer, .. } = &self.launch;
+    /// Returns the time of the checkpoint from which the cluster has started.
+    fn find_initial_time(&self) -> Result<Option<SystemTime>> {
         let cluster_launch = self.launch.get_cluster_launch(&read_plan(&self.launch)?);
         let path = read_plan(&cluster_launch)?.checkpoint;
         let path = path.map(|name| self.launch.get_checkpoint_directory().join(name));
-        let initial_time = path.map_or(Ok(None), |path| find_checkpoint_time(&path))?;
-        let Some(time) = periodic.map(Checkpoint::get_time).or(initial_time) else { return Ok(()) };
-        let files = SnapshotFiles::of_checkpoints(run_directory);
-        let mut numbers = files.list_steps()?;
-        if numbers.contains(&get_number(time)) || self.launch.has_ended()? {
-            return Ok(());
-        }
-        files.store_files(get_number(time), &self.path, writer)?;
-        numbers.retain(|it| periodic.is_some() && Some(*it) != initial_time.map(get_number));
-        numbers.into_iter().try_for_each(|number| files.remove_files(number, writer))
+        path.map_or(Ok(None), |path| find_checkpoint_time(&path))
     }
-}
 
-/// The run needs the files only after `--abandon`, which says if they are missing.
-fn warn_of_failure(result: Result<()>) {
-    if let Err(error) = result {
-        tracing::warn!("cannot store the result files of a checkpoint: {error:#}");
+    fn get_checkpoint_files(&self) -> SnapshotFiles {
+        SnapshotFiles::of_checkpoints(&self.launch.run_directory)
     }
 }
 

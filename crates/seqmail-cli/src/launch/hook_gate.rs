@@ -1,0 +1,144 @@
+//! Lets a checkpoint hold the hooks' threads at their calls, so that it stores the result files
+//! between two writes.
+//!
+//! During a hold, no call of a hook starts or returns. The hooks therefore neither send nor
+//! acknowledge anything that follows a write which the stored files lack. A driver is a process, so
+//! the gate is global.
+
+use std::cell::Cell;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, Weak};
+use std::time::{Duration, Instant};
+
+/// Holds the hooks until it is dropped. Holds may overlap.
+#[must_use]
+pub struct HookHold(());
+
+struct GateState {
+    hold_count: usize,
+    hold_start_time: Option<Instant>,
+    max_hold_time: Duration,
+    /// The `THREAD_TOKEN` of each thread that has returned to a hook's code. A pool's idle thread
+    /// stays here.
+    running_threads: Vec<Weak<()>>,
+}
+
+/// Sets the current thread's state at its end, also after a panic.
+struct ThreadScope {
+    final_state: ThreadState,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ThreadState {
+    /// In the code of a hook, or of a thread that it has started.
+    Running,
+    InCall,
+    /// In the driver's code, which calls the hooks.
+    BetweenHooks,
+}
+
+static STATE: Mutex<GateState> = Mutex::new(GateState {
+    hold_count: 0,
+    hold_start_time: None,
+    max_hold_time: Duration::ZERO,
+    running_threads: Vec::new(),
+});
+static RELEASE: Condvar = Condvar::new();
+
+thread_local! {
+    static THREAD_TOKEN: Arc<()> = Arc::new(());
+    static THREAD_STATE: Cell<ThreadState> = const { Cell::new(ThreadState::Running) };
+}
+
+impl HookHold {
+    pub fn start() -> Self {
+        let mut state = lock_state();
+        state.hold_count += 1;
+        state.hold_start_time.get_or_insert_with(Instant::now);
+        Self(())
+    }
+
+    /// Returns the time since the start of the first of the overlapping holds.
+    pub fn measure_duration(&self) -> Duration {
+        lock_state().measure_hold_time()
+    }
+
+    /// Whether a thread that has run a hook or made a call has yet to reach its next call.
+    pub fn has_running_thread(&self) -> bool {
+        lock_state().running_threads.iter().any(|token| token.strong_count() > 0)
+    }
+}
+
+impl Drop for HookHold {
+    fn drop(&mut self) {
+        let mut state = lock_state();
+        state.hold_count -= 1;
+        if state.hold_count == 0 {
+            state.max_hold_time = state.measure_max_hold_time();
+            state.hold_start_time = None;
+            RELEASE.notify_all();
+        }
+    }
+}
+
+/// Runs a hook, or a function that a hook has passed to a call.
+pub fn run_hook<T>(hook: impl FnOnce() -> T) -> T {
+    let is_in_call = THREAD_STATE.get() == ThreadState::InCall;
+    let final_state = if is_in_call { ThreadState::InCall } else { ThreadState::BetweenHooks };
+    let _scope = ThreadScope::enter(ThreadState::Running, final_state);
+    hook()
+}
+
+/// Runs a hook's call. The caller must have no lock that another call needs.
+pub fn run_call<T>(call: impl FnOnce() -> T) -> T {
+    if THREAD_STATE.get() != ThreadState::Running {
+        return call();
+    }
+    let _scope = ThreadScope::enter(ThreadState::InCall, ThreadState::Running);
+    call()
+}
+
+/// For a check of the hooks' progress: adds the longest hold so far, in which they could make none.
+pub fn extend_timeout(timeout: Duration) -> Duration {
+    timeout.saturating_add(lock_state().measure_max_hold_time())
+}
+
+impl GateState {
+    fn measure_max_hold_time(&self) -> Duration {
+        self.max_hold_time.max(self.measure_hold_time())
+    }
+
+    fn measure_hold_time(&self) -> Duration {
+        self.hold_start_time.map_or(Duration::ZERO, |time| time.elapsed())
+    }
+}
+
+impl ThreadScope {
+    fn enter(state: ThreadState, final_state: ThreadState) -> Self {
+        set_thread_state(state, true);
+        Self { final_state }
+    }
+}
+
+impl Drop for ThreadScope {
+    fn drop(&mut self) {
+        // A hook's failure must reach the driver.
+        set_thread_state(self.final_state, self.final_state == ThreadState::Running);
+    }
+}
+
+fn set_thread_state(next: ThreadState, should_wait: bool) {
+    // A call from a thread-local value's destructor may find none.
+    let token = THREAD_TOKEN.try_with(Arc::downgrade).unwrap_or_default();
+    let mut state = lock_state();
+    state.running_threads.retain(|other| other.strong_count() > 0 && !other.ptr_eq(&token));
+    let wait = RELEASE.wait_while(state, |state| should_wait && state.hold_count > 0);
+    let mut state = wait.unwrap_or_else(PoisonError::into_inner);
+    if next == ThreadState::Running {
+        state.running_threads.push(token);
+    }
+    THREAD_STATE.set(next);
+}
+
+fn lock_state() -> MutexGuard<'static, GateState> {
+    STATE.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,60 @@
+"""The result files of a checkpoint are those of one moment, which agrees with its cut."""
+
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+
+import seqmail
+from checkpoint_files_application import Cell, app
+from launch_support import Workspace
+from process_support import list_children, wait_until
+
+
+def create_workspace(directory: Path, interval: str) -> Workspace:
+    workspace = Workspace(directory)
+    source = Path(__file__).with_name("checkpoint_files_application.py")
+    shutil.copy(source, directory / "model.py")
+    workspace.write_config(f'launch = {{checkpoint_interval = "{interval}"}}')
+    return workspace
+
+
+def check_files(results: Path, first_unacknowledged_score: int, cut_score: int) -> None:
+    scores = list(map(int, (results / "scores.txt").read_text().split()))
+    assert scores == list(range(1, len(scores) + 1))
+    assert first_unacknowledged_score - 1 <= scores[-1] <= cut_score
+    assert (results / "latest.txt").read_text() == str(scores[-1])
+    assert len(list(results.glob("*/best"))) == 1
+
+
+@pytest.mark.parametrize("parameter", ["uses_thread=false", "uses_thread=true", "write_seconds=0"])
+@pytest.mark.parametrize("ending", ["kill", "terminate"])
+def test_files_agree_with_the_checkpoint(tmp_path: Path, parameter: str, ending: str) -> None:
+    workspace = create_workspace(tmp_path, "500ms" if ending == "kill" else "10min")
+    setting = f"--set={parameter}"
+    with workspace.start_run("run", setting) as launcher:
+        process_ids = list_children(launcher, "node") + list_children(launcher, "drive")
+        if ending == "kill":
+            count = workspace.read_log().count(" wrote ")
+            wait_until(lambda: workspace.read_log().count(" wrote ") >= count + 2)
+        else:
+            launcher.terminate()
+            assert launcher.wait(120) == 75, workspace.read_log()
+    wait_until(lambda: not any(Path(f"/proc/{id}/cwd").exists() for id in process_ids))
+    checkpoint = seqmail.Checkpoint(max(tmp_path.glob("run/checkpoints/*.seqmail")), app)
+    cut_score = checkpoint.read_all(Cell)[0].score
+    (tmp_path / "resumed").touch()
+    workspace.launch_run("run", 0, setting, *["--abandon=1"] * (ending == "kill"))
+    first_score = json.loads((tmp_path / "first-score.json").read_text())
+    check_files(tmp_path / "restored", first_score, cut_score)
+
+
+def test_checkpoint_is_not_published_without_its_files(tmp_path: Path) -> None:
+    workspace = create_workspace(tmp_path, "500ms")
+    line = "    run.start_model(Cell, [(0, 0)])\n"
+    obstruction = '    Path("run/run-record/checkpoint-files").touch()\n'
+    workspace.edit_model(line, obstruction + line)
+    with workspace.start_run("run"):
+        wait_until(lambda: "checkpoint-files" in workspace.read_log())
+        assert not list(tmp_path.glob("run/checkpoints/*.seqmail"))
