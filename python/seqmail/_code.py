@@ -20,6 +20,7 @@ from seqmail._environment import find_environment_files
 from seqmail._main_module import get_import_name
 from seqmail._process import get_own_command
 from seqmail._saved_code import SavedCodeFinder, SavedSourceLoader, run_saved_code
+from seqmail._startup_children import record_child_processes
 from seqmail._startup_files import StartupFiles, record_startup_files
 from seqmail._startup_manifest import METADATA_KEY, StartupManifest
 from seqmail._user_code import get_root, is_library_file, is_library_root
@@ -60,6 +61,8 @@ def record_startup() -> None:
     record_startup_files()
     if StartupFiles.installed:
         _pass_code_to_child_processes(StartupFiles.installed)
+        if not StartupFiles.installed.is_spawned:
+            record_child_processes(StartupFiles.installed)
 
 
 def build_saved_code_command() -> tuple[str, list[str]] | None:

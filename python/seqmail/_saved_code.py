@@ -98,7 +98,7 @@ class _RefusingLoader(importlib.abc.Loader):
         raise ImportError(self._message, name=module.__name__)
 
 
-def _load_package_module(name: str) -> ModuleType:
+def load_package_module(name: str) -> ModuleType:
     """Imports a module of `seqmail` without the package, which imports NumPy."""
     path = Path(__file__).with_name(f"{name}.py")
     spec = importlib.util.spec_from_file_location(f"seqmail.{name}", path)
@@ -120,7 +120,7 @@ def run_saved_code() -> None:
     sys.path[:0], sys.argv[:3] = path_entries, command
     sys.modules["seqmail._saved_code"] = sys.modules["__main__"]
     script_directory = Path.cwd() if script_key is None else Path(command[0]).resolve().parent
-    _load_package_module("_startup_files").StartupFiles(script_directory, directory).install()
+    load_package_module("_startup_files").StartupFiles(script_directory, directory).install()
     if script_key is None:
         runpy.run_module(command[0], run_name="__main__", alter_sys=True)
         return

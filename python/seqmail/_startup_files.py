@@ -52,7 +52,8 @@ class StartupFiles:
         self.stamps: dict[Path, tuple[int, int]] = {}
         # The threads that have read each file. `None` stands for a child process.
         self.readers: dict[Path, set[threading.Thread | None]] = defaultdict(set)
-        self._is_spawned, self._process_id = parent_log is not None, os.getpid()
+        self.cleanup_functions: list[Callable[[], None]] = []
+        self.is_spawned, self._process_id = parent_log is not None, os.getpid()
         # A memory file, to which child processes append their accesses. It is never closed, since
         # a spawned process opens it by its descriptor at any later time.
         # conda-forge's builds of Python lack `os.memfd_create`.
@@ -66,7 +67,9 @@ class StartupFiles:
     def get_log_path(self) -> str:
         return f"/proc/{os.getpid()}/fd/{self._child_log}"
 
-    def install(self) -> None:
+    def install(self, *, includes_imports: bool = False) -> None:
+        """`includes_imports` is for a process that has no `SavedCodeFinder`."""
+
         def open_file(file: Any, mode: str = "r", *arguments: Any, **options: Any) -> Any:
             # `tokenize` reads source lines for warnings and tracebacks.
             is_wrapped = sys._getframe(1).f_globals.get("__name__") != "tokenize"
@@ -80,7 +83,7 @@ class StartupFiles:
         def get_code(loader: SourceFileLoader, fullname: str) -> CodeType | None:
             # `SavedCodeFinder` serves imports. A spec that the script builds from a path skips it.
             spec = getattr(sys.modules.get(fullname), "__spec__", None)
-            is_import = getattr(spec, "_initializing", False)
+            is_import = getattr(spec, "_initializing", False) and not includes_imports
             if not is_import and (saved_path := self._find_saved_path(loader.path, "rb")):
                 with _open(saved_path, "rb") as stream:
                     return loader.source_to_code(stream.read(), loader.path)
@@ -95,6 +98,8 @@ class StartupFiles:
     def uninstall(self) -> None:
         StartupFiles.installed = None
         _replace_functions(_open, _open_code, _get_code)
+        for function in self.cleanup_functions:
+            function()
         if self.saved_directory:
             vars(os).update(_SEARCH_FUNCTIONS)
         for entry in os.pread(self._child_log, os.fstat(self._child_log).st_size, 0).split(b"\0")[
@@ -105,6 +110,11 @@ class StartupFiles:
         for path in self.paths["update"] & self.stamps.keys():
             if not path.is_file() or get_stamp(path) != self.stamps[path]:
                 self.paths["write"].add(path)
+
+    def observe_argument(self, path: Path) -> None:
+        """Another program gets `path`, and may read the original or write it."""
+        if os.path.isfile(path):  # noqa: PTH113
+            self._observe_access(path, "update")
 
     def _wrap_search_function(self, name: str) -> Callable[..., Any]:
         function = _SEARCH_FUNCTIONS[name]
@@ -145,10 +155,10 @@ class StartupFiles:
         if (
             not _is_user_path(path)
             or self._is_tool_file(path)
-            or not _is_user_import(self._is_spawned)
+            or not _is_user_import(self.is_spawned)
         ):
             return None
-        if self._is_spawned or os.getpid() != self._process_id:
+        if self.is_spawned or os.getpid() != self._process_id:
             os.write(self._child_log, os.fsencode(f"{access} {path}\0"))
         return self._record_access(path, access, threading.current_thread())
 
@@ -200,6 +210,12 @@ def record_startup_files() -> None:
         StartupFiles(directory, None).install()
 
 
+def record_child_files(log_path: str, script_directory: str, saved_directory: str | None) -> None:
+    """Starts recording in a Python process that a starting script has started by any means."""
+    saved_path = Path(saved_directory) if saved_directory else None
+    StartupFiles(Path(script_directory), saved_path, log_path).install(includes_imports=True)
+
+
 def _replace_functions(*functions: Callable[..., Any]) -> None:
     open_file, open_code, get_code = functions
     # Besides `builtins` and `io`, libraries hold their own references, as `numpy.loadtxt` does.
@@ -228,10 +244,11 @@ def _is_user_import(is_spawned: bool) -> bool:
     """Whether the innermost module whose top level is running is the user's, not a library.
 
     A thread without one works for the main thread, which may have gone on to import a library.
-    A spawned process works for the script that has started it.
+    A spawned process works for the script that has started it, whatever its own main module is.
     """
     if path := next(_iter_running_modules(sys._getframe(1)), None):
-        return _is_user_path(path)
+        main_path = getattr(sys.modules["__main__"], "__file__", None)
+        return _is_user_path(path) or (is_spawned and str(path) == main_path)
     main_frame = sys._current_frames().get(threading.main_thread().ident or 0)
     return is_spawned or any(map(_is_user_path, _iter_running_modules(main_frame)))
 

@@ -9,6 +9,8 @@ import hashlib
 import json
 import multiprocessing
 import os
+import queue
+import stat
 import sys
 import threading
 import time
@@ -39,6 +41,7 @@ class StartupManifest:
     def __init__(self, files: StartupFiles, ignored_paths: Collection[Path]) -> None:
         self._files, self._ignored_paths = files, ignored_paths
         self._digests: dict[Path, bytes] = {}
+        self._known_directories: set[Path] | None = None
         # A thread may be in the middle of an access.
         self._stamps = files.stamps.copy()
 
@@ -62,9 +65,9 @@ class StartupManifest:
     def _build_launcher_files(self, paths: list[Path]) -> dict[str, bytes]:
         readers, accessed_paths = self._files.readers, self._files.paths
         # How far a busy thread has come depends on timing, so its files stay out of the code's id.
-        busy_threads, background_threads = _find_busy_threads(), set()
-        if any(busy_threads & readers[path] for path in paths):
-            background_threads = set(threading.enumerate()) - {threading.main_thread()}
+        busy_threads = _find_busy_threads()
+        busy_readers = {thread for path in paths for thread in busy_threads & readers[path]}
+        background_threads = _add_dependent_threads(busy_readers)
         files = self._read_files([path for path in paths if readers[path] - background_threads])
         written_paths = [path for path in list(accessed_paths["write"]) if self._is_readable(path)]
         metadata: dict[str, Any] = {"inputs": {}, "outputs": {}}
@@ -119,16 +122,35 @@ class StartupManifest:
             metadata["has_background_work"]
             and threading.main_thread() not in self._files.readers[path]
         )
-        start_time = 0 if is_background else metadata["start_time"]
         end_time = min(copy_time, metadata["end_time"] + _CLOCK_MARGIN_NANOSECONDS)
-        return bool(start_time <= path.stat().st_ctime_ns <= end_time)
+        if (change_time := path.stat().st_ctime_ns) >= metadata["start_time"]:
+            return bool(change_time <= end_time)
+        if not is_background:
+            return False
+        if self._known_directories is None:
+            self._known_directories = self._list_known_directories(metadata)
+        entries = {*path.parents, path, *path.resolve().parents}
+        entries -= {self._files.script_directory, *self._files.script_directory.parents}
+        return not any(
+            _is_new_entry(entry, end_time, entry in self._known_directories) for entry in entries
+        )
+
+    def _list_known_directories(self, metadata: dict[str, Any]) -> set[Path]:
+        """Returns those that have existed as the launcher started."""
+        keys = *metadata["inputs"], *metadata["outputs"]
+        directories = {self._get_path(key).parent for key in keys} | {Path.cwd()}
+        directories |= {directory.resolve() for directory in directories}
+        return directories.union(*(directory.parents for directory in directories))
+
+    def _get_path(self, key: str) -> Path:
+        prefix, _, name = key.partition("/")
+        return Path("/" if prefix.endswith("-absolute") else self._files.script_directory, name)
 
     def _iter_removed_keys(self, input_keys: Collection[str]) -> Iterator[str]:
         """Yields the launcher's inputs that a listing or a test of this process has missed."""
         accessed_paths = self._files.paths
         for key in input_keys:
-            prefix, _, name = key.partition("/")
-            path = Path("/" if prefix.endswith("-absolute") else self._files.script_directory, name)
+            path = self._get_path(key)
             if (
                 path in accessed_paths["read"]
                 or path in accessed_paths["write"]
@@ -184,6 +206,39 @@ def _find_busy_threads() -> set[threading.Thread]:
         if frame and (frame.f_globals.get("__name__"), frame.f_code.co_name) not in _IDLE_FRAMES:
             threads.add(thread)
     return threads
+
+
+def _add_dependent_threads(busy_readers: set[threading.Thread]) -> set[threading.Thread]:
+    """Adds the idle threads that may be between two tasks of `busy_readers`' work."""
+    busy_queues = set(map(_find_task_queue, busy_readers)) - {None}
+    threads = set(busy_readers)
+    for thread in threading.enumerate() if busy_readers else ():
+        # An executor's thread inherits `daemon` from the one that has submitted its first task.
+        target_module = getattr(getattr(thread, "_target", None), "__module__", None)
+        has_background_owner = thread.daemon and target_module == "concurrent.futures.thread"
+        if has_background_owner or _find_task_queue(thread) in busy_queues:
+            threads.add(thread)
+    return threads
+
+
+def _find_task_queue(thread: threading.Thread) -> object:
+    """Returns what the threads of one pool share."""
+    arguments = getattr(thread, "_args", ())
+    return next((value for value in arguments if isinstance(value, queue.SimpleQueue)), None)
+
+
+def _is_new_entry(path: Path, time_nanoseconds: int, is_known: bool) -> bool:
+    """Whether `path` may have been moved there or linked since then, which keeps its files' times.
+
+    That changes the entry and its parent. So does a new file in each, which also sets the entry's
+    modification time. `is_known` says that the path existed before.
+    """
+    status = path.lstat()
+    if min(status.st_ctime_ns, path.parent.stat().st_ctime_ns) <= time_nanoseconds:
+        return False
+    return not (
+        is_known and stat.S_ISDIR(status.st_mode) and status.st_mtime_ns == status.st_ctime_ns
+    )
 
 
 def _get_process_start_time() -> int:

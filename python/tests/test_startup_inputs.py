@@ -1,5 +1,6 @@
 """A run keeps or compares the environment variables and data files that its script uses."""
 
+import os
 import shutil
 import subprocess
 import sys
@@ -225,4 +226,112 @@ start_prefetch({"node": 4, "drive": 1}.get(sys.argv[1], 2 + os.path.exists("hold
     (tmp_path / "hold").unlink()
     result = run_python(tmp_path, "model.py", *LAUNCH)
     assert result.returncode == 0, result.stderr
+    assert read_values(tmp_path) == EXPECTED_VALUES
+
+
+SESSIONS_CODE = """
+import concurrent.futures, threading
+def start_threads():
+    def prefetch_file():
+        pathlib.Path("prefetched.txt").read_text()
+        is_read.set()
+        threading.Event().wait()
+    is_read = threading.Event()
+    threading.Thread(target=prefetch_file, daemon=True).start()
+    is_read.wait()
+    return concurrent.futures.ThreadPoolExecutor(2)
+seqmail.declare_external("POOL")
+POOL = start_threads()
+TEXTS = list(POOL.map(pathlib.Path.read_text, pathlib.Path().glob("sessions/*/gain.txt")))"""
+SESSIONS_SCRIPT = extend_script(SESSIONS_CODE).replace('get_setting("GAIN")', "int(max(TEXTS))")
+SESSION_FILES = {"prefetched.txt": "1", "sessions/first/gain.txt": "1", "spare/gain.txt": "1000"}
+
+
+@pytest.mark.parametrize("change", ["move", "move and write", "link"])
+def test_directory_that_is_moved_in_stops_the_nodes(tmp_path: Path, change: str) -> None:
+    write_files(tmp_path, SESSION_FILES)
+    with start_held_launch(tmp_path, SESSIONS_SCRIPT) as launcher:
+        launcher.terminate()
+        assert launcher.wait(120) == 75
+    (tmp_path / "hold").unlink()
+    if change == "link":
+        (tmp_path / "sessions/later").symlink_to("../spare")
+    else:
+        (tmp_path / "spare").rename(tmp_path / "sessions/later")
+    if change == "move and write":
+        (tmp_path / "sessions/later/notes").touch()
+    result = run_python(tmp_path, "model.py", *LAUNCH, "--keep-code")
+    assert result.returncode == 1
+    assert "differs in startup-files/sessions/later/gain.txt from" in result.stderr
+
+
+def test_files_of_an_idle_pool_are_kept_beside_a_busy_thread(tmp_path: Path) -> None:
+    write_files(tmp_path, SESSION_FILES)
+    with start_held_launch(tmp_path, SESSIONS_SCRIPT) as launcher:
+        launcher.terminate()
+        assert launcher.wait(120) == 75
+    (tmp_path / "hold").unlink()
+    write_files(tmp_path, {"sessions/first/gain.txt": "1000"})
+    result = run_python(tmp_path, "model.py", *LAUNCH, "--keep-code")
+    assert result.returncode == 0, result.stderr
+    assert read_values(tmp_path) == EXPECTED_VALUES
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "joblib.Parallel(2)([joblib.delayed(pathlib.Path('gain.txt').read_text)()])[0]",
+        "joblib.Parallel(2)([joblib.delayed(__import__('reader').read_gain)()])[0]",
+        "subprocess.check_output([sys.executable, '-c', 'print(open(\"gain.txt\").read())'])",
+        "subprocess.check_output([sys.executable, 'main.py', 'gain.txt'])",
+    ],
+)
+def test_files_that_other_python_processes_read_are_kept(tmp_path: Path, expression: str) -> None:
+    reader = "def read_gain():\n    return open('gain.txt').read()"
+    main = "import reader; print(reader.read_gain())"
+    write_files(tmp_path, {"gain.txt": "1", "reader.py": reader, "main.py": main})
+    script = extend_script("import joblib, subprocess, sys")
+    with start_held_launch(
+        tmp_path, script.replace('get_setting("GAIN")', f"int({expression})")
+    ) as launcher:
+        write_files(tmp_path, {"gain.txt": "1000", "reader.py": "def read_gain(): return 2000"})
+        kill_children(launcher)
+        (tmp_path / "hold").unlink()
+        assert launcher.wait(120) == 0
+    assert read_values(tmp_path) == EXPECTED_VALUES
+
+
+def test_change_of_a_file_in_the_command_of_a_child_stops_the_nodes(tmp_path: Path) -> None:
+    code = """
+import subprocess, sys
+subprocess.run(["sort", "--output=sorted.txt", "first.txt"], cwd="data", check=True)
+os.system("cat 'data/second file.txt'>/dev/null")
+subprocess.run([sys.executable, "main.py"], check=True)"""
+    names = ["data/first.txt", "data/second file.txt", "main.py"]
+    write_files(tmp_path, dict.fromkeys([*names, "data/sorted.txt"], "1"))
+    with start_held_launch(tmp_path, extend_script(code)) as launcher:
+        launcher.terminate()
+        assert launcher.wait(120) == 75
+    (tmp_path / "hold").unlink()
+    write_files(tmp_path, dict.fromkeys(names, "2"))
+    result = run_python(tmp_path, "model.py", *LAUNCH, "--keep-code")
+    assert result.returncode == 1
+    keys = ", ".join(f"startup-files/{name}" for name in names)
+    assert f"differs in {keys} from code" in result.stderr.rpartition("keeps its code")[2]
+
+
+def test_child_processes_keep_their_site_customization(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    write_files(tmp_path, {"site-packages/sitecustomize.py": "VALUE = 1"})
+    paths = [str(tmp_path / "site-packages"), os.getenv("PYTHONPATH")]
+    monkeypatch.setenv("PYTHONPATH", search_path := os.pathsep.join(filter(None, paths)))
+    command = "[sys.executable, '-c', 'import sitecustomize; print(sitecustomize.VALUE)']"
+    script = extend_script("import subprocess, sys")
+    script = script.replace('get_setting("GAIN")', f"int(subprocess.check_output({command}))")
+    check = f"    assert os.environ['PYTHONPATH'] == {search_path!r}\n"
+    script = script.replace("def supply_input(run):\n", f"def supply_input(run):\n{check}")
+    with start_held_launch(tmp_path, script) as launcher:
+        (tmp_path / "hold").unlink()
+        assert launcher.wait(120) == 0
     assert read_values(tmp_path) == EXPECTED_VALUES

@@ -13,7 +13,7 @@
 **Fix.** [One rule](../../design/code-versions.md#one-rule-for-startup-files), in `_startup_manifest.py`. `r+` is a read unless the file has changed by `app.main()`. Spawned workers get the log and the copy.
 The launcher now hashes the files that it writes as it starts, and a node wraps `os.stat`, `os.listdir` and their like until `app.main()`.
 
-**Left.** A node that lists a directory for other files still stops if an input there is gone. Workers that `multiprocessing` does not start, such as joblib's, are not seen.
+**Left.** A node that lists a directory for other files still stops if an input there is gone. [Other workers](child-processes-read-edited-files.md) came later.
 A thread that ends just around `app.main()`, or a busy worker process, can give two launchers different ids. A polled file that changes needs `host_inputs`.
 
 **Tests.** The last three of `python/tests/test_startup_inputs.py`, and `test_files_that_threads_and_worker_processes_read_are_kept` in `test_startup_files.py`.

@@ -1,0 +1,82 @@
+"""Extends the startup files to the programs that a script runs, such as joblib's workers.
+
+A Python process records its own accesses. Of any other, only the files in its command are known.
+"""
+
+import contextlib
+import functools
+import inspect
+import json
+import os
+import shlex
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from seqmail._startup_files import StartupFiles
+
+# `_child_site/sitecustomize.py` reads it.
+_VARIABLE_NAME = "SEQMAIL_STARTUP_FILES"
+_SITE_DIRECTORY = str(Path(__file__).with_name("_child_site"))
+
+
+def record_child_processes(files: StartupFiles) -> None:
+    """Lasts until `files.uninstall`."""
+    popen: Any = subprocess.Popen
+    initialize, system = popen.__init__, os.system
+
+    @functools.wraps(initialize)
+    def start_process(*arguments: Any, **options: Any) -> None:
+        # `initialize` reports invalid arguments.
+        with contextlib.suppress(TypeError, ValueError):
+            values = inspect.signature(initialize).bind(*arguments, **options).arguments
+            # An iterator could be read only once.
+            if not isinstance(command := values.get("args", ()), Iterator):
+                _observe_command(files, command, values.get("cwd"), values.get("shell", False))
+        initialize(*arguments, **options)
+
+    @functools.wraps(system)
+    def run_shell(command: Any) -> int:
+        with contextlib.suppress(TypeError, ValueError):
+            _observe_command(files, command, None, is_shell=True)
+        return system(command)
+
+    def restore_functions() -> None:
+        popen.__init__, os.system = initialize, system
+        os.environ.pop(_VARIABLE_NAME, None)
+        _set_search_path(_list_search_path())
+
+    popen.__init__, os.system = start_process, run_shell
+    directories = [path and str(path) for path in (files.script_directory, files.saved_directory)]
+    os.environ[_VARIABLE_NAME] = json.dumps([os.getpid(), files.get_log_path(), directories])
+    _set_search_path([_SITE_DIRECTORY, *_list_search_path()])
+    files.cleanup_functions.append(restore_functions)
+
+
+def _observe_command(files: StartupFiles, command: Any, directory: Any, is_shell: bool) -> None:
+    is_sequence = not isinstance(command, str | bytes | os.PathLike)
+    words = list(map(os.fsdecode, command if is_sequence else [command]))
+    if is_shell and words:
+        lexer = shlex.shlex(words[0], posix=True, punctuation_chars=True)
+        lexer.whitespace_split = True
+        words[:1] = lexer
+    elif words and Path(words[0]).name.startswith("python"):
+        # It reads any other file from the run's copy.
+        words = [word for word in words[1:] if word.endswith(".py")][:1]
+    for word in words:
+        for name in {word, word.partition("=")[2]}:
+            files.observe_argument(Path(os.fsdecode(directory or "."), name))
+
+
+def _list_search_path() -> list[str]:
+    """Returns the user's entries of `PYTHONPATH`."""
+    entries = text.split(os.pathsep) if (text := os.getenv("PYTHONPATH")) else []
+    return [entry for entry in entries if entry != _SITE_DIRECTORY]
+
+
+def _set_search_path(entries: list[str]) -> None:
+    if entries:
+        os.environ["PYTHONPATH"] = os.pathsep.join(entries)
+    else:
+        os.environ.pop("PYTHONPATH", None)
