@@ -24,7 +24,6 @@ from seqmail._recorders import Recording, read_recording
 from seqmail._turn_settings import (
     capture_simulation_settings,
     release_simulation_settings,
-    select_simulation_settings,
 )
 
 Value = TypeVar("Value")
@@ -85,12 +84,12 @@ class Simulation:
         else:
             self.results_directory, self._remove_results = Path(results_directory), lambda: None
             self.results_directory.mkdir(parents=True, exist_ok=True)
-        self._native_simulation = _native.Simulation(
+        self._simulation = _native.Simulation(
             application, hooks, text, overrides, checkpoint, self.results_directory
         )
-        self._close = weakref.finalize(self, self._native_simulation.close)
-        self._settings = capture_simulation_settings()
-        self._release_settings = weakref.finalize(self, release_simulation_settings, self._settings)
+        self._close = weakref.finalize(self, self._simulation.close)
+        settings = capture_simulation_settings(self._simulation.get_id())
+        self._release_settings = weakref.finalize(self, release_simulation_settings, settings)
         self._client: Client = self._simulation.create_client()
         try:
             self._simulation.wait_for_start()
@@ -100,7 +99,6 @@ class Simulation:
 
     @property
     def client(self) -> Client:
-        select_simulation_settings(self._settings)
         return self._client
 
     def send(self, address: Address, message: Any) -> None:
@@ -207,11 +205,6 @@ class Simulation:
         self.close()
 
     _has_unhandled_input = False
-
-    @property
-    def _simulation(self) -> _native.Simulation:
-        select_simulation_settings(self._settings)
-        return self._native_simulation
 
     def _continue(self) -> Client:
         self._simulation.continue_turns()

@@ -16,7 +16,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from seqmail._global_scan import resolve_path, scan
-from seqmail._native import get_streams, set_turn_context
+from seqmail._native import Simulation, get_streams, set_turn_context
 from seqmail._object_graph import is_constant
 from seqmail._process_settings import MODULE_NAMES, install_setter_guards
 from seqmail._stored_settings import (
@@ -126,13 +126,12 @@ class ScriptSettings:
     # The libraries whose values a copy of `context` does not provide
     explicit_names: set[str] = dataclasses.field(default_factory=set)
     context: contextvars.Context = dataclasses.field(default_factory=contextvars.Context)
+    simulation_id: int | None = None
 
 
 _node_settings = ScriptSettings()
 # Those of the open simulations
 _simulation_settings: list[ScriptSettings] = []
-# Its `settings` are those of the simulation that the thread has used last.
-_selection = threading.local()
 # A finalizer may close a simulation on a thread that holds it.
 _publication_lock = threading.RLock()
 # Replaces `ScriptSettings.context` for the event functions of a process that is not a node.
@@ -166,18 +165,12 @@ def capture_script_settings() -> None:
     _publish_context(_node_settings, dict(contextvars.copy_context()))
 
 
-def capture_simulation_settings() -> ScriptSettings:
+def capture_simulation_settings(simulation_id: int | None = None) -> ScriptSettings:
     """The current settings count as the script's for one simulation, until their release."""
-    script = ScriptSettings()
+    script = ScriptSettings(simulation_id=simulation_id)
     _add_libraries(script, set(sys.modules), contextvars.copy_context())
     _publish_context(script, dict(contextvars.copy_context()), is_new_simulation=True)
-    select_simulation_settings(script)
     return script
-
-
-def select_simulation_settings(script: ScriptSettings) -> None:
-    """The turns that run on this thread then start with `script`."""
-    _selection.settings = script
 
 
 def release_simulation_settings(script: ScriptSettings) -> None:
@@ -189,8 +182,8 @@ def release_simulation_settings(script: ScriptSettings) -> None:
 def _get_script_settings() -> ScriptSettings:
     if not (scripts := _simulation_settings.copy()):
         return _node_settings
-    selected: Any = getattr(_selection, "settings", None)
-    return selected if selected in scripts else scripts[-1]
+    simulation_id = Simulation.get_current_id()
+    return next((it for it in scripts if it.simulation_id == simulation_id), scripts[-1])
 
 
 def _restore_script_variables(script: ScriptSettings) -> None:

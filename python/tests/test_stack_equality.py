@@ -185,6 +185,16 @@ def test_open_simulations_keep_their_own_settings() -> None:
         assert read_totals(baseline, 2) == [10, 4, 6]
 
 
+def test_retained_client_has_the_settings_of_its_own_simulation() -> None:
+    with create_amplifiers(5.0) as baseline, create_amplifiers(7.0) as variant:
+        clients = baseline.client, variant.client
+        for step in 1, 2:
+            for client in clients:
+                client.run_to_step(step)
+        actors: list[Any] = [client.read(Address(Amplifier, 0)) for client in clients]
+        assert [actor.total for actor in actors] == [10, 14]
+
+
 def sweep_gains() -> None:
     barrier = threading.Barrier(4)
 

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use pyo3::exceptions::PyBaseException;
 use pyo3::prelude::*;
 use seqmail::Checkpoint;
+use seqmail::testing::MemoryCluster;
 use seqmail_cli::{Config, Program};
 
 use crate::application::Application;
@@ -54,6 +55,16 @@ impl Simulation {
         OPEN_SIMULATION_COUNT.fetch_add(1, Ordering::Relaxed);
         let simulation = ProcessLocal::new(Mutex::new(Some(simulation)));
         Ok(Self { simulation, application: application.unbind() })
+    }
+
+    fn get_id(&self) -> PyResult<u64> {
+        Ok(self.get_simulation()?.get_cluster().get_id())
+    }
+
+    /// Returns the id of the simulation that this thread runs, or else has last waited for.
+    #[staticmethod]
+    fn get_current_id() -> Option<u64> {
+        MemoryCluster::get_current_id()
     }
 
     fn create_client(&self) -> PyResult<Client> {

@@ -51,6 +51,7 @@ impl Deref for Simulator {
 
 /// The state that a [`MemoryCluster`] shares with its clients.
 pub(crate) struct SimulatorState {
+    id: u64,
     world: Mutex<World>,
     tasks: Tasks,
     /// A copy of the world's, which a client reads under its own lock.
@@ -58,7 +59,12 @@ pub(crate) struct SimulatorState {
     failure_observer: Mutex<Option<fn(&str)>>,
 }
 
-thread_local!(static IS_IN_PASS: Cell<bool> = const { Cell::new(false) });
+static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+
+thread_local! {
+    static IS_IN_PASS: Cell<bool> = const { Cell::new(false) };
+    static CURRENT_ID: Cell<Option<u64>> = const { Cell::new(None) };
+}
 
 impl MemoryCluster {
     /// Creates the cluster, with `checkpoint`'s actors if there is one. No actor runs before
@@ -80,6 +86,7 @@ impl MemoryCluster {
         let addresses = (0..NODE_COUNT).map(|index| format!("memory-{index}:1")).collect();
         let file = ClusterFile::generate(addresses).map_err(std::io::Error::other)?;
         let simulator = Arc::new(SimulatorState {
+            id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
             world: Mutex::new(World::new(app, &file, options)),
             tasks: Tasks::default(),
             time_micros: AtomicU64::new(0),
@@ -136,6 +143,18 @@ impl MemoryCluster {
         self.simulator.get_time() - Instant(0)
     }
 
+    /// For a language binding: returns a number that no other cluster of the process has.
+    #[doc(hidden)]
+    pub fn get_id(&self) -> u64 {
+        self.simulator.id
+    }
+
+    /// Returns the id of the cluster that this thread runs, or else has last waited for.
+    #[doc(hidden)]
+    pub fn get_current_id() -> Option<u64> {
+        CURRENT_ID.get()
+    }
+
     /// For a language binding: `observer` gets the text of each failure, on the failing call's thread.
     #[doc(hidden)]
     pub fn set_failure_observer(&self, observer: fn(&str)) {
@@ -154,6 +173,9 @@ impl Simulator {
     pub fn wait_for_change(&self, timeout: Duration) -> Result<(), ClientError> {
         let (real_start, start) = (std::time::Instant::now(), self.get_time());
         let deadline = start + timeout;
+        if !IS_IN_PASS.get() {
+            CURRENT_ID.set(Some(self.id));
+        }
         let may_be_helper = self.is_hook_client && !IS_IN_PASS.get();
         let result = match self.tasks.suspend_current_task(deadline, may_be_helper) {
             Some(result) => result,
