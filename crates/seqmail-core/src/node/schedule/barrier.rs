@@ -35,6 +35,10 @@ impl<K: Eq + Hash> Barrier<K> {
         self.sources.len()
     }
 
+    pub fn count_sources_after(&self, time: Instant) -> usize {
+        self.sources.values().filter(|source| source.input_at > time).count()
+    }
+
     /// The round has the inputs from `start`, which may be in the past, until `end`.
     pub fn start_round(&mut self, start: Instant, end: Instant) {
         (self.missing_count, self.end) = (0, end);

@@ -32,6 +32,10 @@ impl Schedule {
         if late_count == 0 || unsent_count.saturating_sub(late_count) * wave_count < shards.len() {
             return Instant::NEVER;
         }
+        let percent = experiment::get_value(10) as usize;
+        if self.frames.count_sources_after(opened_at) * 100 < self.get_peer_count() * percent {
+            return Instant::NEVER;
+        }
         let start = since + (wait - Duration::from_millis(1));
         if start <= now {
             (self.partial_sweep, self.has_unsent_round) = ((now, late_count), true);
