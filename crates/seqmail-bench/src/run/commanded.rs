@@ -53,7 +53,8 @@ pub fn start_actors(mesh: &Mesh) -> Result<()> {
 
 /// Sends each actor one command, with many sends in flight.
 pub fn send_commands(mesh: &Mesh, build_command: impl Fn(u32) -> Command) -> Result<()> {
-    const MAX_PENDING_COUNT: usize = 4096;
+    /// More than the client's own queue holds, as with `Client::start_model`.
+    const MAX_PENDING_COUNT: usize = 1 << 18;
     let start_send = |key| mesh.client.start_send_to(mesh.get_actor_id(key), &build_command(key));
     let (mut keys, mut pending) = (mesh.workload.get_keys(), VecDeque::new());
     let mut progress_time = Instant::now();

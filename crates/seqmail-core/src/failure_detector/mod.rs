@@ -220,7 +220,7 @@ impl FailureDetector {
     pub fn check_partners(&mut self, now: Instant, table: &Table, links: &Links) -> Vec<Action> {
         let (timeout, mut actions) = (self.get_timeout(now), Vec::new());
         let ping_timeout = pings::get_timeout(timeout, self.own_delay.get(), table.members.len());
-        let max_gap = self.failure_timeout / STALL_DIVISOR;
+        let max_gap = self.get_overload_timeout() / STALL_DIVISOR;
         self.next_check_at = Instant::NEVER;
         for (&peer, partner) in &mut self.partners {
             let observation = links.observe_peer(peer);

@@ -72,7 +72,7 @@ impl Links {
         let is_at_address = |link: &Link| link.get_hello().is_some_and(|it| it.address == address);
         let peer = self.iter_links().find(|(_, link)| is_at_address(link)).map(|(peer, _)| peer);
         if let Some(peer) = peer {
-            self.get_link_mut(peer).unanswered_since.get_or_insert(now);
+            self.get_link_mut(peer).expect_echo(now);
             self.request_frame(peer);
         } else if !self.connections.values().any(is_dialing) {
             self.open_connection(now, Some(address), None);
@@ -290,6 +290,23 @@ impl Links {
         self.get_link_mut(peer).dial = Some(connection);
     }
 
+    pub(super) fn start_queued_dials(&mut self, now: Instant, table: Option<&Table>) {
+        while let Some(index) = self.dial_queue.poll_peer() {
+            let (link, queue) = (&mut self.links[index.to_index()], self.sender.get_queue(index));
+            if mem::take(&mut link.is_dial_queued)
+                && link.established.is_none()
+                && link.dial.is_none()
+            {
+                if queue.has_messages() {
+                    link.expect_echo(now + self.bulk_delay);
+                }
+                self.dial_peer(now, queue.peer, table);
+                let dial = self.links[index.to_index()].dial;
+                dial.into_iter().for_each(|dial| self.dial_queue.record_dial(now, dial));
+            }
+        }
+    }
+
     pub(super) fn dial_control(&mut self, now: Instant, peer: NodeId) {
         let hello = self.get_link(peer).and_then(Link::get_hello);
         let address = hello.expect("a control channel ends with its link").address.clone();
@@ -347,7 +364,7 @@ impl Links {
                 "rejected a node that runs on a copy of a running member's data directory"
             );
         }
-        link.unanswered_since.get_or_insert(now);
+        link.expect_echo(now);
         self.request_frame(hello.node_id);
         true
     }
@@ -383,6 +400,7 @@ impl Links {
         let is_preferred = |is_dialer: bool| is_dialer == (self.node_id < peer);
         let link = &mut self.links[index.to_index()];
         link.dial.take_if(|dial| *dial == connection);
+        self.dial_queue.remove_dial(connection);
         self.sender.request_frame(index);
         if let Some(current) = &link.established {
             // When both ends dial at once, both keep the connection that the lower id dialed.
@@ -391,7 +409,7 @@ impl Links {
                 && !is_preferred(is_dialer)
             {
                 // The peer may have dialed because `current` is half open, so test it.
-                link.unanswered_since.get_or_insert(now);
+                link.expect_echo(now);
                 return self.close_connection(connection);
             }
             let replaced = current.connection;
@@ -402,7 +420,7 @@ impl Links {
         link.has_exited = false;
         // A handshake takes several round trips, and is an answer too.
         if !mem::replace(&mut link.has_unanswered_handshake, true) {
-            link.unanswered_since = link.unanswered_since.map(|_| now);
+            link.unanswered_since = link.unanswered_since.map(|since| since.max(now));
         }
         link.last_alive_at = Some(now);
         link.last_incarnation = Some(hello.incarnation);
@@ -422,6 +440,7 @@ impl Links {
     fn remove_connection(&mut self, connection: ConnectionId) -> Option<Connection> {
         let state = self.connections.remove(&connection)?;
         self.unaccepted_dials.remove(&connection);
+        self.dial_queue.remove_dial(connection);
         self.sender.remove_connection(connection);
         match state {
             Connection::Client { .. } => self.events.push_back(LinkEvent::ClientClosed(connection)),

@@ -13,6 +13,13 @@ use crate::time::Instant;
 /// A peer that only exchanges messages with this node has partners that will report it sooner.
 /// This longer timeout matters when only the link to it has failed.
 pub(crate) const NON_PARTNER_TIMEOUT_FACTOR: u32 = 3;
+/// A heartbeat and its echo on every link cost twice a step's frames, and more than a machine can send
+/// if it has thousands. So beyond `MAX_UNDELAYED_LINK_COUNT`, each this many links add a failure timeout
+/// to `Links::bulk_delay`. The next step's frames then usually answer first.
+const LINKS_PER_FAILURE_TIMEOUT: u32 = 160;
+const MAX_UNDELAYED_LINK_COUNT: usize = 32;
+const IDLE_CHECKS_PER_BULK_DELAY: u32 = 4;
+const MAX_BULK_DELAY: Duration = Duration::from_secs(30);
 /// A peer whose host accepts connections and that does not answer them is overloaded or stopped, and
 /// each handshake adds to its load. So each such timeout doubles the next, up to this many times.
 const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
@@ -56,6 +63,15 @@ impl Link {
             && !self.is_echo_overdue(now, timeout)
     }
 
+    /// Makes the peer owe an echo from `start` at the latest.
+    pub(super) fn expect_echo(&mut self, start: Instant) {
+        self.unanswered_since = Some(self.unanswered_since.map_or(start, |since| since.min(start)));
+    }
+
+    pub(super) fn is_awaiting_echo(&self, now: Instant) -> bool {
+        self.unanswered_since.is_some_and(|since| since <= now)
+    }
+
     pub(super) fn is_echo_overdue(&self, now: Instant, timeout: Duration) -> bool {
         self.observe().is_echo_overdue(now, timeout)
     }
@@ -70,7 +86,7 @@ impl Link {
         }
         // A node whose disk hangs is as useless as a silent one.
         if established.disk_stalled_since.is_none() {
-            self.unanswered_since = self.unanswered_since.map(|_| now);
+            self.unanswered_since = self.unanswered_since.map(|since| since.max(now));
         }
     }
 }
@@ -137,8 +153,13 @@ impl Links {
         }
     }
 
-    /// Whether a link has sent nothing for a heartbeat interval, and is owed no echo.
-    pub fn has_idle_unmonitored_link(&self, now: Instant) -> bool {
+    /// Whether a link has sent nothing for a heartbeat interval, and is owed no echo. The caller then
+    /// reads every lane, so it is true at most a few times in each `bulk_delay`.
+    pub fn poll_idle_link_check(&mut self, now: Instant) -> bool {
+        if now < self.next_idle_check_at {
+            return false;
+        }
+        self.next_idle_check_at = now + self.bulk_delay / IDLE_CHECKS_PER_BULK_DELAY;
         self.sender.iter_peers().any(|(_, index)| {
             self.links.get(index.to_index()).is_none_or(|link| link.unanswered_since.is_none())
                 && now - self.sender.get_queue(index).last_sent_at >= self.heartbeat_interval
@@ -148,7 +169,8 @@ impl Links {
     /// Sends `peer` heartbeats until one is echoed. Only a send reveals a half-open connection.
     pub fn request_echo(&mut self, now: Instant, peer: NodeId) {
         if self.sender.find_index(peer).is_some() {
-            self.get_link_mut(peer).unanswered_since.get_or_insert(now);
+            let start = now + self.bulk_delay;
+            self.get_link_mut(peer).expect_echo(start);
         }
     }
 
@@ -157,7 +179,8 @@ impl Links {
     pub fn restart_timeouts(&mut self, now: Instant) {
         let extension = (now - self.last_tick_at).saturating_sub(self.heartbeat_interval);
         let resumed_at = mem::replace(&mut self.last_resumed_at, now);
-        let postpone_start = |since| if since <= resumed_at { since + extension } else { now };
+        let postpone_start =
+            |since| if since <= resumed_at { since + extension } else { now.max(since) };
         for link in &mut self.links {
             link.unanswered_since = link.unanswered_since.map(postpone_start);
         }
@@ -188,18 +211,26 @@ impl Links {
         self.sender.min_transit_start =
             Instant(now.0.saturating_sub(max_transit_time.as_micros() as u64));
         expired.extend(self.sender.control.handle_tick(now, self.get_silence_timeout(0)));
+        self.dial_queue.release_old_dials(now, self.failure_timeout / 2);
         let mut indexes = mem::take(&mut self.peer_buffer);
         indexes.extend(self.sender.iter_peers().map(|(_, index)| index));
+        let delayed_count = indexes.len().saturating_sub(MAX_UNDELAYED_LINK_COUNT) as u32;
+        self.bulk_delay =
+            (self.failure_timeout / LINKS_PER_FAILURE_TIMEOUT * delayed_count).min(MAX_BULK_DELAY);
+        if crate::experiment::get_value(40) == 1 {
+            self.bulk_delay = Duration::ZERO;
+        }
         for index in indexes.drain(..) {
             self.extend_links(index);
             let timeout = self.get_silence_timeout(self.links[index.to_index()].timeout_count);
             let (link, queue) = (&mut self.links[index.to_index()], self.sender.get_queue(index));
-            let is_monitored = queue.is_partner || link.unanswered_since.is_some();
+            let is_monitored = queue.is_partner || link.is_awaiting_echo(now);
             let Some(established) = &link.established else {
                 let is_up = table.is_some_and(|table| table.is_up(queue.peer));
-                if queue.has_messages() || (is_monitored && is_up) {
+                let is_needed = queue.is_partner || link.unanswered_since.is_some();
+                if queue.has_messages() || (is_needed && is_up) {
                     self.sender.request_frame(index);
-                } else if link.dial.is_none() && now >= link.next_dial_at {
+                } else if link.dial.is_none() && !link.is_dial_queued && now >= link.next_dial_at {
                     *link = Link::default();
                     if !self.sender.is_due(index) {
                         self.sender.remove_peer(index);
@@ -211,11 +242,12 @@ impl Links {
             let is_silent = (link.unanswered_since)
                 .is_some_and(|since| now - since.max(established.last_progress_at) > timeout);
             let factor = if queue.is_partner { 1 } else { NON_PARTNER_TIMEOUT_FACTOR };
+            let has_due_message = queue.has_messages() && idle_time >= self.bulk_delay;
             if is_silent || idle_time > IDLE_TIMEOUT {
                 expired.push(established.connection);
                 link.timeout_count += u32::from(is_silent);
             } else if idle_time >= self.heartbeat_interval * factor
-                && (is_monitored || queue.has_messages() || established.is_echo_owed)
+                && (is_monitored || has_due_message || established.is_echo_owed)
             {
                 self.sender.request_frame(index);
             }

@@ -6,6 +6,7 @@ mod batch;
 mod connection;
 mod control;
 mod creation;
+mod dial_queue;
 mod identity;
 mod liveness;
 mod pacer;
@@ -24,6 +25,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use self::connection::Connection;
 use self::control::ControlAction;
 use self::creation::ProbeRound;
+use self::dial_queue::DialQueue;
 pub(crate) use self::liveness::{NON_PARTNER_TIMEOUT_FACTOR, PeerObservation};
 use self::peer_set::PeerIndex;
 use self::progress::Progress;
@@ -67,6 +69,7 @@ pub(crate) struct Link {
     established: Option<Established>,
     /// An outbound connection that has not finished its handshake.
     dial: Option<ConnectionId>,
+    is_dial_queued: bool,
     next_dial_at: Instant,
     dial_count: u32,
     /// The accepted connections that have timed out since the last echo.
@@ -74,7 +77,8 @@ pub(crate) struct Link {
     /// An address other than the table's that the peer has named in a handshake. It is dialed once,
     /// when the table's address has failed.
     announced_address: Option<String>,
-    /// Since when the peer has owed an echo. It survives reconnects.
+    /// Since when the peer has owed an echo, which is in the future during `Links::bulk_delay`.
+    /// It survives reconnects.
     unanswered_since: Option<Instant>,
     /// A handshake has restarted that time, which only the first after an echo does.
     has_unanswered_handshake: bool,
@@ -117,6 +121,8 @@ pub(crate) struct Links {
     silence_timeout: Duration,
     /// `Timeouts::failure`, or more while most partners answer late.
     failure_timeout: Duration,
+    /// For how long a link with only data and acks causes no frame but its sweeps'.
+    bulk_delay: Duration,
     /// By the sender's `PeerIndex`. It catches up with new indexes at the next flush or tick.
     links: Vec<Link>,
     /// Empty between two calls.
@@ -124,10 +130,12 @@ pub(crate) struct Links {
     connections: FxHashMap<ConnectionId, Connection>,
     /// The dials that their host has not accepted yet.
     unaccepted_dials: FxHashSet<ConnectionId>,
+    dial_queue: DialQueue,
     next_connection: u64,
     /// The end of this node's latest pause.
     last_resumed_at: Instant,
     next_dial_at: Instant,
+    next_idle_check_at: Instant,
     last_tick_at: Instant,
     /// This node's, for its frames.
     pub join_version: u64,
@@ -153,13 +161,16 @@ impl Links {
             heartbeat_interval: config.timeouts.failure / 6,
             silence_timeout,
             failure_timeout: config.timeouts.failure,
+            bulk_delay: Duration::ZERO,
             links: Vec::new(),
             peer_buffer: Vec::new(),
             connections: FxHashMap::default(),
             unaccepted_dials: FxHashSet::default(),
+            dial_queue: DialQueue::default(),
             next_connection: 0,
             last_resumed_at: Instant(0),
             next_dial_at: Instant::NEVER,
+            next_idle_check_at: Instant(0),
             last_tick_at: Instant(0),
             join_version: 0,
             peer_formats: TypeFormats::default(),
@@ -221,20 +232,29 @@ impl Links {
             self.extend_links(index);
             let (link, queue) = (&mut self.links[index.to_index()], self.sender.get_queue(index));
             let peer = queue.peer;
-            if queue.is_partner || queue.has_messages() {
-                link.unanswered_since.get_or_insert(now);
+            let is_bulk = !queue.is_partner && !queue.has_urgent_message;
+            if !is_bulk {
+                link.expect_echo(now);
+            } else if link.established.is_some() && queue.has_messages() {
+                link.expect_echo(now + self.bulk_delay);
             }
+            let is_echo_requested = link.is_awaiting_echo(now);
             let Some(established) = &mut link.established else {
-                self.dial_peer(now, peer, table);
+                if !is_bulk || crate::experiment::get_value(41) == 1 {
+                    link.expect_echo(now);
+                    self.dial_peer(now, peer, table);
+                } else if link.dial.is_none() && !mem::replace(&mut link.is_dial_queued, true) {
+                    self.dial_queue.push_peer(index);
+                }
                 continue;
             };
             established.is_echo_owed = false;
-            let is_echo_requested = link.unanswered_since.is_some();
             let header =
                 established.progress.complete_header(FrameHeader { is_echo_requested, ..header });
             self.sender.send_batch(now, index, &header, &encode_floors(peer), rank >= urgent_count);
         }
         self.peer_buffer = indexes;
+        self.start_queued_dials(now, table);
     }
 
     fn flush_control(&mut self, now: Instant, header: &FrameHeader) {

@@ -33,6 +33,8 @@ pub(crate) struct FramePacer {
     commit_latency: Duration,
     /// In microseconds, because the cost of a frame varies.
     budget: RateLimit,
+    /// Exceeds `MAX_FRAME_INTERVAL` while the node waits for a core.
+    max_frame_interval: Duration,
     /// A sweep at this time is not charged.
     free_sweep_at: Option<Instant>,
 }
@@ -43,6 +45,7 @@ impl Default for FramePacer {
             waiting: PeerSet::default(),
             commit_latency: Duration::ZERO,
             budget: RateLimit::new(1_000_000, BURST),
+            max_frame_interval: MAX_FRAME_INTERVAL,
             free_sweep_at: None,
         }
     }
@@ -53,6 +56,11 @@ impl FramePacer {
         let step = (self.commit_latency / MEDIAN_STEP_DIVISOR).max(MIN_FRAME_INTERVAL);
         self.commit_latency =
             latency.clamp(self.commit_latency.saturating_sub(step), self.commit_latency + step);
+    }
+
+    /// Divides the least rate of frames by `slowdown`, which is at least 1.
+    pub fn set_slowdown(&mut self, slowdown: f64) {
+        self.max_frame_interval = MAX_FRAME_INTERVAL.mul_f64(slowdown);
     }
 
     pub fn get_commit_latency(&self) -> Duration {
@@ -98,7 +106,7 @@ impl FramePacer {
         let members = self.waiting.get_members();
         peers.extend(members.iter().copied().filter(has_messages));
         let interval = (self.commit_latency / FRAMES_PER_COMMIT_LATENCY)
-            .clamp(MIN_FRAME_INTERVAL, MAX_FRAME_INTERVAL);
+            .clamp(MIN_FRAME_INTERVAL, self.max_frame_interval);
         if self.free_sweep_at.take() != Some(now) {
             self.budget.charge(now, (interval * members.len() as u32).as_micros() as usize);
         }

@@ -60,6 +60,8 @@ pub(super) struct PeerQueue {
     pub peer: NodeId,
     pub is_partner: bool,
     pub last_sent_at: Instant,
+    /// A queued message has asked for a frame without waiting for the pacer.
+    pub has_urgent_message: bool,
     batch: FrameBatch,
     connection: Option<PeerConnection>,
 }
@@ -222,6 +224,7 @@ impl Sender {
             return Some(self.control.open_frame(peer));
         }
         self.request_frame(index);
+        self.queues[index.to_index()].has_urgent_message |= !self.is_pacing;
         Some(self.open_frame(index))
     }
 
@@ -282,6 +285,7 @@ impl Sender {
                 peer,
                 is_partner: self.partners.contains(&peer),
                 last_sent_at: Instant(0),
+                has_urgent_message: false,
                 batch: FrameBatch::default(),
                 connection: None,
             };
@@ -377,6 +381,7 @@ impl Sender {
     pub(super) fn reset_queue(&mut self, index: PeerIndex) {
         let queue = &mut self.queues[index.to_index()];
         (queue.batch, queue.connection) = (FrameBatch::default(), None);
+        queue.has_urgent_message = false;
     }
 
     /// Returns the send time of a frame that `header` confirms.
@@ -400,7 +405,7 @@ impl Sender {
         let queue = &mut self.queues[index.to_index()];
         let mut connection = queue.connection.take().expect("the link is established");
         let mut byte_count = 0;
-        queue.last_sent_at = now;
+        (queue.last_sent_at, queue.has_urgent_message) = (now, false);
         for builder in queue.batch.take_frames(&mut self.pool) {
             let floors = mem::take(&mut floors);
             byte_count += self.send_peer_frame(connection.id, builder, header, floors, is_bulk);

@@ -1,8 +1,11 @@
+use std::ops::Range;
+
 use bytes::Bytes;
 
+use super::dial_queue::MAX_DIAL_COUNT;
 use super::*;
 use crate::config::{Limits, Timeouts};
-use crate::format::peer::{PeerMessage, decode_frame};
+use crate::format::peer::{LaneMessage, PeerMessage, decode_frame};
 use crate::frame::BufferRange;
 use crate::io::NetworkCommand;
 use crate::placement::build_genesis_table;
@@ -176,6 +179,68 @@ fn count_unanswered_dials(is_accepted: bool) -> usize {
 #[test]
 fn redials_back_off_only_while_the_host_accepts_them() {
     assert_eq!([true, false].map(count_unanswered_dials), [6, 25]);
+}
+
+fn send_data(links: &mut Links, peers: &[NodeId]) {
+    let data = PeerMessage::Lane(LaneMessage::Data { table_version: 1 });
+    links.pace_frames(|links| peers.iter().for_each(|peer| links.sender.send(*peer, data.clone())));
+}
+
+/// Runs the tick at `millis`, and returns its commands.
+fn run_tick(links: &mut Links, millis: u64, table: &Table) -> Vec<NetworkCommand> {
+    let now = Instant(millis * 1000);
+    links.handle_tick(now, Some(table));
+    links.flush(now, Some(table), false, |_| Vec::new());
+    std::iter::from_fn(|| links.sender.poll_command()).collect()
+}
+
+fn build_peers(count: u64) -> (Vec<NodeId>, Table) {
+    let peers = Vec::from_iter((10..10 + count).map(NodeId));
+    let table = build_table(&peers);
+    (peers, table)
+}
+
+#[test]
+fn data_on_many_links_causes_no_heartbeat_within_a_slow_step() {
+    let (mut links, _) = build_links();
+    let (peers, table) = build_peers(1000);
+    peers.iter().for_each(|peer| _ = accept_link(&mut links, *peer));
+    run_tick(&mut links, 0, &table);
+    send_data(&mut links, &peers);
+    let mut count_commands = |times: Range<u64>| {
+        let commands = times.step_by(50).flat_map(|millis| run_tick(&mut links, millis, &table));
+        commands.fold([0, 0], |[sent, closed], command| match command {
+            NetworkCommand::Send { .. } => [sent + 1, closed],
+            NetworkCommand::Close { .. } => [sent, closed + 1],
+            _ => [sent, closed],
+        })
+    };
+    assert_eq!(count_commands(50..4000), [1000, 0]);
+    // A link that stays silent is still probed and closed.
+    assert_eq!(count_commands(4000..8000)[1], 1000);
+}
+
+#[test]
+fn dials_for_data_are_limited_and_wait_for_no_unreachable_peer() {
+    let (mut links, _) = build_links();
+    let (peers, table) = build_peers(100);
+    let list_dials = |links: &mut Links, millis| {
+        let commands = run_tick(links, millis, &table).into_iter();
+        Vec::from_iter(commands.filter_map(|command| match command {
+            NetworkCommand::Connect { connection, address } => Some((connection, address)),
+            _ => None,
+        }))
+    };
+    send_data(&mut links, &peers);
+    let dials = list_dials(&mut links, 0);
+    assert_eq!([dials.len(), list_dials(&mut links, 50).len()], [MAX_DIAL_COUNT, 0]);
+    let (connection, address) = &dials[0];
+    let peer = peers.iter().find(|peer| table.members[peer].address == *address).unwrap();
+    links.identify_frame(Instant(60_000), *connection, &build_hello(*peer, None).encode(), None);
+    assert_eq!(list_dials(&mut links, 100).len(), 1);
+    links.sender.send(peers[99], PeerMessage::Consensus { generation: 0 });
+    assert_eq!(list_dials(&mut links, 150).len(), 1);
+    assert_eq!(list_dials(&mut links, 550).len(), MAX_DIAL_COUNT);
 }
 
 pub(crate) fn build_table(node_ids: &[NodeId]) -> Table {

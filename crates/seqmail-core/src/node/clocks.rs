@@ -123,7 +123,7 @@ impl Node {
     /// Requests the samples that are due, and records those that have arrived.
     pub(super) fn update_clock_offsets(&mut self) {
         let Some(table) = self.tables.table.as_ref().filter(|_| self.is_joined) else { return };
-        let update = (table.version, self.last_tick_at);
+        let update = (table.version, self.tick_timer.last_tick_at);
         if self.clocks.last_update.replace(update) == Some(update) {
             return;
         }

@@ -1,12 +1,12 @@
 //! The node's batched work: group commit, release of committed output, transmission and timeouts.
 
 use std::mem;
-use std::time::Duration;
 
 use super::Node;
 use super::divergence::{find_lost_records, read_disk_positions};
 use super::partial_flush::PendingInputs;
 use super::state_conversions::build_actor_filter;
+use super::tick_timer::TICK_INTERVAL;
 use crate::controller::SpeedInput;
 use crate::controller::reporter::ReportInput;
 use crate::format::peer::ShardReport;
@@ -16,19 +16,16 @@ use crate::outbox::ChunkChange;
 use crate::placement::DiskPositions;
 use crate::shard::ShardHost;
 
-/// The resolution of heartbeats, failure detection, delayed receipts and parking.
-const TICK_INTERVAL: Duration = Duration::from_millis(50);
-
 impl Node {
     /// Call after a batch of events, when no turn is ready, at least every millisecond while turns
     /// keep coming, and at [`Node::get_deadline`]. It can make turns ready.
     pub fn flush(&mut self) {
         let now = self.now;
         self.tables.conflicts.expire_discard_request(now);
-        if now - self.last_tick_at >= TICK_INTERVAL {
+        if now >= self.tick_timer.get_deadline() {
             self.handle_tick();
         }
-        self.deadline = self.last_tick_at + TICK_INTERVAL;
+        self.deadline = self.tick_timer.get_deadline();
         self.check_partners();
         self.handle_deferred_requests();
         self.schedule.handle_flush(self.links.sender.pacer.get_commit_latency());
@@ -88,10 +85,11 @@ impl Node {
 
     fn handle_tick(&mut self) {
         let now = self.now;
-        let delay = now - (mem::replace(&mut self.last_tick_at, now) + TICK_INTERVAL);
+        let delay = self.tick_timer.start_tick(now, self.links.get_failure_timeout());
+        self.links.sender.pacer.set_slowdown(self.tick_timer.get_slowdown());
         self.detector.handle_tick(now, delay, self.storage.get_write_started_at(), &mut self.links);
         // A frame requests an echo by itself, so only a link that has been idle needs this.
-        if self.links.has_idle_unmonitored_link(now) {
+        if self.links.poll_idle_link_check(now) {
             for peer in self.outbox.iter_awaited_peers() {
                 self.links.request_echo(now, peer);
             }
@@ -141,7 +139,9 @@ impl Node {
             }
         }
         self.start_resave_conversions();
-        self.outbox.compact_chunks(now, &self.config.timeouts);
+        // A vote is acknowledged with the votes of its recipient's next step.
+        let min_age = self.config.timeouts.park_delay.max(self.schedule.get_vote_ack_time());
+        self.outbox.compact_chunks(now, min_age);
         self.outbox.measure_held_bytes();
         self.handle_link_events();
         self.send_waiting_acks(TICK_INTERVAL);

@@ -31,6 +31,7 @@ mod snapshots;
 mod speed;
 mod state_conversions;
 mod table;
+mod tick_timer;
 mod turn_summary;
 mod voter_groups;
 mod witnesses;
@@ -58,6 +59,7 @@ use self::schedule::Schedule;
 use self::shards::Shards;
 use self::snapshots::ClientSnapshots;
 pub use self::state_conversions::{ConversionJob, StateFilter, convert_state};
+use self::tick_timer::TickTimer;
 use self::turn_summary::TurnSummary;
 use self::voter_groups::VoterGroupRegistration;
 use crate::checkpoint::RunDescription;
@@ -173,7 +175,7 @@ pub struct Node {
     client_queues: client_pacing::ClientQueues,
     snapshots: BTreeMap<ConnectionId, ClientSnapshots>,
     imports: BTreeMap<ShardId, ShardImport>,
-    last_tick_at: Instant,
+    tick_timer: TickTimer,
     pending_inputs: PendingInputs,
     /// The outstanding journal write has an entry of the control plane, or of a repair.
     is_control_write: bool,
@@ -269,7 +271,7 @@ impl Node {
             client_queues: BTreeMap::new(),
             snapshots: BTreeMap::new(),
             imports: BTreeMap::new(),
-            last_tick_at: now.monotonic,
+            tick_timer: TickTimer::new(now.monotonic),
             pending_inputs: PendingInputs::default(),
             is_control_write: false,
             deadline: now.monotonic,

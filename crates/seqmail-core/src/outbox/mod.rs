@@ -44,7 +44,7 @@ pub(crate) use self::pending_acks::PendingAcks;
 use self::round::ChunkCursor;
 use self::round_set::RoundSet;
 use self::sweep::{MAX_PART_FACTOR, Sweep};
-use crate::config::{Limits, NodeConfig, Timeouts};
+use crate::config::{Limits, NodeConfig};
 use crate::format::peer::LaneId;
 use crate::id::{ActorId, Epoch, NodeId, ShardId};
 use crate::image::ChunkId;
@@ -211,14 +211,13 @@ impl Outbox {
             self.holds.exempt_bytes.remove(&source).is_some() || !self.holds.queues.is_empty();
     }
 
-    /// Forgets an obsolete route, and rewrites old chunks that a few stuck deliveries keep alive.
-    pub fn compact_chunks(&mut self, now: Instant, timeouts: &Timeouts) {
+    /// Forgets an obsolete route, and rewrites the chunks of `min_age` that a few stuck deliveries keep alive.
+    pub fn compact_chunks(&mut self, now: Instant, min_age: Duration) {
         self.rounds.remove_obsolete_route(now, self.route_period);
         // Each pass reads every queue, so passes are rare.
         if now < self.next_compaction_at {
             return;
         }
-        let min_age = timeouts.park_delay;
         self.next_compaction_at = now + min_age / 2;
         if self.chunks.get_max_age(now) < min_age {
             return;

@@ -32,6 +32,8 @@ pub(crate) struct Evidence {
     stored_lsn: Option<Lsn>,
     next_store_at: Instant,
     answers: WitnessAnswers,
+    /// Of the last table. Reports are frequent, and a table may have thousands of shards.
+    has_unconfirmed_replica: bool,
 }
 
 impl Evidence {
@@ -139,6 +141,7 @@ impl Evidence {
 
     /// Call with each table that lists this node as admitted.
     pub fn handle_table(&mut self, table: &Table, storage: &mut Storage) {
+        self.has_unconfirmed_replica = table.has_unconfirmed_replica();
         if self.floors.handle_table(table) {
             self.write_checkpoint(storage);
         }
@@ -165,7 +168,7 @@ impl Evidence {
             let floor = self.floors.get_floor(shard);
             (floor > assignment.unconfirmed_position?).then_some((shard, floor))
         });
-        table.has_unconfirmed_replica().then(|| FloorReport {
+        self.has_unconfirmed_replica.then(|| FloorReport {
             query_version: table.recovery.query_version,
             higher_floors: higher_floors.collect(),
         })

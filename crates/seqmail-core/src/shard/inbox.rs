@@ -87,15 +87,20 @@ impl Inbox {
         mem::take(&mut self.has_blocked_sender)
     }
 
-    /// Whether a section of a lane has waited for `min_age`. It reads them only if one may have.
+    /// Whether a section of a lane has waited for `min_age`. It reads them only if one may have, and
+    /// only up to the first that has.
     pub fn has_overdue_section(&mut self, now: Instant, min_age: Duration) -> bool {
-        if now - self.min_received_at >= min_age {
-            let sections = self.sections.iter();
-            let unparked = sections.filter(|section| matches!(section.origin, Origin::Lane(_)));
-            let oldest = unparked.map(|section| section.received_at).min();
-            self.min_received_at = oldest.unwrap_or(now);
-            return oldest.is_some_and(|oldest| now - oldest >= min_age);
+        if now - self.min_received_at < min_age {
+            return false;
         }
+        let mut min_received_at = now;
+        for section in self.sections.iter().filter(|it| matches!(it.origin, Origin::Lane(_))) {
+            if now - section.received_at >= min_age {
+                return true;
+            }
+            min_received_at = min_received_at.min(section.received_at);
+        }
+        self.min_received_at = min_received_at;
         false
     }
 

@@ -6,7 +6,10 @@ use std::os::fd::RawFd;
 
 use super::close_on_fork::lock_descriptors;
 
-/// The totals of each connection at one time.
+/// Each takes a system call. The lowest descriptors include the first partners' connections.
+const MAX_CONNECTION_COUNT: usize = 48;
+
+/// The totals of each sampled connection at one time.
 #[derive(Default)]
 pub struct SegmentTotals(BTreeMap<RawFd, SegmentCounts>);
 
@@ -21,7 +24,8 @@ struct SegmentCounts {
 impl SegmentTotals {
     pub fn read() -> Self {
         let descriptors = lock_descriptors();
-        Self(descriptors.iter().filter_map(|it| Some((*it, read_segment_counts(*it)?))).collect())
+        let counts = descriptors.iter().filter_map(|it| Some((*it, read_segment_counts(*it)?)));
+        Self(counts.take(MAX_CONNECTION_COUNT).collect())
     }
 
     /// Returns the segments since `earlier` that were sent for the first time, and again after a loss.

@@ -71,6 +71,8 @@ const PUNCTUAL_PERIOD_DIVISOR: u64 = 16;
 const CLEANUP_SEAL_DELAY: Duration = Duration::from_millis(500);
 /// Once votes for a slower step have arrived, it waits for this many steps.
 const CLEANUP_STEP_COUNT: u32 = 2;
+/// A vote is acknowledged within two steps, which may be longer than the recent ones.
+const VOTE_ACK_STEP_COUNT: u32 = 4;
 /// How long background entries wait for the next round's write.
 const BACKGROUND_WRITE_DELAY: Duration = Duration::from_millis(120);
 /// A node that has run a round this recently expects another.
@@ -403,6 +405,11 @@ impl Schedule {
     /// Returns how long cleanup waits for the record of a step whose votes are arriving.
     pub fn get_cleanup_step_wait(&self) -> Duration {
         self.steps.step_interval * CLEANUP_STEP_COUNT
+    }
+
+    /// Returns for how long a vote may be unacknowledged while the steps continue.
+    pub fn get_vote_ack_time(&self) -> Duration {
+        self.steps.step_interval * VOTE_ACK_STEP_COUNT
     }
 
     /// Whether to seal the record of `shard`, with `byte_count` bytes, ahead of the rest of its round.

@@ -249,7 +249,7 @@ impl Cluster {
 
     fn advance_time(&mut self, duration: Duration) {
         self.now = self.now + duration;
-        self.outbox.compact_chunks(self.now, &self.config.timeouts);
+        self.outbox.compact_chunks(self.now, self.config.timeouts.park_delay);
     }
 
     fn run_tick(&mut self, sends: &[Send]) {

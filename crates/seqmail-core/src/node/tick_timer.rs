@@ -1,0 +1,75 @@
+//! Decides when the node's periodic work is due.
+//!
+//! A node that waits for a core would find a tick due in each of its time slices. Heartbeats, probes and
+//! scans would then take all its CPU time, and leave none for the work that ends the overload.
+
+use std::time::Duration;
+
+use crate::time::Instant;
+
+/// The resolution of heartbeats, failure detection, delayed receipts and parking.
+pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(50);
+/// Ticks are at least this multiple of their usual delay apart,
+const DELAY_FACTOR: u32 = 4;
+/// and at most this fraction of the failure timeout.
+const FAILURE_TIMEOUT_DIVISOR: u32 = 4;
+/// The usual delay is the median of this many, which a pause or a long pass does not move.
+const SAMPLE_COUNT: usize = 5;
+
+pub(super) struct TickTimer {
+    pub last_tick_at: Instant,
+    interval: Duration,
+    /// Newest first.
+    delays: [Duration; SAMPLE_COUNT],
+}
+
+impl TickTimer {
+    pub fn new(now: Instant) -> Self {
+        Self { last_tick_at: now, interval: TICK_INTERVAL, delays: Default::default() }
+    }
+
+    pub fn get_deadline(&self) -> Instant {
+        self.last_tick_at + self.interval
+    }
+
+    /// Returns by which factor ticks are rarer than on a node that has a core.
+    pub fn get_slowdown(&self) -> f64 {
+        self.interval.div_duration_f64(TICK_INTERVAL)
+    }
+
+    /// Returns how late the tick is.
+    pub fn start_tick(&mut self, now: Instant, failure_timeout: Duration) -> Duration {
+        self.delays.rotate_right(1);
+        self.delays[0] = now - self.get_deadline();
+        let usual_delay = *self.delays.clone().select_nth_unstable(SAMPLE_COUNT / 2).1;
+        let max_interval = failure_timeout / FAILURE_TIMEOUT_DIVISOR;
+        self.interval = (usual_delay * DELAY_FACTOR).min(max_interval).max(TICK_INTERVAL);
+        if crate::experiment::get_value(42) == 1 {
+            self.interval = TICK_INTERVAL;
+        }
+        self.last_tick_at = now;
+        self.delays[0]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the interval in ms after each tick, which is late by the next of `delays_ms`.
+    fn list_intervals<const N: usize>(delays_ms: [u64; N]) -> [u128; N] {
+        let mut timer = TickTimer::new(Instant(0));
+        delays_ms.map(|delay_ms| {
+            let now = timer.get_deadline() + Duration::from_millis(delay_ms);
+            timer.start_tick(now, Duration::from_millis(800));
+            (timer.get_deadline() - now).as_millis()
+        })
+    }
+
+    #[test]
+    fn ticks_are_rarer_only_while_most_are_late() {
+        assert_eq!(list_intervals([0, 5000, 300, 0, 0]), [50; 5]);
+        assert_eq!(list_intervals([30, 30, 30, 900, 900, 900]), [50, 50, 120, 120, 120, 200]);
+        assert_eq!(list_intervals([40, 40, 40, 0, 0, 0]), [50, 50, 160, 160, 160, 50]);
+    }
+}
