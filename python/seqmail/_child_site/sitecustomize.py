@@ -27,6 +27,7 @@ def _record_startup_files():  # type: ignore[no-untyped-def]  # noqa: ANN202
 
 
 sys.path[:] = [entry for entry in sys.path if entry != _DIRECTORY]
+# Python 2 clears the globals of a module without a reference.
 _own_module = sys.modules.pop(__name__)
 try:
     # The environment's own `sitecustomize`, which this file hides
@@ -35,7 +36,8 @@ except ImportError as error:
     if getattr(error, "name", __name__) != __name__:
         raise
 finally:
-    sys.modules.setdefault(__name__, _own_module)
+    # The import needs an entry, and one with a file could count as the script's code.
+    sys.modules.setdefault(__name__, type(sys)(__name__))
     # A launch has its own code.
     if (
         sys.version_info >= (3, 11)
