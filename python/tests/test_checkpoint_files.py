@@ -52,9 +52,13 @@ def test_files_agree_with_the_checkpoint(tmp_path: Path, parameter: str, ending:
 
 def test_checkpoint_is_not_published_without_its_files(tmp_path: Path) -> None:
     workspace = create_workspace(tmp_path, "500ms")
-    line = "    run.start_model(Cell, [(0, 0)])\n"
-    obstruction = '    Path("run/run-record/checkpoint-files").touch()\n'
-    workspace.edit_model(line, obstruction + line)
+    # The first checkpoint can precede the hook.
+    obstruction = """import sys
+    if sys.argv[1] == "drive":
+        Path("run/run-record").mkdir(exist_ok=True)
+        Path("run/run-record/checkpoint-files").touch()
+    app.main()"""
+    workspace.edit_model("app.main()", obstruction)
     with workspace.start_run("run"):
         wait_until(lambda: "checkpoint-files" in workspace.read_log())
         assert not list(tmp_path.glob("run/checkpoints/*.seqmail"))
