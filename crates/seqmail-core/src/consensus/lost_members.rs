@@ -97,7 +97,11 @@ impl<S: StateMachine> Consensus<S> {
     }
 
     pub(super) fn build_quorum(&self) -> Quorum {
-        let quorum = self.get_log().build_quorum(self.iter_silent_lost_members());
+        self.apply_survey(self.get_log().build_quorum(self.iter_silent_lost_members()))
+    }
+
+    /// Limits `quorum`, which assumes a complete survey, to what this member has surveyed.
+    pub(super) fn apply_survey(&self, quorum: Quorum) -> Quorum {
         let unsurveyed_members = self.unsurveyed_members.iter().copied().collect();
         quorum.with_survey(self.survey_coverage).with_unsurveyed_voters(unsurveyed_members)
     }

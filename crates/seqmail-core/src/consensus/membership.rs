@@ -244,7 +244,7 @@ impl<S: StateMachine> Consensus<S> {
     fn can_commit(&self, change: MembershipChange, required_index: u64) -> bool {
         let lost_members = self.iter_silent_lost_members();
         let quorum = self.get_log().build_quorum_with_change(Some(change), lost_members);
-        self.has_active_quorum(&quorum, required_index)
+        self.has_active_quorum(&self.apply_survey(quorum), required_index)
     }
 }
 
