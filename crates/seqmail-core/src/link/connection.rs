@@ -231,7 +231,10 @@ impl Links {
                 if member.is_some_and(|member| member.incarnation != hello.incarnation) {
                     self.events.push_back(LinkEvent::PeerExited(hello.node_id));
                 }
+                let peer = hello.node_id;
+                let unanswered_since = self.observe_peer(peer).unanswered_since;
                 self.establish_link(now, connection, hello, creation_id, is_dialer);
+                self.handle_reachable_peer(now, peer, unanswered_since);
             }
             Ok(_) => self.close_connection(connection),
             Err(error) => {

@@ -205,6 +205,7 @@ impl Links {
     /// Schedules heartbeats, and closes silent and idle connections.
     pub fn handle_tick(&mut self, now: Instant, table: Option<&Table>) {
         self.advance_creation_check(now);
+        self.restart_stalled_dials(now);
         let mut expired = self.expire_handshakes(now);
         self.last_tick_at = now;
         let max_transit_time = self.heartbeat_interval * NON_PARTNER_TIMEOUT_FACTOR;
@@ -286,7 +287,7 @@ impl Links {
     }
 
     /// Returns for how long an accepted connection may be silent after `timeout_count` earlier timeouts.
-    fn get_silence_timeout(&self, timeout_count: u32) -> Duration {
+    pub(super) fn get_silence_timeout(&self, timeout_count: u32) -> Duration {
         let backoff = self.silence_timeout * (1 << timeout_count.min(MAX_TIMEOUT_DOUBLINGS));
         backoff.max(self.failure_timeout * SILENCE_TIMEOUT_FACTOR)
     }

@@ -13,6 +13,7 @@ mod pacer;
 mod peer_set;
 mod progress;
 mod sender;
+mod stalled_dials;
 #[cfg(test)]
 pub(crate) mod tests;
 
@@ -134,6 +135,8 @@ pub(crate) struct Links {
     next_connection: u64,
     /// The end of this node's latest pause.
     last_resumed_at: Instant,
+    /// The latest handshake with a peer that had been unreachable.
+    last_reconnect_at: Instant,
     next_dial_at: Instant,
     next_idle_check_at: Instant,
     last_tick_at: Instant,
@@ -169,6 +172,7 @@ impl Links {
             dial_queue: DialQueue::default(),
             next_connection: 0,
             last_resumed_at: Instant(0),
+            last_reconnect_at: Instant(0),
             next_dial_at: Instant::NEVER,
             next_idle_check_at: Instant(0),
             last_tick_at: Instant(0),

@@ -243,6 +243,40 @@ fn dials_for_data_are_limited_and_wait_for_no_unreachable_peer() {
     assert_eq!(list_dials(&mut links, 550).len(), MAX_DIAL_COUNT);
 }
 
+/// Returns the dials of each tick of 4 s in which none of `peer_count` partners is reachable.
+fn count_stalled_dials(
+    peer_count: u64,
+    mut on_tick: impl FnMut(&mut Links, Instant),
+) -> Vec<usize> {
+    let (mut links, _) = build_links();
+    let (peers, table) = build_peers(peer_count);
+    links.sender.set_partners(peers.into_iter().collect());
+    let count_dials = |millis| {
+        on_tick(&mut links, Instant(millis * 1000));
+        let commands = run_tick(&mut links, millis, &table).into_iter();
+        commands.filter(|command| matches!(command, NetworkCommand::Connect { .. })).count()
+    };
+    (0..4000).step_by(50).map(count_dials).collect()
+}
+
+#[test]
+fn each_tick_restarts_one_dial_only_while_many_peers_are_unreachable() {
+    assert_eq!(count_stalled_dials(40, |_, _| {})[20..40], [1; 20]);
+    assert_eq!(count_stalled_dials(8, |_, _| {})[1..40], [0; 39]);
+}
+
+#[test]
+fn handshake_of_an_unreachable_peer_restarts_the_other_dials_once() {
+    let dial_counts = count_stalled_dials(4, |links, now| {
+        if now == Instant(3_000_000) {
+            let (peer, connection) = (NodeId(10), links.accept_connection(now));
+            links.identify_frame(now, connection, &build_hello(peer, Some(LOCAL)).encode(), None);
+            assert_eq!(links.get_link(peer).unwrap().dial, None);
+        }
+    });
+    assert_eq!((dial_counts[60], dial_counts[61..].iter().sum()), (3, 0));
+}
+
 pub(crate) fn build_table(node_ids: &[NodeId]) -> Table {
     let hellos = node_ids.iter().filter_map(|node_id| build_hello(*node_id, None).node);
     build_genesis_table(&Vec::from_iter(hellos)).unwrap()
