@@ -23,11 +23,11 @@ fn control_traffic_is_bounded_in_every_phase() {
     for cost @ PhaseCost { phase, table_change_count, busiest_node, clients, .. } in costs {
         // Table changes, and KiB at the busiest node and at all clients. The table has 50 KiB.
         let limits = match phase {
-            Phase::Creation | Phase::RestartAll => [40, 8_000, 1_500],
+            Phase::Creation | Phase::RestartAll => [10, 8_000, 1_500],
             Phase::GraphPlacement => [1, 800, 400],
             Phase::LightLoad => [0, 400, 200],
-            Phase::MachineLoss | Phase::LeaderLoss => [16, 1_000, 300],
-            Phase::MachineReturn | Phase::LeaderReturn => [80, 1_000, 400],
+            Phase::MachineLoss | Phase::LeaderLoss => [10, 1_000, 300],
+            Phase::MachineReturn | Phase::LeaderReturn => [20, 1_000, 400],
         };
         let counts = [table_change_count, busiest_node.byte_count >> 10, clients.byte_count >> 10];
         assert!(counts.iter().zip(limits).all(|(count, limit)| *count <= limit), "{cost:#?}");
@@ -76,13 +76,68 @@ fn cluster_restarts_while_one_controller_member_cannot_reach_the_others() {
     });
 }
 
+#[test]
+fn restart_of_all_machines_takes_few_table_changes() {
+    assert_large_scenario(|world| {
+        world.create_cluster()?;
+        world.wait_until_redundant()?;
+        let version = world.get_table().version;
+        world.inject_all((0..MEMBER_COUNT).map(Fault::PowerLoss))?;
+        world.lift_all()?;
+        wait_until_active(world, &[])?;
+        world.wait_until_redundant()?;
+        let change_count = world.get_table().version - version;
+        assert!(change_count <= 4, "{change_count} table changes");
+        Ok(())
+    });
+}
+
+#[test]
+fn healed_partition_is_admitted_in_one_change_and_gets_its_shards_without_a_delay() {
+    let mut config = build_large_config();
+    // TCP repeats a SYN at this interval.
+    config.network.max_backoff = Duration::from_secs(1);
+    let report = run_scenario(config, |world| {
+        world.create_cluster()?;
+        world.wait_until_redundant()?;
+        let hosts: Vec<_> = (0..MEMBER_COUNT).map(|node| world.get_node_host(node)).collect();
+        let (left, right) = hosts.split_at(MEMBER_COUNT * 2 / 5);
+        let build_block = |(sources, destinations): (&[_], &[_])| Fault::Block {
+            sources: sources.into(),
+            destinations: destinations.into(),
+        };
+        world.inject_all([(left, right), (right, left)].map(build_block))?;
+        world.run_for(Duration::from_secs(6))?;
+        let count_displaced = |world: &World| {
+            world.get_table().assignments.iter().filter(|it| it.primary != Some(it.home)).count()
+        };
+        let (version, displaced_count) = (world.get_table().version, count_displaced(world));
+        assert!(world.get_table().assignments.iter().any(|entry| entry.primary.is_none()));
+        world.lift_all()?;
+        world.run_for(world.get_config().timeouts.rebalance_delay)?;
+        assert!(count_displaced(world) < displaced_count / 2, "{}", count_displaced(world));
+        world.wait_until_redundant()?;
+        let members = world.get_table().members.values();
+        let join_versions: BTreeSet<_> = members.map(|member| member.join_version).collect();
+        assert_eq!(join_versions, [1, version + 1].into());
+        let change_count = world.get_table().version - version;
+        assert!(change_count <= 30, "{change_count} table changes");
+        Ok(())
+    });
+    assert!(report.result.is_ok(), "{report}");
+}
+
 /// Above 100 nodes, each sends its reports through one controller member. Node `i` is on machine `i`.
 const MEMBER_COUNT: usize = 120;
 
-fn assert_large_scenario(script: impl FnOnce(&mut World) -> Result<(), Violation>) {
+fn build_large_config() -> WorldConfig {
     let mut config = WorldConfig::new(1, MEMBER_COUNT);
     config.limits.journal_target_bytes = 64 << 20;
-    let report = run_scenario(config, script);
+    config
+}
+
+fn assert_large_scenario(script: impl FnOnce(&mut World) -> Result<(), Violation>) {
+    let report = run_scenario(build_large_config(), script);
     assert!(report.result.is_ok(), "{report}");
 }
 

@@ -10,6 +10,7 @@ pub(crate) mod generation;
 mod lost_nodes;
 mod plan;
 mod rebalance;
+mod report_window;
 pub(crate) mod reporter;
 pub(crate) mod version_survey;
 mod voter_recovery;
@@ -25,6 +26,7 @@ use self::eviction::{Evictions, LeaderView};
 use self::lost_nodes::LostNodes;
 pub(crate) use self::rebalance::SpeedInput;
 use self::rebalance::{MoveDecision, Rebalancer};
+use self::report_window::ReportWindow;
 use crate::config::NodeConfig;
 use crate::consensus::{Consensus, Output, StateMachine};
 use crate::format::DecodeError;
@@ -86,6 +88,7 @@ pub(crate) struct Controller {
     rebalancer: Rebalancer,
     is_plan_due: bool,
     next_plan_at: Instant,
+    report_window: ReportWindow,
     /// Until when the next plan waits for more reports.
     deferred_until: Option<Instant>,
     /// Under this decision the last plan changed nothing. No later one will until it, the table or a
@@ -419,12 +422,15 @@ impl Controller {
         let factor = if is_bulk { BULK_PLAN_INTERVAL_FACTOR } else { 1 };
         self.next_plan_at = now + PLAN_INTERVAL_PER_MEMBER * table.members.len() as u32 * factor;
         // A node that reports through one member needs this long to find that it is absent.
-        let has_relays = REPORT_INTERVAL_PER_NODE * table.members.len() as u32 > REPORT_INTERVAL;
+        let paced_interval = REPORT_INTERVAL_PER_NODE * table.members.len() as u32;
         let relay_timeout =
-            config.timeouts.failure * NON_PARTNER_TIMEOUT_FACTOR * has_relays.into();
+            config.timeouts.failure * NON_PARTNER_TIMEOUT_FACTOR + paced_interval * 2;
+        let join_timeout = config
+            .timeouts
+            .cold_start
+            .max(relay_timeout * (paced_interval > REPORT_INTERVAL).into());
         if is_cold_start(table, &reports, config, links)
-            && now - self.last_new_join_at
-                < config.timeouts.cold_start + relay_timeout + self.recovery_duration
+            && now - self.last_new_join_at < join_timeout + self.recovery_duration
         {
             return;
         }
@@ -437,13 +443,17 @@ impl Controller {
         let get_last_progress = &|peer| links.observe_peer(peer).last_progress_at;
         let leader = LeaderView { node_id: config.node_id, is_disk_hung, get_last_progress };
         let decision = self.evictions.evaluate_reports(now, &leader, timeout, table, &reports);
-        let has_request =
-            !self.administration.is_empty() || self.lost_nodes.iter_declarations().next().is_some();
-        self.deferred_until =
-            self.rebalancer.poll_plan_deadline(now, table, &reports).filter(|_| !has_request);
+        let is_urgent = !decision.evicted.is_empty()
+            || !decision.bad_links.is_empty()
+            || !self.administration.is_empty()
+            || self.lost_nodes.iter_declarations().next().is_some();
+        let batch_deadline = self.rebalancer.get_batch_deadline(now, table);
+        let deadline = self.report_window.poll_deadline(now, table, &reports, batch_deadline);
+        self.deferred_until = deadline.filter(|_| !is_urgent);
         if self.deferred_until.is_some() {
             return;
         }
+        self.report_window = ReportWindow::default();
         let mut administration = mem::take(&mut self.administration);
         administration.extend(self.lost_nodes.iter_declarations());
         let current_voters = consensus.get_voters();
@@ -453,6 +463,7 @@ impl Controller {
             self.settled_moves = (current_voters == table.controllers).then_some(moves);
             return;
         };
+        let moved_count = moved_shards.len();
         self.rebalancer.handle_proposal(now, &delta, moved_shards);
         let interval = CHANGE_INTERVAL_PER_MEMBER * table.members.len() as u32;
         self.next_plan_at = self.next_plan_at.max(now + interval.min(MAX_CHANGE_INTERVAL));
@@ -460,7 +471,12 @@ impl Controller {
             version = table.version + 1,
             changed_count = delta.assignments.len(),
             witness_change_count = delta.witnesses.len(),
+            moved_count,
+            member_change_count = delta.members.len(),
+            up_count = next.members.values().filter(|it| it.is_up).count(),
             paused_count = next.assignments.iter().filter(|it| !it.is_active()).count(),
+            stopped_count = next.assignments.iter().filter(|it| it.primary.is_none()).count(),
+            filling_count = next.assignments.iter().filter(|it| !it.is_standby_ready).count(),
             "proposing a table"
         );
         consensus.propose(delta.encode_stored());

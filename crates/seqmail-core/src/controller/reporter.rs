@@ -10,7 +10,7 @@ use crate::format::handshake::NodeHello;
 use crate::format::peer::{ControlReport, FloorReport, JoinRequest, PeerMessage, ShardReport};
 use crate::id::{Epoch, Incarnation, NodeId, ShardId};
 use crate::link::Links;
-use crate::placement::{LostRecords, ShardHealth, Table};
+use crate::placement::{Assignment, LostRecords, ShardHealth, Table};
 use crate::time::Instant;
 
 /// The interval doubles up to a share for each seed, because while no node has a table, all of
@@ -21,13 +21,14 @@ const MAX_SEED_INTERVAL_PER_SEED: Duration = Duration::from_millis(10);
 #[derive(Default)]
 pub(crate) struct Reporter {
     last_report: Option<ControlReport>,
+    last_relay: Option<NodeId>,
     next_report_at: Instant,
     next_seed_at: Instant,
     seed_count: u64,
     seed_interval: Duration,
     /// The most nodes that can have a report under the current table, times their share.
     paced_interval: Duration,
-    /// So many shards are recovering that even the reports of their takeovers are paced.
+    /// So many shards are recovering that a takeover is reported at once only if it is the node's last.
     is_bulk_recovery: bool,
     last_check_at: Instant,
     was_evicted: bool,
@@ -111,7 +112,9 @@ impl Reporter {
         let timeout = detector.get_timeout(now);
         let mut suspects = detector.find_suspects(now, links, table);
         let is_usable = |id: &NodeId, links: &Links| {
-            table.is_up(*id) && !detector.is_unresponsive(now, *id, links.observe_peer(*id))
+            table.is_up(*id)
+                && !detector.is_unresponsive(now, *id, links.observe_peer(*id))
+                && !links.has_stalled_dial(now, *id)
         };
         let relay = (self.paced_interval > REPORT_INTERVAL)
             .then(|| choose_relay(table, config.incarnation, |id| is_usable(id, links)));
@@ -166,7 +169,12 @@ impl Reporter {
                 matches!(entry.2, ShardReport::Complete { .. })
                     && self.last_report.as_ref().is_none_or(|last| !last.shards.contains(entry))
             };
-            (!self.is_bulk_recovery && report.shards.iter().any(is_new_takeover))
+            let last_join = self.last_report.as_ref().and_then(|last| last.join.as_ref());
+            let is_new_request = report.join.is_some()
+                && (report.join.as_ref() != last_join || relay != self.last_relay);
+            is_new_request
+                || (report.shards.iter().any(is_new_takeover)
+                    && (!self.is_bulk_recovery || has_all_takeovers(table, &report)))
                 || (is_changed || !report.is_empty())
                     && get_period(now) != get_period(last_check_at)
         } else {
@@ -191,9 +199,16 @@ impl Reporter {
             for controller in targets {
                 links.sender.send(controller, message.clone());
             }
-            self.last_report = Some(report);
+            (self.last_report, self.last_relay) = (Some(report), relay);
         }
     }
+}
+
+/// Whether `report` has the takeover of each paused shard of which its node is the primary.
+fn has_all_takeovers(table: &Table, report: &ControlReport) -> bool {
+    let is_paused = |it: &&Assignment| it.primary == Some(report.node_id) && !it.is_active();
+    let takeovers = report.shards.iter().filter(|it| matches!(it.2, ShardReport::Complete { .. }));
+    takeovers.count() >= table.assignments.iter().filter(is_paused).count()
 }
 
 /// Whether a shard cannot commit without the node.

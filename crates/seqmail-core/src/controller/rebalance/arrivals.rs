@@ -13,6 +13,8 @@ use crate::time::Instant;
 /// An admission this long after the previous one is treated as the first.
 const ADMISSION_MEMORY: Duration = Duration::from_secs(60);
 const MAX_DELAY_DOUBLINGS: u32 = 4;
+/// A mass return has more nodes than this, and than a fifth of the members.
+const MIN_MASS_RETURN_COUNT: usize = 8;
 /// The delay that doubles is at least this many failure timeouts, so that the shards of a node that
 /// keeps being evicted make progress elsewhere even without a `Timeouts::rebalance_delay`.
 const MIN_REPEAT_DELAY_FACTOR: u32 = 2;
@@ -23,6 +25,9 @@ pub(super) struct Arrivals {
     /// The first and the last time at which a node joined or was evicted, with no pause of a whole
     /// delay between them.
     change_times: Option<[Instant; 2]>,
+    /// The last table that admitted too many nodes for the others to run their shards at the usual rate.
+    /// Nothing waits after it.
+    mass_return_version: Option<u64>,
 }
 
 struct Arrival {
@@ -68,6 +73,7 @@ impl Arrivals {
         if is_changed {
             let recent = self.change_times.filter(|[_, last]| now - *last < delay);
             self.change_times = Some([recent.map_or(now, |[first, _]| first), now]);
+            self.detect_mass_return(table);
         }
     }
 
@@ -89,9 +95,19 @@ impl Arrivals {
             };
             arrival.is_up && arrival.admitted_at.is_some_and(|time| now - time < delay)
         };
-        let mut delayed = self.list_latest_nodes(BUDGET_DIVISOR, is_delayed);
+        let is_single = |it: &Arrival| Some(it.join_version) != self.mass_return_version;
+        let mut delayed =
+            self.list_latest_nodes(BUDGET_DIVISOR, |it| is_single(it) && is_delayed(it));
         delayed.extend(self.list_latest_nodes(2, |it| it.repeat_count > 0 && is_delayed(it)));
         delayed
+    }
+
+    fn detect_mass_return(&mut self, table: &Table) {
+        let is_admitted = |it: &&Arrival| it.join_version == table.version && it.repeat_count == 0;
+        let count = self.members.values().filter(is_admitted).count();
+        if count > MIN_MASS_RETURN_COUNT.max(self.members.len() / BUDGET_DIVISOR) {
+            (self.mass_return_version, self.change_times) = (Some(table.version), None);
+        }
     }
 
     /// Returns the last admitted of the nodes that `is_selected`, up to the members divided by `divisor`.

@@ -123,14 +123,8 @@ impl Rebalancer {
         unfinished.filter(|(_, health)| *health == ShardHealth::Recovering).map(|(shard, _)| shard)
     }
 
-    /// Returns until when to wait for more reports. With `None`, the caller must plan.
-    pub fn poll_plan_deadline(
-        &mut self,
-        now: Instant,
-        table: &Table,
-        reports: &[&ControlReport],
-    ) -> Option<Instant> {
-        self.batch.poll_deadline(now, table, reports)
+    pub fn get_batch_deadline(&self, now: Instant, table: &Table) -> Option<Instant> {
+        self.batch.get_deadline(now, table)
     }
 
     /// Call with each proposal. `moved_shards` take a step in it.
