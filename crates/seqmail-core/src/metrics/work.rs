@@ -36,6 +36,10 @@ define_work! {
     StepRound: "step_rounds",
     /// A round of steps that started without all of its actors.
     StepTimeout: "step_timeouts",
+    /// A shard that the node has lent to another thread for its turns.
+    Loan: "loans",
+    /// A thread that was woken or started for lent shards.
+    LoanWakeup: "loan_wakeups",
     Record: "records",
     JournalWrite: "journal_writes",
     /// A journal write that a witness's answer has started.

@@ -22,7 +22,10 @@ impl Node {
     pub fn flush(&mut self) {
         let now = self.now;
         self.tables.conflicts.expire_discard_request(now);
-        if now >= self.tick_timer.get_deadline() {
+        let has_lent_round = self.schedule.has_unfinished_round()
+            && self.shards.has_loan()
+            && crate::experiment::get_value(4) == 0;
+        if self.tick_timer.poll_tick(now, has_lent_round) {
             self.handle_tick();
         }
         self.deadline = self.tick_timer.get_deadline();
@@ -180,7 +183,6 @@ impl Node {
             self.seal_record_if_due(shard, is_busy);
             self.advance_replica(shard);
             let local = &mut self.shards[shard];
-            local.flushed_at = self.now;
             local.is_committing = local.replica.is_committing(self.now);
             self.is_report_due |= local.replica.get_report().is_some();
             self.publish_output(shard);

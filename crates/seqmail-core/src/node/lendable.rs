@@ -50,6 +50,18 @@ impl<T> Lendable<T> {
         })
     }
 
+    /// Recalls the value, unless that would wait for its borrower.
+    pub fn try_recall(&mut self) -> bool {
+        if let Some((Loan(slot), _)) = self.loan.as_ref().filter(|_| self.is_lent()) {
+            let Some(value) = slot.try_lock().ok().and_then(|mut slot| slot.take()) else {
+                return false;
+            };
+            self.value = value.into();
+        }
+        self.recall_mut();
+        true
+    }
+
     #[inline]
     pub fn recall_mut(&mut self) -> &mut T {
         if self.loan.is_some() {

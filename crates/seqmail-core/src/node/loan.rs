@@ -13,12 +13,13 @@ use super::turn_summary::TurnSummary;
 use crate::config::Limits;
 use crate::format::peer::{PeerMessage, ReplicationMessage};
 use crate::id::{ActorId, Epoch, NodeId, Position, ShardId};
+use crate::metrics::Work;
 use crate::shard::ShardHost;
-use crate::time::Now;
+use crate::time::{Instant, Now};
 use crate::turn::{Admission, TurnBatch};
 
 /// The node may recall the shard at any time, and does so at every tick and table change. A recall
-/// waits for no handler. Pass the loan to [`Node::end_loan`] after about a millisecond, since a lent
+/// waits for no handler. Pass the loan to [`Node::end_loan`] after a few milliseconds, since a lent
 /// shard commits and releases nothing.
 pub struct ShardLoan {
     shard: ShardId,
@@ -31,6 +32,14 @@ pub struct ShardLoan {
     durations: Vec<(ActorId, Duration)>,
 }
 
+/// The shards that have a ready turn and are not lent.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ReadyWork {
+    pub shard_count: usize,
+    /// An estimate. A pass that only finds the votes of a step counts as none.
+    pub turn_count: usize,
+}
+
 /// A `ReplicationMessage::Durable` for a lent shard. It follows each record, so a recall for it
 /// would often wait for a long delivery.
 pub(super) struct DeferredAck {
@@ -41,6 +50,17 @@ pub(super) struct DeferredAck {
 }
 
 impl ShardLoan {
+    pub fn get_shard(&self) -> ShardId {
+        self.shard
+    }
+
+    /// Advances both clocks to `monotonic`. Only the node may see a step of the wall clock.
+    pub fn advance_time(&mut self, monotonic: Instant) {
+        let elapsed = monotonic - self.now.monotonic;
+        self.now.monotonic = self.now.monotonic + elapsed;
+        self.now.wall += elapsed.as_micros() as u64;
+    }
+
     /// Like [`Node::start_turns`]. It also returns false after a recall.
     #[inline]
     pub fn start_turns(&mut self, batch: &mut TurnBatch) -> bool {
@@ -76,9 +96,17 @@ impl ShardLoan {
 }
 
 impl Node {
-    /// Returns how many shards have a ready turn and are not lent.
-    pub fn count_ready_shards(&self) -> usize {
-        self.shards.count_ready_shards(&self.config.limits)
+    pub fn count_ready_work(&self) -> ReadyWork {
+        self.shards.count_ready_work(&self.config.limits)
+    }
+
+    pub fn has_loan(&self) -> bool {
+        self.shards.has_loan()
+    }
+
+    /// Reports that the driver has woken or started `count` threads for lent shards.
+    pub fn record_worker_wakeups(&mut self, count: usize) {
+        self.meter.work_counts[Work::LoanWakeup] += count as u64;
     }
 
     /// Whether ready turns can run under loans. The suspects of a crash need [`Node::start_turns`].
@@ -86,16 +114,17 @@ impl Node {
         self.admission.is_some() && !self.crashes.has_suspects()
     }
 
-    /// Whether large rounds of steps run as fast as they can, so that more threads raise the step rate.
-    pub fn is_step_rate_limited_by_turns(&self) -> bool {
-        self.schedule.is_step_rate_limited_by_turns(self.now)
+    /// False while steps wait for their period, since an earlier end of their turns gains nothing.
+    pub fn is_worth_more_threads(&self) -> bool {
+        self.schedule.is_worth_more_threads(self.now)
     }
 
-    /// Lends a shard that has a ready turn and has been flushed recently.
+    /// Lends a shard that has a ready turn.
     pub fn lend_shard(&mut self) -> Option<ShardLoan> {
         let admission = self.admission.clone().filter(|_| self.can_lend())?;
         let (now, limits) = (self.get_now(), self.config.limits.clone());
-        let (shard, slot) = self.shards.lend_shard(now.monotonic, &limits)?;
+        let (shard, slot) = self.shards.lend_shard(&limits)?;
+        self.meter.work_counts[Work::Loan] += 1;
         Some(ShardLoan {
             shard,
             slot,
@@ -124,9 +153,11 @@ impl Node {
         }
     }
 
-    /// Recalls every shard, so that a handler that runs long delays no other actor.
-    pub fn recall_shards(&mut self) {
-        self.shards.iter_mut().for_each(drop);
+    /// Recalls `shard`, so that a handler that runs long delays no other actor. Returns false if its
+    /// borrower is starting or finishing a turn.
+    pub fn try_recall_shard(&mut self, shard: ShardId) -> bool {
+        self.pending_inputs.needs_full_flush = true;
+        self.shards.try_recall(shard)
     }
 
     /// Handles the deferred acks of the shards that have returned.

@@ -43,7 +43,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-pub use self::loan::ShardLoan;
+pub use self::loan::{ReadyWork, ShardLoan};
 pub use crate::storage::RecoveryError;
 
 use self::clocks::PeerClocks;

@@ -6,11 +6,11 @@
 
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
-use std::time::Duration;
 
 use smallvec::SmallVec;
 
 use super::lendable::{Lendable, Loan};
+use super::loan::ReadyWork;
 use super::shard_activity::{Activity, IdleSummary};
 use crate::config::{Limits, NodeConfig};
 use crate::id::ShardId;
@@ -22,8 +22,6 @@ use crate::turn::{Admission, TurnBatch, TurnOwner};
 
 /// Turns that one shard takes in a row, while its data is in the cache.
 const TURNS_PER_VISIT: u32 = 512;
-/// A shard is lent again only after a flush, unless it has had one this recently.
-const MAX_UNFLUSHED_TIME: Duration = Duration::from_millis(2);
 
 pub(super) struct LocalShard {
     pub id: ShardId,
@@ -34,7 +32,6 @@ pub(super) struct LocalShard {
     pub is_committing: bool,
     /// Whether the log's open record is awaited, and since when that is so, as of the last flush.
     pub open_since: Option<(bool, Instant)>,
-    pub flushed_at: Instant,
 }
 
 #[derive(Default)]
@@ -53,6 +50,8 @@ pub(super) struct Shards {
 struct Entry {
     id: ShardId,
     local: Lendable<LocalShard>,
+    /// `LocalShard::get_commit_start` at the start of the last loan.
+    lent_commit_start: Option<Instant>,
 }
 
 impl LocalShard {
@@ -103,16 +102,9 @@ impl LocalShard {
 
 impl Entry {
     fn new(replica: Replica) -> Self {
-        let (id, flushed_at) = (replica.copy.shard, Instant::default());
-        let local = LocalShard {
-            id,
-            replica,
-            host: None,
-            is_committing: false,
-            open_since: None,
-            flushed_at,
-        };
-        Self { id, local: Lendable::new(local) }
+        let id = replica.copy.shard;
+        let local = LocalShard { id, replica, host: None, is_committing: false, open_since: None };
+        Self { id, local: Lendable::new(local), lent_commit_start: None }
     }
 
     #[inline]
@@ -157,12 +149,14 @@ impl Shards {
         self.entries.iter().map(|entry| entry.id)
     }
 
-    /// Like `LocalShard::get_commit_start` for each shard that has one. Skips the lent shards.
+    /// Like `LocalShard::get_commit_start` for each shard that has one.
     pub fn iter_commit_starts(&self) -> impl Iterator<Item = (ShardId, Instant)> + Clone {
         self.entries.iter().enumerate().filter_map(|(index, entry)| {
             let start = match self.find_summary(index) {
                 Some(summary) => summary.uncommitted_since.filter(|_| summary.is_committing),
-                None => entry.local.peek()?.get_commit_start(),
+                None => {
+                    entry.local.peek().map_or(entry.lent_commit_start, LocalShard::get_commit_start)
+                }
             };
             Some((entry.id, start?))
         })
@@ -312,22 +306,27 @@ impl Shards {
     }
 
     /// Skips the lent shards.
-    pub fn count_ready_shards(&self, limits: &Limits) -> usize {
-        self.iter_active_entries().filter(|entry| entry.has_ready_turn(limits)).count()
+    pub fn count_ready_work(&self, limits: &Limits) -> ReadyWork {
+        let mut work = ReadyWork::default();
+        for local in self.iter_active().filter(|local| local.has_ready_turn(limits)) {
+            work.shard_count += 1;
+            work.turn_count += local.host.as_deref().map_or(0, ShardHost::count_ready_turns);
+        }
+        work
     }
 
     /// Lends the next shard that has a ready turn.
-    pub fn lend_shard(
-        &mut self,
-        now: Instant,
-        limits: &Limits,
-    ) -> Option<(ShardId, Loan<LocalShard>)> {
-        let index = self.find_next_index(|entry| {
-            entry.has_ready_turn(limits) && now - entry.recall().flushed_at <= MAX_UNFLUSHED_TIME
-        })?;
+    pub fn lend_shard(&mut self, limits: &Limits) -> Option<(ShardId, Loan<LocalShard>)> {
+        let index = self.find_next_index(|entry| entry.has_ready_turn(limits))?;
         self.current_index = index;
         let entry = self.change_entry(index);
+        entry.lent_commit_start = entry.recall_mut().get_commit_start();
         Some((entry.id, entry.local.lend()))
+    }
+
+    /// Returns false if the shard stays lent, because its borrower is accessing it.
+    pub fn try_recall(&mut self, shard: ShardId) -> bool {
+        self.find_index(shard).is_none_or(|index| self.change_entry(index).local.try_recall())
     }
 
     /// Does nothing if that loan has ended.

@@ -15,21 +15,43 @@ const DELAY_FACTOR: u32 = 4;
 const FAILURE_TIMEOUT_DIVISOR: u32 = 4;
 /// The usual delay is the median of this many, which a pause or a long pass does not move.
 const SAMPLE_COUNT: usize = 5;
+/// A tick recalls every shard, and may then wait for a preempted borrower. So it waits this long for the
+/// loans of a round.
+const MAX_POSTPONEMENT: Duration = Duration::from_millis(25);
 
 pub(super) struct TickTimer {
     pub last_tick_at: Instant,
     interval: Duration,
+    /// The last time at which the due tick was postponed.
+    postponed_at: Option<Instant>,
     /// Newest first.
     delays: [Duration; SAMPLE_COUNT],
 }
 
 impl TickTimer {
     pub fn new(now: Instant) -> Self {
-        Self { last_tick_at: now, interval: TICK_INTERVAL, delays: Default::default() }
+        Self {
+            last_tick_at: now,
+            interval: TICK_INTERVAL,
+            postponed_at: None,
+            delays: Default::default(),
+        }
     }
 
     pub fn get_deadline(&self) -> Instant {
-        self.last_tick_at + self.interval
+        self.last_tick_at
+            + self.interval
+            + self.postponed_at.map_or(Duration::ZERO, |_| MAX_POSTPONEMENT)
+    }
+
+    /// Returns whether to start a tick.
+    pub fn poll_tick(&mut self, now: Instant, should_postpone: bool) -> bool {
+        let due_at = self.last_tick_at + self.interval;
+        if should_postpone && (due_at..due_at + MAX_POSTPONEMENT).contains(&now) {
+            self.postponed_at = Some(now);
+            return false;
+        }
+        now >= due_at
     }
 
     /// Returns by which factor ticks are rarer than on a node that has a core.
@@ -37,10 +59,11 @@ impl TickTimer {
         self.interval.div_duration_f64(TICK_INTERVAL)
     }
 
-    /// Returns how late the tick is.
+    /// Returns how late the tick is, apart from its postponement.
     pub fn start_tick(&mut self, now: Instant, failure_timeout: Duration) -> Duration {
         self.delays.rotate_right(1);
-        self.delays[0] = now - self.get_deadline();
+        self.delays[0] =
+            now - self.postponed_at.take().unwrap_or(self.last_tick_at + self.interval);
         let usual_delay = *self.delays.clone().select_nth_unstable(SAMPLE_COUNT / 2).1;
         let max_interval = failure_timeout / FAILURE_TIMEOUT_DIVISOR;
         self.interval = (usual_delay * DELAY_FACTOR).min(max_interval).max(TICK_INTERVAL);
@@ -64,6 +87,17 @@ mod tests {
             timer.start_tick(now, Duration::from_millis(800));
             (timer.get_deadline() - now).as_millis()
         })
+    }
+
+    #[test]
+    fn postponement_is_bounded_and_is_no_delay() {
+        let (mut timer, at_millis) =
+            (TickTimer::new(Instant(0)), |millis: u64| Instant(millis * 1000));
+        assert_eq!([40, 50, 74].map(|it| timer.poll_tick(at_millis(it), true)), [false; 3]);
+        assert_eq!(timer.get_deadline(), at_millis(75));
+        assert!(timer.poll_tick(at_millis(74), false) && timer.poll_tick(at_millis(75), true));
+        assert_eq!(timer.start_tick(at_millis(75), Duration::MAX), Duration::from_millis(1));
+        assert_eq!(timer.get_deadline(), at_millis(125));
     }
 
     #[test]

@@ -44,6 +44,10 @@ impl Recipients {
         self.entries[slot].kind
     }
 
+    pub fn get_length(&self) -> usize {
+        self.slots.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.slots.is_empty()
     }

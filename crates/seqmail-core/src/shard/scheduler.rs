@@ -100,6 +100,10 @@ impl Scheduler {
         !self.run_queue.is_empty()
     }
 
+    pub fn count_ready_actors(&self) -> usize {
+        self.run_queue.len()
+    }
+
     #[inline]
     pub fn pop_ready_actor(&mut self, runtimes: &[ActorRuntime]) -> Option<Slot> {
         let slot = self.run_queue.pop_front()?;

@@ -31,6 +31,13 @@ impl ShardHost {
         self.scheduler.has_ready_actor() || self.arrivals.is_released
     }
 
+    /// Counts the queued actors, and the recipients of ordinary messages that a pass is about to queue.
+    pub fn count_ready_turns(&self) -> usize {
+        let has_pass = self.arrivals.is_released && self.recipients.has_ordinary_message;
+        self.scheduler.count_ready_actors()
+            + if has_pass { self.recipients.get_length() } else { 0 }
+    }
+
     /// Returns when the shard's turns of the round end at the latest, which may be in the past.
     pub fn poll_round_end(&mut self, now: Instant) -> Instant {
         self.scheduler.poll_round_end(now, &self.runtimes)

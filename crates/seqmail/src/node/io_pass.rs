@@ -107,11 +107,9 @@ impl Io {
         state.core.set_time(now);
         loop {
             self.inputs.needs_full_flush = false;
-            state.core.flush();
+            state.flush_core(runtime);
             state.scheduler.is_saturated =
-                self.transport.poll_saturation(mem::take(&mut state.loan_time));
-            state.scheduler.is_step_rate_limited_by_turns =
-                state.core.is_step_rate_limited_by_turns();
+                self.transport.poll_saturation(mem::take(&mut state.loans.worker_time));
             let has_ready_turn = state.must_skip_poll();
             let is_dispatch_due = has_ready_turn && state.scheduler.has_global_lock();
             loop {
@@ -132,7 +130,7 @@ impl Io {
                 }
                 if self.inputs.needs_full_flush
                     || state.must_skip_poll() != has_ready_turn
-                    || !state.core.try_partial_flush()
+                    || !state.try_partial_flush()
                 {
                     if may_end {
                         return Ok(state);
@@ -197,11 +195,6 @@ impl Io {
         self.table_feed.publish_table(&state.core);
         self.creation_feed.publish_creation(&state.core);
         self.outputs.extend(std::iter::from_fn(|| state.core.poll_output()));
-        if state.is_lending() {
-            let ready_count = state.core.count_ready_shards();
-            state.scheduler.dispatch_loans(ready_count);
-            runtime.wake_workers(&mut state);
-        }
         self.transport.set_spare_cores(state.scheduler.has_spare_cores);
         self.transport.set_deferral_time(state.core.get_deferral_time());
         let cleared_crashes = state.core.take_cleared_crashes();

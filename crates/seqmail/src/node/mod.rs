@@ -8,7 +8,9 @@ mod cpu_sampler;
 mod creation;
 mod io_pass;
 mod io_thread;
+mod lending;
 mod limits;
+mod loan_queue;
 pub(crate) mod lock_wait;
 pub(crate) mod numeric_environment;
 mod options;
@@ -27,8 +29,9 @@ mod worker;
 
 use std::io;
 use std::path::PathBuf;
-use std::sync::Arc;
+// `loan_queue` gets its locks from here, so that a model checker can replace them.
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{self, Arc};
 use std::thread::{self, JoinHandle};
 
 use seqmail_core::config::NodeConfig;

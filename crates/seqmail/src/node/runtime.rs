@@ -14,12 +14,14 @@ use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
     timerfd_settime,
 };
-use seqmail_core::node::{Node as Core, ShardLoan};
+use seqmail_core::node::Node as Core;
 use seqmail_core::time::{self, Now};
 use seqmail_core::turn::{Application, get_panic_message};
 
 use super::NodeError;
 use super::io_pass::Io;
+use super::lending::{LoanJob, Loans};
+use super::loan_queue::LoanQueue;
 use super::pool::{IDLE_TIMEOUT, WorkerPool};
 use super::scheduler::{MAX_WORKER_COUNT, Scheduler};
 use super::turn_markers::TurnMarkers;
@@ -48,6 +50,7 @@ pub(super) struct Runtime {
     /// Indexed by worker.
     pub monitors: Box<[WorkerMonitor]>,
     pub markers: TurnMarkers,
+    pub loan_queue: Arc<LoanQueue<LoanJob>>,
     /// The monitors that have ever had a worker. Changes only while `state` is locked.
     pub used_monitor_count: AtomicUsize,
     /// A task has no thread, because none could start. Changes only while `state` is locked.
@@ -71,8 +74,7 @@ pub(super) struct State {
     spawn_failure_time: Option<Instant>,
     /// Whether a thread may be waiting in a poll, and so does not see changes to `core`.
     pub is_poll_blocking: bool,
-    /// The time that threads have worked under loans since the last I/O pass.
-    pub loan_time: Duration,
+    pub loans: Loans,
     pub watchdog: WatchdogState,
 }
 
@@ -109,7 +111,7 @@ impl Runtime {
             pool,
             spawn_failure_time: None,
             is_poll_blocking: false,
-            loan_time: Duration::ZERO,
+            loans: Loans::default(),
             watchdog: WatchdogState::Awake,
         };
         Ok(Self {
@@ -119,6 +121,7 @@ impl Runtime {
             io: Mutex::new(Some(io)),
             monitors: (0..MAX_WORKER_COUNT).map(WorkerMonitor::new).collect(),
             markers,
+            loan_queue: state.loans.queue.clone(),
             used_monitor_count: AtomicUsize::new(0),
             is_worker_missing: AtomicBool::new(false),
             watchdog_timer: timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?,
@@ -164,9 +167,14 @@ impl Runtime {
 
     /// Makes the polling thread, if any, start another I/O pass.
     pub fn interrupt_poll(&self, state: &mut State) {
-        if std::mem::take(&mut state.is_poll_blocking)
-            && let Err(source) = self.poll_waker.wake()
-        {
+        if std::mem::take(&mut state.is_poll_blocking) {
+            self.wake_poll();
+        }
+    }
+
+    /// Ends the current poll, or the next one.
+    pub fn wake_poll(&self) {
+        if let Err(source) = self.poll_waker.wake() {
             self.fail(NodeError::Network(source));
         }
     }
@@ -271,6 +279,7 @@ impl Runtime {
         // Taking the lock orders the flag before any later wait on a condition variable.
         drop(self.state.lock());
         self.unpark_signals.iter().for_each(Condvar::notify_one);
+        self.loan_queue.close();
         self.monitors.iter().for_each(WorkerMonitor::request_yield);
         self.markers.end_all_turns();
         // If the wake-up fails, the poll still ends at the core's next deadline.
@@ -294,33 +303,14 @@ impl Runtime {
 impl State {
     #[inline]
     pub fn can_start_turn(&self) -> bool {
-        (self.core.has_ready_turn() || self.is_turn_check_due())
+        (self.core.has_ready_turn() || self.loans.has_offered_job() || self.is_turn_check_due())
             && self.scheduler.allows_loop_turns()
     }
 
     /// Whether a ready turn would wait for the polling thread.
     #[inline]
     pub fn must_skip_poll(&self) -> bool {
-        self.can_start_turn() && !self.scheduler.has_loop_without_io() && !self.is_lending()
-    }
-
-    /// Whether the ready turns are left to threads that borrow shards.
-    #[inline]
-    pub fn is_lending(&self) -> bool {
-        self.scheduler.should_lend() && self.core.can_lend() && !self.unchecked_turns.has_check()
-    }
-
-    /// Flushes the core if every ready shard waits for that.
-    pub fn borrow_shard(&mut self, runtime: &Runtime) -> Option<ShardLoan> {
-        if !self.is_lending() || !self.core.has_ready_turn() {
-            return None;
-        }
-        self.core.lend_shard().or_else(|| {
-            self.core.set_time(runtime.clock.get_now());
-            self.core.flush();
-            runtime.interrupt_poll(self);
-            self.core.lend_shard()
-        })
+        self.can_start_turn() && !self.scheduler.has_loop_without_io()
     }
 }
 

@@ -4,8 +4,8 @@
 //! has stalled the loop run on other threads until one of them is quick again. Actors often block
 //! together, so after a turn has blocked, the next few also start on threads of their own.
 //!
-//! While that thread is saturated, it only does the I/O, and other threads each borrow a shard. They also
-//! do so while cores are idle and the length of a round limits the step rate.
+//! While that thread is saturated, or cores are idle and many turns are ready, other threads borrow
+//! shards (`lending.rs`).
 //!
 //! If handlers share a global lock, another thread does the I/O, and the loop exists only while turns
 //! are ready. More threads than that would only contend for the lock.
@@ -15,10 +15,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use seqmail_core::experiment::get_value;
 use seqmail_core::id::ActorId;
+use seqmail_core::node::ReadyWork;
 use seqmail_core::turn::TurnBatch;
 
 use super::watchdog::PERIOD;
+use super::worker::Slice;
 
 /// The most worker threads of one node. The last one runs no turns, so that I/O always continues.
 pub(super) const MAX_WORKER_COUNT: usize = 2048;
@@ -37,6 +40,12 @@ const MIN_PARALLEL_TURN_DURATION: Duration = Duration::from_micros(50);
 
 /// Without saturation, a round gets at most this many threads. Other nodes may run theirs at the same time.
 const MAX_ROUND_LOAN_COUNT: usize = 4;
+
+/// Without saturation, each thread must get this much work, which repays its wake-up.
+const MIN_WORK_PER_THREAD: Duration = Duration::from_millis(1);
+
+/// A slice with fewer turns is mostly overhead, or a pass over the arrivals.
+const MIN_MEASURED_TURN_COUNT: u32 = 16;
 
 /// The loop starts no turns while this many more threads compute than there are cores. Otherwise
 /// the first turns of many CPU-bound actors would leave no CPU time for heartbeats.
@@ -60,8 +69,8 @@ pub(super) struct Scheduler {
     pub is_saturated: bool,
     /// From `spare_cores.rs`.
     pub has_spare_cores: bool,
-    /// From the core.
-    pub is_step_rate_limited_by_turns: bool,
+    /// The recent time for each turn of a slice, with its start and its recording.
+    turn_cost: Duration,
     /// Whether the last slice had turns of at least `MIN_PARALLEL_TURN_DURATION`.
     has_long_turns: bool,
     /// Dispatched, and not yet taken by a worker.
@@ -200,42 +209,67 @@ impl Scheduler {
         true
     }
 
-    /// Whether turns should run under loans. Longer turns run in parallel even within one shard.
+    /// Whether turns may run under loans. Longer turns run in parallel even within one shard.
     #[inline]
-    pub fn should_lend(&self) -> bool {
-        (self.is_saturated || (self.has_spare_cores && self.is_step_rate_limited_by_turns))
+    pub fn may_lend(&self, is_worth_more_threads: bool) -> bool {
+        (self.is_saturated
+            || ((self.has_spare_cores || get_value(3) == 1) && is_worth_more_threads))
             && self.pending_offload_count == 0
             && !self.has_long_turns
             && !self.has_global_lock
             && self.allows_loop_turns()
     }
 
-    /// Adds a thread for each of `ready_count` shards, as far as cores are free.
-    pub fn dispatch_loans(&mut self, ready_count: usize) {
-        let waiting_count = self.tasks.iter().filter(|task| matches!(task, Task::Loans)).count();
-        for _ in waiting_count..ready_count {
-            let loan_count = self.get_count(Role::Loans);
-            let has_idle_core = 1 + loan_count + self.get_count(Role::Computing) < self.core_count;
-            let is_allowed = self.is_saturated || loan_count < MAX_ROUND_LOAN_COUNT;
-            if loan_count == 0 || (has_idle_core && is_allowed && self.has_unreserved_worker()) {
+    /// Returns how many workers should share `work` with the polling thread.
+    pub fn plan_loan_workers(&self, work: ReadyWork) -> usize {
+        let idle_core_count = self.core_count.saturating_sub(1 + self.get_count(Role::Computing));
+        if self.is_saturated {
+            return work.shard_count.min(idle_core_count);
+        }
+        let duration = self.turn_cost.saturating_mul(work.turn_count as u32);
+        let thread_count = duration.div_duration_f64(MIN_WORK_PER_THREAD) as usize;
+        let max_count = match get_value(1) {
+            0 => idle_core_count.min(MAX_ROUND_LOAN_COUNT),
+            count => count as usize,
+        };
+        thread_count.min(work.shard_count).saturating_sub(1).min(max_count)
+    }
+
+    /// Includes those that sleep in the queue of loans.
+    pub fn get_loan_worker_count(&self) -> usize {
+        self.get_count(Role::Loans)
+    }
+
+    pub fn is_loan_worker(&self, worker: usize) -> bool {
+        self.roles[worker] == Some(Role::Loans)
+    }
+
+    pub fn add_loan_workers(&mut self, count: usize) {
+        for _ in 0..count {
+            if self.has_unreserved_worker() {
                 self.dispatch(Task::Loans);
             }
         }
     }
 
-    /// Like `handle_slice_end`, after a loan.
-    pub fn handle_loan_end(
-        &mut self,
-        worker: usize,
-        actor: ActorId,
-        mean_turn_duration: Duration,
-    ) -> bool {
-        if self.roles[worker] != Some(Role::Loans) {
+    /// Like `handle_slice_end`, after a loan that may have stalled in a turn of `actor`.
+    pub fn handle_loan_end(&mut self, worker: usize, actor: Option<ActorId>) -> bool {
+        let is_loan_worker = self.is_loan_worker(worker);
+        if let Some(actor) = actor.filter(|_| !is_loan_worker) {
             self.record_slow_actor(worker, actor);
-            return false;
         }
-        self.has_long_turns = mean_turn_duration >= MIN_PARALLEL_TURN_DURATION;
-        true
+        is_loan_worker
+    }
+
+    /// Updates the estimates of the turns' duration.
+    pub fn record_slice(&mut self, slice: &Slice) {
+        self.has_long_turns = slice.mean_turn_duration >= MIN_PARALLEL_TURN_DURATION;
+        if slice.turn_count >= MIN_MEASURED_TURN_COUNT {
+            // One preempted slice must not make a small round look large.
+            let cost = (slice.duration / slice.turn_count)
+                .min(self.turn_cost * 2 + Duration::from_micros(1));
+            self.turn_cost = (self.turn_cost * 3 + cost) / 4;
+        }
     }
 
     fn defer_turn(&mut self, turn: Box<TurnBatch>, workload: Workload) {
@@ -243,22 +277,16 @@ impl Scheduler {
         self.dispatch_deferred_turns();
     }
 
-    /// Adjusts the number of loop threads after a slice whose last turn was `actor`'s. Returns
-    /// whether `worker` stays in the loop; if not, it must end its task.
-    pub fn handle_slice_end(
-        &mut self,
-        worker: usize,
-        actor: ActorId,
-        mean_turn_duration: Duration,
-        has_ready_turn: bool,
-    ) -> bool {
+    /// Adjusts the number of loop threads after `slice`. Returns whether `worker` stays in the loop; if
+    /// not, it must end its task.
+    pub fn handle_slice_end(&mut self, worker: usize, slice: &Slice, has_ready_turn: bool) -> bool {
         self.has_turn_ended = true;
         if self.roles[worker] != Some(Role::Loop) {
-            self.record_slow_actor(worker, actor);
+            self.record_slow_actor(worker, slice.last_actor);
             return false;
         }
         let loop_count = self.get_count(Role::Loop);
-        self.has_long_turns = mean_turn_duration >= MIN_PARALLEL_TURN_DURATION;
+        self.record_slice(slice);
         if !self.has_long_turns {
             return loop_count == 1;
         }
@@ -341,7 +369,7 @@ impl Scheduler {
             has_global_lock,
             is_saturated: false,
             has_spare_cores: false,
-            is_step_rate_limited_by_turns: false,
+            turn_cost: Duration::ZERO,
             has_long_turns: false,
             tasks: VecDeque::new(),
             roles: vec![None; MAX_WORKER_COUNT],
@@ -469,6 +497,16 @@ mod tests {
     const SHORT: Duration = Duration::from_micros(1);
     const LONG: Duration = Duration::from_millis(10);
 
+    fn build_slice(turn_duration: Duration) -> Slice {
+        Slice {
+            last_actor: ACTOR,
+            turn_count: 100,
+            duration: turn_duration * 100,
+            mean_turn_duration: turn_duration,
+            is_only_contended: false,
+        }
+    }
+
     fn start_scheduler(core_count: usize) -> Scheduler {
         let mut scheduler = Scheduler::new(core_count);
         take_loop_task(&mut scheduler, 0);
@@ -494,7 +532,7 @@ mod tests {
     #[test]
     fn short_turns_stay_on_one_thread() {
         let mut scheduler = start_scheduler(8);
-        assert!(scheduler.handle_slice_end(0, ACTOR, SHORT, true));
+        assert!(scheduler.handle_slice_end(0, &build_slice(SHORT), true));
         assert_eq!(scheduler.get_busy_count(), 1);
     }
 
@@ -502,45 +540,59 @@ mod tests {
     fn long_turns_spread_over_the_cores_and_contract_again() {
         let mut scheduler = start_scheduler(2);
         for _ in 0..3 {
-            assert!(scheduler.handle_slice_end(0, ACTOR, MIN_PARALLEL_TURN_DURATION, true));
+            assert!(scheduler.handle_slice_end(0, &build_slice(MIN_PARALLEL_TURN_DURATION), true));
         }
         assert_eq!(scheduler.get_busy_count(), 2);
         take_loop_task(&mut scheduler, 1);
-        assert!(!scheduler.handle_slice_end(1, ACTOR, SHORT, true));
+        assert!(!scheduler.handle_slice_end(1, &build_slice(SHORT), true));
         scheduler.end_task(1);
-        assert!(scheduler.handle_slice_end(0, ACTOR, SHORT, true));
+        assert!(scheduler.handle_slice_end(0, &build_slice(SHORT), true));
         assert_eq!(scheduler.get_busy_count(), 1);
     }
 
     #[test]
     fn saturated_node_lends_shards_to_one_thread_for_each_other_core() {
         let mut scheduler = start_scheduler(4);
-        assert!(!scheduler.should_lend());
+        assert!(!scheduler.may_lend(true));
         scheduler.is_saturated = true;
-        for (ready_count, expected) in [(2, 3), (2, 3), (8, 4)] {
-            scheduler.dispatch_loans(ready_count);
-            assert_eq!(scheduler.get_busy_count(), expected);
+        for (shard_count, expected) in [(2, 2), (8, 3)] {
+            let work = ReadyWork { shard_count, turn_count: 0 };
+            assert_eq!(scheduler.plan_loan_workers(work), expected);
         }
-        assert!(matches!(scheduler.take_task(1), Some(Task::Loans)));
         for (duration, expected) in [(SHORT, true), (MIN_PARALLEL_TURN_DURATION, false)] {
-            assert!(scheduler.handle_loan_end(1, ACTOR, duration));
-            assert_eq!(scheduler.should_lend(), expected);
+            scheduler.record_slice(&build_slice(duration));
+            assert_eq!(scheduler.may_lend(false), expected);
         }
+    }
+
+    #[test]
+    fn loan_worker_leaves_after_a_stall_and_its_actor_is_slow() {
+        let mut scheduler = start_scheduler(4);
+        scheduler.add_loan_workers(1);
+        assert!(matches!(scheduler.take_task(1), Some(Task::Loans)));
+        assert!(scheduler.handle_loan_end(1, Some(ACTOR)));
+        assert_eq!(scheduler.get_workload(ACTOR), None);
         scheduler.handle_stall(1, Workload::Blocking);
-        assert!(!scheduler.handle_loan_end(1, ACTOR, LONG));
+        assert!(!scheduler.handle_loan_end(1, Some(ACTOR)));
         assert_eq!(scheduler.get_workload(ACTOR), Some(Workload::Blocking));
     }
 
     #[test]
-    fn round_that_limits_the_step_rate_gets_a_few_spare_cores() {
+    fn ready_turns_get_a_spare_core_for_each_millisecond_and_shard() {
         let mut scheduler = start_scheduler(32);
-        for (is_spare, is_limited) in [(true, false), (false, true), (true, true)] {
+        for (is_spare, is_worthwhile) in [(true, false), (false, true), (true, true)] {
             scheduler.has_spare_cores = is_spare;
-            scheduler.is_step_rate_limited_by_turns = is_limited;
-            assert_eq!(scheduler.should_lend(), is_spare && is_limited);
+            assert_eq!(scheduler.may_lend(is_worthwhile), is_spare && is_worthwhile);
         }
-        scheduler.dispatch_loans(8);
-        assert_eq!(scheduler.get_busy_count(), 1 + MAX_ROUND_LOAN_COUNT);
+        (0..40).for_each(|_| scheduler.record_slice(&build_slice(SHORT * 5)));
+        // A preemption.
+        scheduler.record_slice(&Slice { duration: LONG * 5, ..build_slice(SHORT * 5) });
+        for (shard_count, turn_count, expected) in
+            [(8, 0, 0), (8, 250, 0), (8, 500, 2), (1, 5000, 0), (2, 5000, 1), (8, 5000, 4)]
+        {
+            let work = ReadyWork { shard_count, turn_count };
+            assert_eq!(scheduler.plan_loan_workers(work), expected, "{work:?}");
+        }
     }
 
     #[test]
@@ -548,7 +600,7 @@ mod tests {
         let mut scheduler = start_scheduler(2);
         scheduler.handle_stall(0, Workload::Blocking);
         take_loop_task(&mut scheduler, 1);
-        assert!(!scheduler.handle_slice_end(0, ACTOR, LONG, true));
+        assert!(!scheduler.handle_slice_end(0, &build_slice(LONG), true));
         scheduler.end_task(0);
         for (duration, expected) in [(LONG, Some(Workload::Blocking)), (SHORT, None)] {
             scheduler.defer_turn(Box::default(), scheduler.get_workload(ACTOR).unwrap());
@@ -597,7 +649,7 @@ mod tests {
             if is_overdue {
                 scheduler.handle_overdue(0);
             }
-            assert!(!scheduler.handle_slice_end(0, ACTOR, LONG, true));
+            assert!(!scheduler.handle_slice_end(0, &build_slice(LONG), true));
             assert_eq!(scheduler.get_workload(ACTOR), Some(Workload::Computing));
         }
     }
@@ -627,7 +679,7 @@ mod tests {
         scheduler.dispatch_loop();
         take_loop_task(&mut scheduler, 2);
         scheduler.handle_stall(2, Workload::Blocking);
-        assert!(!scheduler.handle_slice_end(2, ACTOR, LONG, true));
+        assert!(!scheduler.handle_slice_end(2, &build_slice(LONG), true));
         assert_eq!(scheduler.get_workload(ACTOR), Some(Workload::Blocking));
         scheduler.handle_slow_turn_end(0, ACTOR, LONG, false);
         assert_eq!(scheduler.get_workload(ACTOR), Some(Workload::Computing));

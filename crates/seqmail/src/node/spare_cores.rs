@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 /// With fewer cores, one thread runs turns beside the polling one, which gains nothing.
 const MIN_CORE_COUNT: usize = 3;
 /// The bounds at which the answer changes to yes, and back.
-const IDLE_SHARES: [f64; 2] = [0.6, 0.4];
+const IDLE_SHARES: [f64; 2] = [0.4, 0.25];
 
 /// The clock ticks of the cores on which the process may run.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -65,9 +65,9 @@ mod tests {
     }
 
     #[test]
-    fn cores_are_spare_while_the_machine_is_mostly_idle() {
+    fn cores_are_spare_while_one_or_more_are_idle() {
         let mut is_spare = false;
-        let results = [0.5, 0.8, 0.5, 0.3, 0.5].map(|idle_share| {
+        let results = [0.3, 0.5, 0.3, 0.2, 0.3].map(|idle_share| {
             is_spare = has_spare_cores(is_spare, 4, idle_share);
             is_spare
         });

@@ -30,9 +30,9 @@ pub(super) struct NodeSource<'a> {
 }
 
 pub(super) struct LoanSource<'a> {
-    runtime: &'a Runtime,
-    pub loan: ShardLoan,
-    slow_actors: SlowActors,
+    runtime: &'a Arc<Runtime>,
+    loan: &'a mut ShardLoan,
+    slow_actors: &'a SlowActors,
 }
 
 impl<'a> NodeSource<'a> {
@@ -83,7 +83,11 @@ impl TurnSource for NodeSource<'_> {
 }
 
 impl<'a> LoanSource<'a> {
-    pub fn new(runtime: &'a Runtime, loan: ShardLoan, slow_actors: SlowActors) -> Self {
+    pub fn new(
+        runtime: &'a Arc<Runtime>,
+        loan: &'a mut ShardLoan,
+        slow_actors: &'a SlowActors,
+    ) -> Self {
         Self { runtime, loan, slow_actors }
     }
 }
@@ -94,9 +98,14 @@ impl TurnSource for LoanSource<'_> {
         while !self.runtime.is_stopping() && self.loan.start_turns(batch) {
             let may_be_slow = !self.slow_actors.is_empty()
                 && self.slow_actors.contains_key(&batch.get_first_actor());
-            if !(may_be_slow && self.runtime.lock_state()?.scheduler.try_defer_turns(batch)) {
+            if !may_be_slow {
                 return Ok(true);
             }
+            let mut state = self.runtime.lock_state()?;
+            if !state.scheduler.try_defer_turns(batch) {
+                return Ok(true);
+            }
+            self.runtime.wake_workers(&mut state);
         }
         Ok(false)
     }

@@ -5,11 +5,13 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU16, AtomicU64};
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
+
+use seqmail_core::id::ShardId;
 
 use super::runtime::{Runtime, State, Stopped};
 use super::scheduler::{SLICE_DURATION, Workload};
@@ -51,8 +53,10 @@ pub(super) enum WatchdogState {
 #[repr(align(128))]
 pub(super) struct WorkerMonitor {
     index: usize,
-    /// Odd during a slice or a slow turn. Changes only while the state is locked.
+    /// Odd during a slice or a slow turn. Changes only while the state is locked, or under a loan.
     slice_number: AtomicU64,
+    /// Of the last loan.
+    lent_shard: AtomicU16,
     should_yield: AtomicBool,
     /// Whether the last call has several turns.
     pub is_batched: AtomicBool,
@@ -82,7 +86,7 @@ impl WorkerMonitor {
     }
 
     pub fn begin_slice(&self, runtime: &Runtime, state: &mut State) {
-        self.should_yield.store(false, Relaxed);
+        self.clear_yield_request();
         self.slice_number.fetch_add(1, Relaxed);
         match state.watchdog {
             WatchdogState::Asleep => {
@@ -93,6 +97,32 @@ impl WorkerMonitor {
             WatchdogState::Armed { .. } => state.watchdog = WatchdogState::Awake,
             WatchdogState::Awake => {}
         }
+    }
+
+    /// It needs no timer, because the watchdog stays awake while a shard is lent.
+    pub fn begin_loan_slice(&self, shard: ShardId) {
+        self.lent_shard.store(shard.0, Relaxed);
+        self.slice_number.fetch_add(1, SeqCst);
+    }
+
+    pub fn end_loan_slice(&self) {
+        self.slice_number.fetch_add(1, SeqCst);
+    }
+
+    /// It is true if the watchdog has reported a stall of a slice that has ended, or is about to.
+    pub fn should_yield_after_loan(&self) -> bool {
+        self.should_yield.load(SeqCst)
+    }
+
+    /// Call it with the state locked.
+    pub fn clear_yield_request(&self) {
+        self.should_yield.store(false, Relaxed);
+    }
+
+    /// Returns false if slice `slice_number` may have ended without seeing the request.
+    fn try_request_yield(&self, slice_number: u64) -> bool {
+        self.should_yield.store(true, SeqCst);
+        self.slice_number.load(SeqCst) == slice_number
     }
 
     /// Whether the current slice is one of those that time each of their turns.
@@ -138,6 +168,15 @@ impl WorkerMonitor {
         let fields = stat.as_deref().and_then(|stat| stat.rsplit_once(") "));
         let is_runnable = fields.is_some_and(|(_, fields)| fields.starts_with('R'));
         if is_runnable { Workload::Computing } else { Workload::Blocking }
+    }
+}
+
+impl Runtime {
+    /// Call after lending a shard, whose slices arm no timer.
+    pub fn wake_watchdog_for_loans(&self, state: &mut State) {
+        if std::mem::replace(&mut state.watchdog, WatchdogState::Awake) == WatchdogState::Asleep {
+            self.set_watchdog_timer(Some(LONG_SLICE_DURATION));
+        }
     }
 }
 
@@ -215,9 +254,15 @@ fn check_worker(runtime: &Arc<Runtime>, index: usize, sample: &mut Sample) -> Re
         return Ok(());
     }
     let mut state = runtime.lock_state()?;
-    if monitor.slice_number.load(Relaxed) == slice_number {
-        monitor.request_yield();
-        state.core.recall_shards();
+    if monitor.slice_number.load(SeqCst) != slice_number {
+        return Ok(());
+    }
+    // A worker that is accessing its shard is in no handler, and a recall would wait for it.
+    if state.scheduler.is_loan_worker(index)
+        && !state.core.try_recall_shard(ShardId(monitor.lent_shard.load(Relaxed)))
+    {
+        sample.period_count = 0;
+    } else if monitor.try_request_yield(slice_number) {
         match workload {
             Some(workload) => state.scheduler.handle_stall(index, workload),
             None => state.scheduler.handle_overdue(index),
@@ -277,7 +322,7 @@ fn try_fall_asleep(runtime: &Runtime, samples: &[Sample]) -> Result<bool, Stoppe
         return Ok(false);
     }
     let mut state = runtime.lock_state()?;
-    if are_all_idle() {
+    if !state.core.has_loan() && are_all_idle() {
         state.watchdog = WatchdogState::Asleep;
     }
     Ok(state.watchdog == WatchdogState::Asleep)

@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 use seqmail_core::id::ActorId;
 use seqmail_core::turn::TurnBatch;
 
+use super::lending::LoanJob;
 use super::lock_wait::{get_total_lock_wait, publish_lock_waits};
+use super::pool::IDLE_TIMEOUT;
 use super::runtime::{Runtime, StateGuard, Stopped};
 use super::scheduler::{SLICE_DURATION, Task};
 use super::turn_markers::{Marker, SignalScope};
@@ -21,6 +23,9 @@ const CLOCK_STRIDE: u32 = 16;
 /// A busy node collects turns in a record for longer than this, so waking the I/O thread more often
 /// would only add context switches.
 const IO_WAKE_INTERVAL: Duration = Duration::from_millis(4);
+
+/// A lent shard commits and releases nothing, so one with more turns returns after this many slices.
+const MAX_LOAN_SLICE_COUNT: u32 = 4;
 
 pub(super) fn run_worker(runtime: &Arc<Runtime>, index: usize) -> Result<(), Stopped> {
     let marker = runtime.markers.get_worker_marker(index);
@@ -56,12 +61,14 @@ struct Worker<'a> {
 }
 
 /// A slice that has run a turn.
-struct Slice {
-    last_actor: ActorId,
+pub(super) struct Slice {
+    pub last_actor: ActorId,
+    pub turn_count: u32,
+    pub duration: Duration,
     /// Only handlers count. The waits for a lock would make every added thread a reason for another.
-    mean_turn_duration: Duration,
+    pub mean_turn_duration: Duration,
     /// It has waited for the global lock, and without that wait it was too short to stall.
-    is_only_contended: bool,
+    pub is_only_contended: bool,
 }
 
 impl<'a> Worker<'a> {
@@ -77,13 +84,13 @@ impl<'a> Worker<'a> {
         loop {
             match self.runtime.io.try_lock() {
                 Ok(mut io) => state = io.as_mut().ok_or(Stopped)?.run_pass(self.runtime, state)?,
-                Err(TryLockError::WouldBlock) if state.can_start_turn() && !state.is_lending() => {
+                Err(TryLockError::WouldBlock) if state.can_start_turn() => {
                     self.runtime.interrupt_poll(&mut state);
                 }
                 Err(TryLockError::WouldBlock) => return Ok(state),
                 Err(TryLockError::Poisoned(_)) => return Err(Stopped),
             }
-            if state.can_start_turn() && !state.is_lending() {
+            if state.can_start_turn() {
                 match self.run_slice(state, batch)? {
                     ControlFlow::Continue(guard) => state = guard,
                     ControlFlow::Break(guard) => return Ok(guard),
@@ -118,6 +125,7 @@ impl<'a> Worker<'a> {
         mut state: StateGuard<'a>,
         batch: &mut TurnBatch,
     ) -> Result<ControlFlow<StateGuard<'a>, StateGuard<'a>>, Stopped> {
+        state.take_offered_shard();
         self.monitor.begin_slice(self.runtime, &mut state);
         let mut source = NodeSource::new(self.runtime, state);
         let slice = self.run_source(&mut source, batch)?;
@@ -126,12 +134,8 @@ impl<'a> Worker<'a> {
         state = self.runtime.check_turns(state)?;
         let stays_in_loop = slice.is_none_or(|slice| {
             let has_ready_turn = state.core.has_ready_turn();
-            let stays_in_loop = state.scheduler.handle_slice_end(
-                self.index,
-                slice.last_actor,
-                slice.mean_turn_duration,
-                has_ready_turn,
-            );
+            let stays_in_loop =
+                state.scheduler.handle_slice_end(self.index, &slice, has_ready_turn);
             if !stays_in_loop && slice.is_only_contended {
                 state.scheduler.forget_slow_actor(slice.last_actor);
             }
@@ -141,35 +145,47 @@ impl<'a> Worker<'a> {
         Ok(if stays_in_loop { ControlFlow::Continue(state) } else { ControlFlow::Break(state) })
     }
 
-    /// Runs a slice of one lent shard after another, while the node lends any.
+    /// Runs one lent shard after another without the node's lock, until it stalls or has long been idle.
     fn run_loans(
         &self,
-        mut state: StateGuard<'a>,
+        state: StateGuard<'a>,
         batch: &mut TurnBatch,
     ) -> Result<StateGuard<'a>, Stopped> {
-        while let Some(loan) = state.borrow_shard(self.runtime) {
-            let start_time = Instant::now();
-            let mut source = LoanSource::new(self.runtime, loan, state.scheduler.get_slow_actors());
-            self.monitor.begin_slice(self.runtime, &mut state);
-            drop(state);
+        self.monitor.clear_yield_request();
+        drop(state);
+        while let Some(mut job) = self.runtime.loan_queue.wait_for_item(IDLE_TIMEOUT) {
+            self.run_loan(&mut job, batch)?;
+            let last_actor = job.last_slice.as_ref().map(|slice| slice.last_actor);
+            if self.runtime.loan_queue.return_item(job) {
+                self.runtime.wake_poll();
+            }
+            if self.monitor.should_yield_after_loan() {
+                let mut state = self.runtime.lock_state()?;
+                if !state.scheduler.handle_loan_end(self.index, last_actor) {
+                    return Ok(state);
+                }
+                self.monitor.clear_yield_request();
+            }
+        }
+        self.runtime.lock_state()
+    }
+
+    fn run_loan(&self, job: &mut LoanJob, batch: &mut TurnBatch) -> Result<(), Stopped> {
+        let start_time = Instant::now();
+        for _ in 0..MAX_LOAN_SLICE_COUNT {
+            job.loan.advance_time(self.runtime.clock.get_monotonic());
+            self.monitor.begin_loan_slice(job.loan.get_shard());
+            let mut source = LoanSource::new(self.runtime, &mut job.loan, &job.slow_actors);
             let slice = self.run_source(&mut source, batch)?;
-            let duration = start_time.elapsed();
-            state = self.runtime.lock_state()?;
-            self.monitor.end_slice(self.runtime, &mut state);
-            state.core.set_time(self.runtime.clock.get_now());
-            state.core.end_loan(source.loan);
-            state.loan_time += duration;
-            let may_continue =
-                slice.is_none_or(|Slice { last_actor, mean_turn_duration, .. }| {
-                    state.scheduler.handle_loan_end(self.index, last_actor, mean_turn_duration)
-                });
-            self.runtime.wake_workers(&mut state);
-            self.runtime.interrupt_poll(&mut state);
-            if !may_continue {
+            self.monitor.end_loan_slice();
+            let is_unfinished = slice.as_ref().is_some_and(|it| it.duration >= SLICE_DURATION);
+            job.last_slice = slice.or(job.last_slice.take());
+            if !is_unfinished || self.monitor.should_yield() {
                 break;
             }
         }
-        Ok(state)
+        job.duration = start_time.elapsed();
+        Ok(())
     }
 
     /// Runs the source's turns for up to `SLICE_DURATION`.
@@ -208,10 +224,13 @@ impl<'a> Worker<'a> {
         }
         batch.release_buffers();
         let lock_wait = get_total_lock_wait() - earlier_lock_wait;
+        let duration = start_time.elapsed();
         Ok(last_actor.map(|last_actor| Slice {
             last_actor,
+            turn_count,
+            duration,
             mean_turn_duration: sampled_duration / sample_count,
-            is_only_contended: !lock_wait.is_zero() && start_time.elapsed() < lock_wait + PERIOD,
+            is_only_contended: !lock_wait.is_zero() && duration < lock_wait + PERIOD,
         }))
     }
 

@@ -179,6 +179,18 @@ impl Schedule {
         now - self.round_started_at < ROUND_EXPECTATION_TIME && !self.get_timer_wait().is_zero()
     }
 
+    pub fn is_worth_more_threads(&self, now: Instant) -> bool {
+        match crate::experiment::get_value(0) {
+            1 => self.is_step_rate_limited_by_turns(now),
+            2 => self.is_step_round && now >= self.rate_limited_until,
+            _ => now >= self.rate_limited_until,
+        }
+    }
+
+    pub fn has_unfinished_round(&self) -> bool {
+        !self.unfinished_shards.is_empty()
+    }
+
     pub fn is_step_rate_limited_by_turns(&self, now: Instant) -> bool {
         let min_size =
             MIN_PARALLEL_ROUND_SIZE.max(MIN_PARALLEL_SIZE_PER_PEER * self.get_peer_count());
