@@ -37,3 +37,17 @@ fn recalled_borrower_neither_changes_nor_ends_the_next_loan() {
         assert_eq!(list.peek(), Some(&[vec!['a'; first_count], vec!['1'], vec!['b'; 3]].concat()));
     });
 }
+
+#[test]
+fn failed_recall_leaves_the_loan_and_its_updates() {
+    explore_schedules(|| {
+        let mut list = Lendable::new(Vec::new());
+        let borrower = spawn_borrower(list.lend(), 'b');
+        list.update(|list| list.push('1'));
+        let is_recalled = list.try_recall();
+        assert_eq!(list.is_lent(), !is_recalled);
+        let (count, _) = borrower.join().unwrap();
+        assert!(is_recalled || count == 3);
+        assert_eq!(*list.recall_mut(), [vec!['b'; count], vec!['1']].concat());
+    });
+}

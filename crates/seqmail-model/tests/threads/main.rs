@@ -3,9 +3,12 @@
 mod job_pool;
 #[path = "../../../seqmail-core/src/node/lendable.rs"]
 mod lendable;
+mod loan_queue;
 mod loans;
 #[path = "../../../seqmail/src/transport/job_pool.rs"]
 mod pool;
+#[path = "../../../seqmail/src/node/loan_queue.rs"]
+mod queue;
 mod sync {
     pub use shuttle::sync::{Arc, Condvar, Mutex, MutexGuard};
     pub use shuttle::thread;
