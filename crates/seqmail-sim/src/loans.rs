@@ -28,18 +28,19 @@ impl Loans {
     ) -> Option<LoanNumber> {
         let Environment { config, rng, scheduler, .. } = environment;
         let probability = config.process.loan_probability;
-        if probability > 0.0
-            && node.has_ready_turn()
-            && rng.draw_bool(probability)
-            && let Some(loan) = node.lend_shard()
-        {
-            self.last_number += 1;
-            let end = scheduler.get_time() + rng.draw_duration(micros(20), millis(20));
-            self.loans.insert(self.last_number, (loan, end));
+        if probability > 0.0 && node.has_ready_turn() && rng.draw_bool(probability) {
+            // The real driver lends every ready shard at once, and the last ones wait in its queue.
+            let max_count = if probability < 1.0 { 1 } else { usize::MAX };
+            for loan in std::iter::from_fn(|| node.lend_shard()).take(max_count) {
+                self.last_number += 1;
+                let end = scheduler.get_time() + rng.draw_duration(micros(20), millis(20));
+                self.loans.insert(self.last_number, (loan, end));
+            }
         }
-        self.loans
-            .iter_mut()
-            .find_map(|(number, (loan, _))| loan.start_turns(batch).then_some(*number))
+        self.loans.iter_mut().find_map(|(number, (loan, _))| {
+            loan.advance_time(node.get_time());
+            loan.start_turns(batch).then_some(*number)
+        })
     }
 
     /// Returns false if the node must finish the turn.

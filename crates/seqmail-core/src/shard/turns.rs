@@ -24,6 +24,8 @@ use crate::turn::{Admission, InputBuffers, Pacing, SaveFormat, Timer, Turn, Turn
 const MAX_TURN_MESSAGE_COUNT: usize = 1024;
 /// An actor's due timers fire without a pause until they have filled this fraction of the outbox.
 const TIMER_BURST_DIVISOR: usize = 8;
+/// A pass takes about as long for this many deliveries as a turn does.
+const PASS_DELIVERIES_PER_TURN: usize = 16;
 
 impl ShardHost {
     #[inline]
@@ -31,11 +33,15 @@ impl ShardHost {
         self.scheduler.has_ready_actor() || self.arrivals.is_released
     }
 
-    /// Counts the queued actors, and the recipients of ordinary messages that a pass is about to queue.
+    /// Counts the queued actors. A released pass adds its deliveries, and the recipients that it will queue.
     pub fn count_ready_turns(&self) -> usize {
-        let has_pass = self.arrivals.is_released && self.recipients.has_ordinary_message;
-        self.scheduler.count_ready_actors()
-            + if has_pass { self.recipients.get_length() } else { 0 }
+        let mut count = self.scheduler.count_ready_actors();
+        if self.arrivals.is_released {
+            count += self.count_arrivals() / PASS_DELIVERIES_PER_TURN;
+            count +=
+                usize::from(self.recipients.has_ordinary_message) * self.recipients.get_length();
+        }
+        count
     }
 
     /// Returns when the shard's turns of the round end at the latest, which may be in the past.

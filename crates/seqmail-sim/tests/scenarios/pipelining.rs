@@ -81,6 +81,25 @@ fn jitter_adds_no_round_and_no_frame_to_a_step() {
 }
 
 #[test]
+fn lent_shards_add_no_round_record_or_frame_to_a_step() {
+    for (seed, vote_delay) in (0..SEED_COUNT).flat_map(|seed| [(seed, 1), (seed, 2)]) {
+        let mut config = build_mesh(seed, vote_delay, 96);
+        config.process.loan_probability = 1.0;
+        assert_passes(config, |world| {
+            world.create_cluster()?;
+            world.start_steps();
+            let kinds = [Work::Loan, Work::StepRound, Work::Record, Work::SentDataFrame];
+            for counts @ [loans, rounds, records, frames] in measure_work(world, 40..90, kinds)? {
+                let max_frame_count = 1.1 * rounds * (MACHINE_COUNT - 1) as f64;
+                assert!(loans >= 1.0 && rounds <= 1.1, "{counts:?}");
+                assert!(records <= 8.0 * rounds && frames <= max_frame_count, "{counts:?}");
+            }
+            world.check_convergence()
+        });
+    }
+}
+
+#[test]
 fn layers_of_a_reduction_on_one_node_cause_no_step_timeout() {
     let build_config = |machine_count, delay| {
         let mut config = build_mesh(0, 1, 30);

@@ -9,6 +9,8 @@ mod creation;
 mod io_pass;
 mod io_thread;
 mod lending;
+#[cfg(test)]
+mod lending_tests;
 mod limits;
 mod loan_queue;
 pub(crate) mod lock_wait;

@@ -41,10 +41,11 @@ const MIN_PARALLEL_TURN_DURATION: Duration = Duration::from_micros(50);
 /// Without saturation, a round gets at most this many threads. Other nodes may run theirs at the same time.
 const MAX_ROUND_LOAN_COUNT: usize = 4;
 
-/// Without saturation, each thread must get this much work, which repays its wake-up.
+/// Each thread must get this much work, which repays its wake-up. A saturated node needs less.
 const MIN_WORK_PER_THREAD: Duration = Duration::from_millis(1);
+const MIN_SATURATED_WORK_PER_THREAD: Duration = Duration::from_micros(200);
 
-/// A slice with fewer turns is mostly overhead, or a pass over the arrivals.
+/// A short slice with fewer turns is mostly overhead, or a pass over the arrivals.
 const MIN_MEASURED_TURN_COUNT: u32 = 16;
 
 /// The loop starts no turns while this many more threads compute than there are cores. Otherwise
@@ -220,13 +221,19 @@ impl Scheduler {
             && self.allows_loop_turns()
     }
 
+    #[cfg(test)]
+    pub fn assume_idle_cores(&mut self, core_count: usize) {
+        (self.core_count, self.has_spare_cores) = (core_count, true);
+    }
+
     /// Returns how many workers should share `work` with the polling thread.
     pub fn plan_loan_workers(&self, work: ReadyWork) -> usize {
         let idle_core_count = self.core_count.saturating_sub(1 + self.get_count(Role::Computing));
-        if self.is_saturated {
-            return work.shard_count.min(idle_core_count);
-        }
         let duration = self.turn_cost.saturating_mul(work.turn_count as u32);
+        if self.is_saturated {
+            let thread_count = duration.div_duration_f64(MIN_SATURATED_WORK_PER_THREAD) as usize;
+            return thread_count.min(work.shard_count).min(idle_core_count);
+        }
         let thread_count = duration.div_duration_f64(MIN_WORK_PER_THREAD) as usize;
         let max_count = match get_value(1) {
             0 => idle_core_count.min(MAX_ROUND_LOAN_COUNT),
@@ -264,7 +271,7 @@ impl Scheduler {
     /// Updates the estimates of the turns' duration.
     pub fn record_slice(&mut self, slice: &Slice) {
         self.has_long_turns = slice.mean_turn_duration >= MIN_PARALLEL_TURN_DURATION;
-        if slice.turn_count >= MIN_MEASURED_TURN_COUNT {
+        if slice.turn_count >= MIN_MEASURED_TURN_COUNT || slice.duration >= SLICE_DURATION {
             // One preempted slice must not make a small round look large.
             let cost = (slice.duration / slice.turn_count)
                 .min(self.turn_cost * 2 + Duration::from_micros(1));
@@ -555,8 +562,9 @@ mod tests {
         let mut scheduler = start_scheduler(4);
         assert!(!scheduler.may_lend(true));
         scheduler.is_saturated = true;
-        for (shard_count, expected) in [(2, 2), (8, 3)] {
-            let work = ReadyWork { shard_count, turn_count: 0 };
+        (0..40).for_each(|_| scheduler.record_slice(&build_slice(SHORT)));
+        for (shard_count, turn_count, expected) in [(8, 100, 0), (2, 1000, 2), (8, 1000, 3)] {
+            let work = ReadyWork { shard_count, turn_count };
             assert_eq!(scheduler.plan_loan_workers(work), expected);
         }
         for (duration, expected) in [(SHORT, true), (MIN_PARALLEL_TURN_DURATION, false)] {
