@@ -396,7 +396,7 @@ fn a_drain_moves_a_shard_only_after_its_states_with_events_are_saved_again() {
         let table = fetch_table();
         let has_rejoined = table.members[&backup.unwrap()].join_version > version;
         let is_up = table.members.values().all(|member| member.is_up);
-        (has_rejoined && is_up && table.assignments[index].is_pinned).then_some(())
+        (has_rejoined && is_up && table.assignments[index].is_pinned()).then_some(())
     });
     wait_until("the primary has tried to convert the state", || {
         (LAST_INCREMENTS[3].load(Ordering::SeqCst) == 7).then_some(())

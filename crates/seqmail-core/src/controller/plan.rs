@@ -1,6 +1,6 @@
 //! Computes the next placement table. One change covers every failure known so far.
 //!
-//! Two rules keep committed data safe: a primary is always one of the shard's complete
+//! Two rules keep committed data safe: a primary always continues from one of the shard's complete
 //! replicas, and that set changes only by a compare-and-swap on the shard's epoch.
 
 use std::collections::BTreeSet;
@@ -15,7 +15,7 @@ use crate::format::handshake::NodeHello;
 use crate::format::peer::{ControlReport, JoinRequest, ShardReport};
 use crate::id::{Epoch, NodeId, ShardId};
 use crate::placement::ring::Ring;
-use crate::placement::{Assignment, Divergence, Member, Table, Witnesses};
+use crate::placement::{Assignment, Divergence, Member, Mobility, Table, Witnesses};
 
 /// Beyond this many diverged nodes, the table records only those with commits.
 const MAX_DIVERGED_NODE_COUNT: usize = 256;
@@ -72,6 +72,7 @@ pub(super) fn plan_table(
     let ring = Ring::new(&next);
     update_homes(&mut assignments, &next, &ring);
     for (index, assignment) in assignments.iter_mut().enumerate() {
+        cancel_disturbed_move(assignment, &ring, &joined);
         repair_assignment(ShardId(index as u16), assignment, &ring, &joined);
         avoid_bad_links(ShardId(index as u16), assignment, &ring, &decision.bad_links);
     }
@@ -125,6 +126,15 @@ fn apply_shard_report(assignment: &mut Assignment, report: ShardReport) {
             assignment.floor = assignment.floor.max(floor);
             assignment.witnesses = Witnesses::new(assignment.witnesses.current);
         }
+        (ShardReport::Portable(is_portable), _) if !assignment.is_pinned() => {
+            assignment.mobility = if is_portable { Mobility::Portable } else { Mobility::Stepwise }
+        }
+        // Only a complete replica can be confirmed, or show that the shard must halt.
+        (ShardReport::Unconfirmed { .. } | ShardReport::Stale { .. }, _)
+            if assignment.has_incoming_primary() =>
+        {
+            assignment.mobility = Mobility::Stepwise
+        }
         (ShardReport::Unconfirmed { position }, _)
             if !assignment.is_active()
                 && !assignment.is_confirmed(position)
@@ -135,8 +145,12 @@ fn apply_shard_report(assignment: &mut Assignment, report: ShardReport) {
         (ShardReport::StandbyReady { standby }, _) => {
             assignment.is_standby_ready |= assignment.standby == Some(standby)
         }
-        (ShardReport::Pinned, _) if !assignment.is_active() => assignment.is_pinned = true,
-        (ShardReport::Unpinned, _) => assignment.is_pinned = false,
+        (ShardReport::Pinned, _) if !assignment.is_active() => {
+            assignment.mobility = Mobility::Pinned
+        }
+        (ShardReport::Unpinned, _) if assignment.is_pinned() => {
+            assignment.mobility = Mobility::Stepwise
+        }
         (ShardReport::Stale { floor }, _) if !assignment.is_active() => {
             halt_below_floor(assignment, floor)
         }
@@ -237,6 +251,22 @@ fn apply_administration(table: &mut Table, request: &Administration) {
     }
 }
 
+/// Returns a shard with an incoming primary to its complete replicas after any fault or refusal, so that
+/// every recovery starts from those.
+fn cancel_disturbed_move(assignment: &mut Assignment, ring: &Ring, joined: &BTreeSet<NodeId>) {
+    let is_running = |node_id| ring.is_up(node_id) && !joined.contains(&node_id);
+    if assignment.has_incoming_primary()
+        && !(assignment.is_portable()
+            && assignment.is_next_epoch()
+            && assignment.iter_synchronous_replicas().chain(assignment.complete).all(is_running))
+    {
+        let complete = assignment.complete;
+        assignment.primary = Some(complete[0]);
+        assignment.set_backups(&complete[1..]);
+        start_epoch(assignment, true);
+    }
+}
+
 /// Replaces the replicas that are down, and starts a new epoch if one in `joined` has restarted.
 fn repair_assignment(
     shard: ShardId,
@@ -252,7 +282,9 @@ fn repair_assignment(
     let get_rank =
         |node_id: &NodeId| (!joined.contains(node_id), Some(*node_id) == previous.primary);
     let candidates = previous.complete.list_takeover_candidates(|node_id| ring.is_up(node_id));
-    assignment.primary = candidates.max_by_key(get_rank);
+    if !previous.has_incoming_primary() {
+        assignment.primary = candidates.max_by_key(get_rank);
+    }
     if let Some(primary) = assignment.primary {
         let warm = previous.iter_backups().chain(previous.complete).chain(previous.standby);
         let mut chosen = [Some(primary), None, None];

@@ -140,10 +140,11 @@ fn collect_new_reports(table: &Table, reports: &[&ControlReport]) -> Option<NewR
                 ShardReport::WitnessReleased { change_version, .. } => {
                     entry.witnesses.change_version == Some(change_version)
                 }
-                ShardReport::Unpinned => entry.is_pinned,
-                ShardReport::Overloaded { .. } | ShardReport::Pinned | ShardReport::LongTurn => {
-                    false
-                }
+                ShardReport::Unpinned => entry.is_pinned(),
+                ShardReport::Overloaded { .. }
+                | ShardReport::Pinned
+                | ShardReport::Portable(_)
+                | ShardReport::LongTurn => false,
                 ShardReport::Unconfirmed { .. } | ShardReport::Stale { .. } => return None,
             };
             new_reports.repairs.extend(is_new_repair.then_some(shard));

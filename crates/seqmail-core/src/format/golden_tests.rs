@@ -282,6 +282,7 @@ impl Listing {
             ShardReport::Pinned,
             ShardReport::Unpinned,
             ShardReport::LongTurn,
+            ShardReport::Portable(true),
         ]);
         let mark = DiskMark { table_version: 1, durable_end: Lsn(2) };
         self.add_enum(&[
@@ -620,7 +621,7 @@ fn build_table() -> Table {
         backup: Some(NodeId(6)),
         standby: Some(NodeId(7)),
         is_standby_ready: true,
-        is_pinned: false,
+        mobility: crate::placement::Mobility::Stepwise,
         complete: [NodeId(8), NodeId(9)].into(),
         complete_epoch: Epoch(10),
         floor: BASE,

@@ -306,6 +306,8 @@ pub enum ShardReport {
     Unpinned,
     /// A turn has been running since the primary's first seconds, and a move would discard it again.
     LongTurn,
+    /// Whether the shard qualifies for `Mobility::Portable`, if the table says otherwise.
+    Portable(bool),
 }
 
 impl ControlReport {

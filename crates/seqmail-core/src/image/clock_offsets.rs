@@ -33,6 +33,17 @@ impl ClockOffsets {
     fn get_offset(&self, node_id: NodeId) -> i64 {
         self.replicas.iter().find(|(other, _)| *other == node_id).map_or(0, |(_, offset)| *offset)
     }
+
+    /// Returns the range of the local clock's offset by the sample under which timers are latest.
+    fn bound_own_offset(
+        &self,
+        samples: impl Iterator<Item = (NodeId, ClockSample)>,
+    ) -> Option<[i64; 2]> {
+        let bounds = samples.map(|(peer, sample)| {
+            [sample.max, sample.min].map(|lead| self.get_offset(peer).saturating_sub(lead))
+        });
+        bounds.max()
+    }
 }
 
 impl ShardLog {
@@ -53,11 +64,24 @@ impl ShardLog {
         samples: impl Iterator<Item = (NodeId, ClockSample)>,
     ) {
         let clocks = &self.image.clock_offsets;
-        let bounds = samples.map(|(peer, sample)| {
-            [sample.max, sample.min].map(|lead| clocks.get_offset(peer).saturating_sub(lead))
-        });
-        if let Some([min_offset, max_offset]) = bounds.max()
+        if let Some([min_offset, max_offset]) = clocks.bound_own_offset(samples)
             && min_offset > clocks.get_offset(node_id).saturating_add(2 * TOLERANCE_MICROS)
+        {
+            self.set_clock_offset(node_id, max_offset);
+        }
+    }
+
+    /// Like `check_own_clock` in both directions, for a primary that its predecessor may not have measured.
+    pub fn measure_own_offset(
+        &mut self,
+        node_id: NodeId,
+        samples: impl Iterator<Item = (NodeId, ClockSample)>,
+    ) {
+        let clocks = &self.image.clock_offsets;
+        let recorded = clocks.get_offset(node_id);
+        if let Some([min_offset, max_offset]) = clocks.bound_own_offset(samples)
+            && (min_offset > recorded.saturating_add(TOLERANCE_MICROS)
+                || max_offset < recorded.saturating_sub(TOLERANCE_MICROS))
         {
             self.set_clock_offset(node_id, max_offset);
         }

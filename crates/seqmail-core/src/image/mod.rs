@@ -45,6 +45,9 @@ use crate::id::{ActorId, Position, RecordIndex, SequenceNumber, Slot};
 
 use crate::turn::{EdgeHistory, StepProgress, VoteHistory};
 
+/// About the most that an actor's header, a pair or a timer takes in a full copy.
+const ENTRY_BYTES: usize = 24;
+
 #[derive(Default)]
 pub(crate) struct ShardImage {
     pub position: Position,
@@ -145,8 +148,6 @@ impl ShardImage {
 
     /// Returns roughly the size of a full copy. It visits every actor.
     pub fn estimate_copy_bytes(&self) -> usize {
-        /// About the most that an actor's header, a pair or a timer takes.
-        const ENTRY_BYTES: usize = 24;
         let get_actor_bytes = |actor: &ActorImage| {
             let (state, patches) = actor.state.as_ref().map(SavedState::get_parts).unzip();
             let pair_count = actor.inbound.get_length() + actor.outbound.get_length();
@@ -157,6 +158,11 @@ impl ShardImage {
         self.outbox_bytes
             + self.inbox_bytes
             + self.actors.iter().map(get_actor_bytes).sum::<usize>()
+    }
+
+    /// Whether `estimate_copy_bytes` is at most `max_bytes`, in a time that `max_bytes` bounds.
+    pub fn is_copy_within(&self, max_bytes: usize) -> bool {
+        self.actors.len() * ENTRY_BYTES <= max_bytes && self.estimate_copy_bytes() <= max_bytes
     }
 
     /// Iterates over all chunks, in order.

@@ -38,6 +38,8 @@ impl PeerClocks {
     /// Also call it when a link is reset, which can lose the peer's `ClockMessage::Stepped`.
     pub fn discard_sample(&mut self, peer: NodeId) {
         self.peers.remove(&peer);
+        // An incoming primary's next request must precede its probe.
+        self.last_update = None;
     }
 
     /// Call it for each table, except while this node takes the shard over.
@@ -65,14 +67,19 @@ impl PeerClocks {
         {
             log.set_clock_offset(node_id, offset);
         }
-        let replicas = table.assignments[shard.to_index()].iter_replicas();
+        let assignment = &table.assignments[shard.to_index()];
+        let find_sample = |peer| Some((peer, self.peers.get(&peer)?.sample?));
+        if assignment.has_incoming_primary() {
+            let samples = assignment.complete.into_iter().filter_map(find_sample);
+            return log.measure_own_offset(node_id, samples);
+        }
+        let replicas = assignment.iter_replicas();
         // Of two machines, one with a new disk has the only other clock.
         let up_members = table.members.values().filter(|member| member.is_up);
         let machines: BTreeSet<_> = up_members.map(|member| &member.machine).collect();
         let previous = self.previous_replicas.get(&shard).filter(|_| machines.len() > 2);
         let replicas = replicas.filter(|peer| previous.is_none_or(|ids| ids.contains(peer)));
-        let samples = replicas.filter_map(|peer| Some((peer, self.peers.get(&peer)?.sample?)));
-        log.check_own_clock(node_id, samples);
+        log.check_own_clock(node_id, replicas.filter_map(find_sample));
     }
 }
 

@@ -103,7 +103,8 @@ impl Node {
         self.pending_inputs.needs_full_flush = true;
     }
 
-    /// Returns the replica's report, with what the controller must know about the shard's resaves.
+    /// Returns the replica's report, with what the controller must know about the shard's resaves
+    /// and portability.
     pub(super) fn list_shard_reports(
         &self,
         local: &LocalShard,
@@ -118,13 +119,23 @@ impl Node {
                     report = None;
                     return None;
                 }
-                (false, _) if assignment.is_pinned && assignment.is_active() => {
+                (false, _) if assignment.is_pinned() && assignment.is_active() => {
                     ShardReport::Unpinned
                 }
                 _ => return None,
             };
             Some((local.id, assignment.epoch, pin))
         });
-        pin.into_iter().chain(report)
+        let portability = local.replica.get_primary_epoch().and_then(|_| {
+            let assignment = local.replica.copy.get_assignment();
+            let is_portable = local.host.is_some() && local.is_portable;
+            let is_refused = local.host.is_none() && assignment.has_incoming_primary();
+            // By itself, the report would cancel a move that is about to end.
+            let is_due = is_refused || assignment.is_active() || report.is_some();
+            report.take_if(|_| is_refused);
+            let report = (local.id, assignment.epoch, ShardReport::Portable(is_portable));
+            (is_due && is_portable != assignment.is_portable()).then_some(report)
+        });
+        pin.into_iter().chain(report).chain(portability)
     }
 }

@@ -5,7 +5,6 @@ use std::mem;
 use super::Node;
 use super::divergence::{find_lost_records, read_disk_positions};
 use super::partial_flush::PendingInputs;
-use super::state_conversions::build_actor_filter;
 use super::tick_timer::TICK_INTERVAL;
 use crate::controller::SpeedInput;
 use crate::controller::reporter::ReportInput;
@@ -142,6 +141,8 @@ impl Node {
             }
         }
         self.start_resave_conversions();
+        self.check_portability();
+        self.early_lanes.discard_old_sections(now, self.config.timeouts.failure);
         // A vote is acknowledged with the votes of its recipient's next step.
         let min_age = self.config.timeouts.park_delay.max(self.schedule.get_vote_ack_time());
         self.outbox.compact_chunks(now, min_age);
@@ -235,29 +236,12 @@ impl Node {
 
     /// Starts the host of a new primary, and publishes what its commits cover.
     fn publish_output(&mut self, shard: ShardId) {
+        self.start_host_if_due(shard);
         let (now, local) = (self.now, &mut self.shards[shard]);
-        let table = self.tables.table.as_ref().filter(|table| !table.run.is_restoring());
-        let Some((table, primary_epoch)) = table.zip(local.replica.get_primary_epoch()) else {
+        let commit_index = local.replica.get_commit_index();
+        let Some((table, (host, log))) = self.tables.table.as_ref().zip(local.get_host()) else {
             return;
         };
-        let commit_index = local.replica.get_commit_index();
-        let log = &mut local.replica.copy.log;
-        let host = local.host.get_or_insert_with(|| {
-            tracing::debug!(%shard, epoch = primary_epoch.0, "started a primary");
-            self.clocks.correct_own_offset(self.config.node_id, shard, table, log);
-            log.adopt_timers(self.config.node_id, self.wall_time);
-            self.clocks.last_update = None;
-            let application = self.application.clone();
-            let mut host =
-                ShardHost::new(shard, primary_epoch, table.version, application, now, log);
-            host.defer_first_steps(self.wall_time, log);
-            host.start_resaves(
-                table,
-                log,
-                build_actor_filter(&self.application, self.state_filter),
-            );
-            Box::new(host)
-        });
         self.is_report_due |= host.advance_resaves(commit_index, log);
         host.set_window_budget(self.window_budget);
         self.meter.work_counts += mem::take(&mut host.work_counts);

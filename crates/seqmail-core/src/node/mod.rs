@@ -11,6 +11,7 @@ mod creation;
 mod delays;
 mod dispatch;
 pub(crate) mod divergence;
+mod early_lanes;
 mod event_states;
 mod file_jobs;
 mod flush;
@@ -23,6 +24,7 @@ mod partial_flush;
 mod partners;
 mod pause;
 mod peers;
+mod portability;
 mod replicas;
 mod schedule;
 mod shard_activity;
@@ -168,7 +170,10 @@ pub struct Node {
     limits: pause::AppliedLimits,
     run_changed_at: Instant,
     description: RunDescription,
+    early_lanes: early_lanes::EarlyLanes,
     state_filter: StateFilter,
+    /// The wall clock's interval of the last `check_portability`.
+    portability_period: u64,
     table_observer: Option<TableObserver>,
     /// They ended during a pause, and their actors count as running until it is over.
     paused_batches: Vec<TurnBatch>,
@@ -265,7 +270,9 @@ impl Node {
             limits: pause::AppliedLimits::default(),
             run_changed_at: now.monotonic,
             description: RunDescription::default(),
+            early_lanes: Default::default(),
             state_filter: |_| false,
+            portability_period: 0,
             table_observer: None,
             paused_batches: Vec::new(),
             client_queues: BTreeMap::new(),
@@ -518,6 +525,7 @@ impl Node {
                 LinkEvent::Reset(peer) => {
                     self.fenced_peers.remove(&peer);
                     self.outbox.handle_link_reset(peer);
+                    self.early_lanes.handle_link_reset(peer);
                     self.evidence.handle_link_reset(peer);
                     self.witness_requests.handle_link_reset(peer);
                     self.speed.handle_link_reset(peer);

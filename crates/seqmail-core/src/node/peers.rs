@@ -5,6 +5,7 @@ use smallvec::SmallVec;
 
 use super::Node;
 use super::divergence::read_disk_positions;
+use super::early_lanes::LaneOpening;
 use super::loan::DeferredAck;
 use crate::format::DecodeError;
 use crate::format::data::{SectionHeader, visit_sections};
@@ -124,19 +125,21 @@ impl Node {
                 self.receive_data(peer, table_version, body)?
             }
             PeerMessage::Lane(LaneMessage::Open { shard, primary_epoch, lane_id }) => {
-                if let Some((host, _)) = self
-                    .shards
-                    .get_host(shard)
-                    .filter(|(host, _)| host.primary_epoch == primary_epoch)
-                {
-                    let window_bytes = self.config.limits.get_min_window_bytes();
-                    let hello = self.links.get_link(peer).and_then(|link| link.get_hello());
-                    let incarnation =
-                        hello.map_or(self.config.incarnation, |hello| hello.incarnation);
-                    host.open_lane(peer, incarnation, lane_id, window_bytes);
+                let hello = self.links.get_link(peer).and_then(|link| link.get_hello());
+                let incarnation = hello.map_or(self.config.incarnation, |hello| hello.incarnation);
+                match self.shards.get_host(shard) {
+                    Some((host, _)) if host.primary_epoch == primary_epoch => {
+                        let window_bytes = self.config.limits.get_min_window_bytes();
+                        host.open_lane(peer, incarnation, lane_id, window_bytes);
+                    }
+                    _ => {
+                        let opening = LaneOpening { primary_epoch, incarnation, lane_id };
+                        self.early_lanes.open_lane(shard, peer, opening);
+                    }
                 }
             }
             PeerMessage::Lane(LaneMessage::AckRequest { shard, lane_id }) => {
+                self.early_lanes.handle_ack_request(shard, peer, lane_id);
                 if let Some((host, _)) = self.shards.get_host(shard)
                     && host.handle_ack_request(peer, lane_id)
                 {
@@ -296,7 +299,8 @@ impl Node {
         visit_sections(&body, |section| {
             let SectionHeader { shard, delivery_count, .. } = section.header;
             self.received_count += u64::from(delivery_count);
-            if self.shards.is_lent(shard) {
+            if self.early_lanes.try_add_section(origin, &section, &body) {
+            } else if self.shards.is_lent(shard) {
                 let body = body.clone();
                 self.shards.update_host(shard, move |host, log| {
                     host.receive_section(origin, section, &body, log)

@@ -1,11 +1,14 @@
 //! Executes the effects of the node's replicas on its journal, links and floors.
 
 use super::Node;
+use super::portability::has_matching_actor;
+use super::state_conversions::build_actor_filter;
 use crate::format::peer::PeerMessage;
 use crate::frame::FrameWriter;
 use crate::id::{Position, ShardId};
 use crate::image::ShardLog;
 use crate::replication::{Effect, Replica, Transmit};
+use crate::shard::ShardHost;
 use crate::storage::{Owner, Storage};
 
 impl Node {
@@ -31,6 +34,36 @@ impl Node {
         ) {
             self.send_transmit(shard, transmit);
         }
+    }
+
+    /// Starts the host of a primary whose takeover has ended. An incoming one refuses a state with events,
+    /// which only the previous replicas are known to reproduce.
+    pub(super) fn start_host_if_due(&mut self, shard: ShardId) {
+        let (node_id, local) = (self.config.node_id, &mut self.shards[shard]);
+        let table = self.tables.table.as_ref().filter(|table| !table.run.is_restoring());
+        let primary_epoch = local.replica.get_primary_epoch().filter(|_| local.host.is_none());
+        let Some((table, primary_epoch)) = table.zip(primary_epoch) else { return };
+        let has_events = build_actor_filter(&self.application, self.state_filter);
+        if local.replica.copy.get_assignment().has_incoming_primary()
+            && has_matching_actor(&mut local.replica.copy.log, &has_events)
+        {
+            self.is_report_due = true;
+            return;
+        }
+        tracing::debug!(%shard, epoch = primary_epoch.0, "started a primary");
+        local.update_portability(&self.config.limits, &has_events);
+        let log = &mut local.replica.copy.log;
+        self.clocks.correct_own_offset(node_id, shard, table, log);
+        log.adopt_timers(node_id, self.wall_time);
+        self.clocks.last_update = None;
+        let application = self.application.clone();
+        let mut host =
+            ShardHost::new(shard, primary_epoch, table.version, application, self.now, log);
+        host.set_window_budget(self.window_budget);
+        host.defer_first_steps(self.wall_time, log);
+        host.start_resaves(table, log, has_events);
+        self.early_lanes.transfer_lanes(&mut host, self.config.limits.get_min_window_bytes(), log);
+        local.host = Some(Box::new(host));
     }
 
     pub(super) fn execute_effects(&mut self, shard: ShardId) {

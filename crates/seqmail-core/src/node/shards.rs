@@ -30,6 +30,8 @@ pub(super) struct LocalShard {
     pub host: Option<Box<ShardHost>>,
     /// Whether commits kept up at the last flush.
     pub is_committing: bool,
+    /// Valid while it has a host.
+    pub is_portable: bool,
     /// Whether the log's open record is awaited, and since when that is so, as of the last flush.
     pub open_since: Option<(bool, Instant)>,
 }
@@ -103,7 +105,14 @@ impl LocalShard {
 impl Entry {
     fn new(replica: Replica) -> Self {
         let id = replica.copy.shard;
-        let local = LocalShard { id, replica, host: None, is_committing: false, open_since: None };
+        let local = LocalShard {
+            id,
+            replica,
+            host: None,
+            is_committing: false,
+            is_portable: false,
+            open_since: None,
+        };
         Self { id, local: Lendable::new(local), lent_commit_start: None }
     }
 

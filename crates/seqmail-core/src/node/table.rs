@@ -28,6 +28,7 @@ impl Node {
         self.window_budget =
             WindowBudget::new(&self.config.limits, table.members.len(), primary_count);
         self.outbox.handle_table(table);
+        self.early_lanes.handle_table(table);
         self.witness_requests.handle_table(node_id, table);
         self.controller.handle_table(self.now, table, is_joined, &self.config);
         self.tables.push_to_children(node_id, &mut self.links);

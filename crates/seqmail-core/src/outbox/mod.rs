@@ -175,7 +175,7 @@ impl Outbox {
     /// Points each lane at its shard's current primary.
     pub fn handle_table(&mut self, table: &Table) {
         let targets = table.iter_assignments().map(|(_, assignment)| {
-            assignment.get_serving_primary().map(|peer| (peer, assignment.primary_epoch))
+            assignment.get_receiving_primary().map(|peer| (peer, assignment.primary_epoch))
         });
         self.set_targets(table.version, targets);
     }

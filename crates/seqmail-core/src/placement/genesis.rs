@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crc_fast::CrcAlgorithm;
 
 use super::ring::Ring;
-use super::{Assignment, CopyCount, Member, ReplicaSet, ShardMap, Table};
+use super::{Assignment, CopyCount, Member, Mobility, ReplicaSet, ShardMap, Table};
 use crate::encoding::encode_value;
 use crate::id::{CreationId, Epoch, Position, ShardId};
 use crate::types::NodeHello;
@@ -114,7 +114,7 @@ fn build_assignment(ring: &Ring, shard: ShardId) -> Assignment {
         second_backup,
         standby,
         is_standby_ready: false,
-        is_pinned: false,
+        mobility: Mobility::Stepwise,
         complete: complete.expect("the cluster has a machine for each copy"),
         complete_epoch: Epoch(0),
         floor: Position::default(),

@@ -35,6 +35,6 @@ pub use run_limits::{HeldSenders, LimitOwner, RunLimits, StepCounts, VersionedRu
 pub(crate) use run_state::PAUSE_LEASE;
 pub use run_state::{RunPhase, RunState};
 pub(crate) use stored::Stored;
-pub use table::{Assignment, Member, Relief, ShardHealth, ShardMap, Table, TableDelta};
+pub use table::{Assignment, Member, Mobility, Relief, ShardHealth, ShardMap, Table, TableDelta};
 pub use tolerance::FailureTolerance;
 pub use witnesses::Witnesses;

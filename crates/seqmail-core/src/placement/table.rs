@@ -69,7 +69,7 @@ pub struct Assignment {
     pub epoch: Epoch,
     /// The epoch in which the primary started. Lanes are bound to it.
     pub primary_epoch: Epoch,
-    /// Always one of `complete`. `None` while none of them is up.
+    /// One of `complete`, unless `has_incoming_primary`. `None` while none of them is up.
     pub primary: Option<NodeId>,
     pub backup: Option<NodeId>,
     /// Only with three copies. The order of the two backups means nothing.
@@ -97,8 +97,18 @@ pub struct Assignment {
     pub unconfirmed_position: Option<Position>,
     /// Oldest first.
     pub forks: Vec<Fork>,
-    /// A state may have events that only the primary reproduces, so no move replaces that.
-    pub is_pinned: bool,
+    pub mobility: Mobility,
+}
+
+/// How a planned move may replace a shard's primary.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mobility {
+    /// By a backup, which has been filled as the standby.
+    Stepwise,
+    /// Not at all, since a state may have events that only the primary reproduces.
+    Pinned,
+    /// By any node, since the shard is small and has no state with events.
+    Portable,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -172,7 +182,7 @@ impl Table {
             {
                 ShardHealth::Repairing
             }
-            ShardHealth::Redundant if assignment.is_pinned && self.run.is_running() => {
+            ShardHealth::Redundant if assignment.is_pinned() && self.run.is_running() => {
                 ShardHealth::Repairing
             }
             health => health,
@@ -317,6 +327,24 @@ impl Assignment {
         self.complete_epoch == self.epoch
     }
 
+    pub fn is_pinned(&self) -> bool {
+        self.mobility == Mobility::Pinned
+    }
+
+    pub fn is_portable(&self) -> bool {
+        self.mobility == Mobility::Portable
+    }
+
+    /// Whether the current epoch is the first after the recorded one.
+    pub fn is_next_epoch(&self) -> bool {
+        self.epoch.0 == self.complete_epoch.0 + 1
+    }
+
+    /// Whether a move has named a primary that is not complete, and so must fetch its copy.
+    pub fn has_incoming_primary(&self) -> bool {
+        self.primary.is_some_and(|primary| !self.complete.contains(&primary))
+    }
+
     /// Returns the primary while every node is up.
     pub fn get_planned_primary(&self) -> NodeId {
         self.substitute.unwrap_or(self.home)
@@ -353,7 +381,17 @@ impl Assignment {
         self.confirmed_position.is_some_and(|confirmed| position >= confirmed)
     }
 
-    /// Returns the primary once it has finished its takeover and serves lanes and clients.
+    /// Returns the primary once it takes lanes. That includes a first takeover that
+    /// needs no confirmation, since it is about to be recorded.
+    pub fn get_receiving_primary(&self) -> Option<NodeId> {
+        let is_prompt = self.is_next_epoch()
+            && !self.is_halted
+            && self.unconfirmed_position.is_none()
+            && crate::experiment::get_value(25) == 0;
+        if is_prompt { self.primary } else { self.get_serving_primary() }
+    }
+
+    /// Returns the primary once it has finished its takeover and serves clients.
     pub fn get_serving_primary(&self) -> Option<NodeId> {
         self.primary.filter(|_| self.complete_epoch >= self.primary_epoch)
     }

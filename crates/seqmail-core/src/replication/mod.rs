@@ -71,6 +71,9 @@ pub(crate) struct LocalCopy {
     next_fragment: Option<FragmentId>,
     /// The copy has been recorded as complete in this run. Otherwise its disk may be old.
     has_every_commit: bool,
+    /// Turns continue while a backup changes, and start during a move. Their records commit once the
+    /// pair is recorded. After a failure they wait for that, since the new primary may be the next to fail.
+    may_run_turns: bool,
     /// The shard's epoch in the first table that admitted this run of the node.
     first_epoch: Option<Epoch>,
     /// Numbers probes and transfers. A replica that is created again sends them in a later epoch.
@@ -101,6 +104,7 @@ impl Replica {
             staged_copy: None,
             next_fragment: None,
             has_every_commit: false,
+            may_run_turns: false,
             first_epoch: None,
             next_nonce: 0,
         };
@@ -206,6 +210,9 @@ impl Replica {
         let is_new_epoch = get_epoch(next) != get_epoch(self.copy.assignment.as_ref());
         let running_epoch = self.get_primary_epoch();
         if is_new_epoch {
+            if next.is_some_and(|it| it.primary == Some(node_id)) {
+                tracing::debug!(target: "move_trace", shard = %self.copy.shard, "epoch");
+            }
             self.seal_record(now);
             self.copy.discard_fragments();
         }
@@ -220,6 +227,11 @@ impl Replica {
             self.copy.has_every_commit = is_recorded && self.copy.log.image.position >= next.floor;
         }
         let own = next.filter(|next| next.primary == Some(node_id));
+        self.copy.may_run_turns = own.zip(table).is_some_and(|(own, table)| {
+            own.get_serving_primary().is_some()
+                || (own.get_receiving_primary().is_some()
+                    && own.complete.is_all_up(|id| table.is_up(id)))
+        });
         match (own.zip(table), &mut self.role) {
             (Some((own, _)), Role::Primary(primary))
                 if running_epoch == Some(own.primary_epoch) =>
@@ -360,6 +372,7 @@ impl Replica {
         if let Role::Candidate(takeover) = &mut self.role
             && takeover.advance(now, floor, copy)
         {
+            tracing::debug!(target: "move_trace", shard = %copy.shard, "start");
             copy.discard_fragments();
             self.role = Role::Primary(Box::new(Primary::start(now, copy)));
         }

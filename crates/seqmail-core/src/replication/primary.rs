@@ -25,6 +25,7 @@ const SEAL_WAIT_DIVISOR: u32 = 8;
 pub(super) struct Primary {
     /// The first record of the current epoch.
     epoch_start: Position,
+    traced_start: Position,
     /// The last position that all replicas have synced, in an epoch in which they are recorded.
     replicated: Position,
     /// The default until this primary's first commit.
@@ -75,9 +76,7 @@ impl Primary {
 
     pub fn is_committing(&self, now: Instant, copy: &LocalCopy) -> bool {
         let config = &copy.config;
-        // Turns continue while the backup changes, and their records commit once the pair is recorded.
-        let is_serving = copy.get_assignment().get_serving_primary().is_some();
-        (is_serving || planted_bug!(ReleaseBeforeCompareAndSwap))
+        (copy.may_run_turns || planted_bug!(ReleaseBeforeCompareAndSwap))
             && self.uncommitted.get_byte_count() < config.limits.uncommitted_bytes
             && (self.get_uncommitted_since())
                 .is_none_or(|since| now - since < config.timeouts.failure)
@@ -119,6 +118,7 @@ impl Primary {
             if let Some(position) =
                 backup.queued.filter(|queued| *queued != copy.log.image.position)
             {
+                tracing::debug!(target: "move_trace", shard = %copy.shard, "transfer");
                 backup.push_update(copy.log.build_transfer(position));
             }
         }
@@ -144,6 +144,13 @@ impl Primary {
         let backup_durable = self.backups.iter().map(|feed| feed.durable).min().unwrap_or_default();
         let ends = [copy.durable, backup_durable].map(Position::get_record_index);
         self.uncommitted.record_synced(now, ends);
+        if !copy.get_assignment().is_active()
+            && self.traced_start != self.epoch_start
+            && self.get_replicated_position(copy).is_some()
+        {
+            self.traced_start = self.epoch_start;
+            tracing::debug!(target: "move_trace", shard = %copy.shard, "complete");
+        }
         if let Some(position) = self.get_replicated_position(copy)
             && (copy.get_assignment().is_active() || planted_bug!(ReleaseBeforeCompareAndSwap))
         {
@@ -159,6 +166,9 @@ impl Primary {
         let is_in_history =
             (self.committed.index..=self.replicated.index).contains(&position.index);
         if position > self.committed && is_in_history {
+            if self.committed < self.epoch_start && position >= self.epoch_start {
+                tracing::debug!(target: "move_trace", shard = %copy.shard, "commit");
+            }
             copy.effects.push_back(Effect::Committed(position));
             self.committed = position;
             copy.commit_index.advance_to(position);

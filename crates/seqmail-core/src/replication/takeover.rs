@@ -38,6 +38,7 @@ enum State {
 /// `has_every_commit` says that the primary has run without a restart since it was recorded as
 /// complete. In the next epoch it then waits for no node that has left, which may be too slow to
 /// answer. It hears only the complete replicas that are its backups, which thus need no full copy.
+/// An incoming primary hears those too, or else the one complete replica that is likely to be fastest.
 ///
 /// Otherwise both copies may be old, which only the witnesses' floors would show. Without the other
 /// copy, the controller asks them.
@@ -47,9 +48,17 @@ pub fn list_takeover_peers(
     has_every_commit: bool,
 ) -> BTreeSet<NodeId> {
     let is_peer = |node_id: &NodeId| Some(*node_id) != assignment.primary && table.is_up(*node_id);
-    if has_every_commit && assignment.epoch.0 == assignment.complete_epoch.0 + 1 {
+    if (has_every_commit || assignment.has_incoming_primary()) && assignment.is_next_epoch() {
         let backups = assignment.iter_backups();
-        return backups.filter(|id| assignment.complete.contains(id) && is_peer(id)).collect();
+        let mut peers: BTreeSet<_> =
+            backups.filter(|id| assignment.complete.contains(id) && is_peer(id)).collect();
+        if peers.is_empty() && !has_every_commit {
+            let is_leaving =
+                |id: &NodeId| !table.is_eligible(*id) || table.members[id].relief.is_some();
+            // Among equals, a backup has less to do than the primary, and no uncommitted turns.
+            peers.extend(assignment.complete.into_iter().rev().min_by_key(is_leaving));
+        }
+        return peers;
     }
     let needs_witnesses = !has_every_commit && assignment.complete.is_all_up(|id| table.is_up(id));
     let witnesses = assignment.witnesses.iter_all().filter(|_| needs_witnesses);
@@ -110,7 +119,10 @@ impl Takeover {
         self.peers.iter_mut().for_each(|feed| feed.probe_if_unknown(now, copy));
         let assignment = copy.get_assignment();
         let own_position = copy.log.image.position;
-        let (mut position, mut source) = (own_position, None);
+        // Only a complete replica's position shows what its copy holds.
+        let is_incoming = assignment.has_incoming_primary();
+        let mut position = if is_incoming { Position::default() } else { own_position };
+        let mut source = None;
         for feed in &self.peers {
             // Any replica's reply comes after its floors.
             let Some(peer_position) = feed.queued else { return false };
@@ -121,6 +133,7 @@ impl Takeover {
                 (position, source) = (peer_position, Some(feed.peer));
             }
         }
+        let source = source.filter(|_| position != own_position);
         let floor = assignment.floor.max(known_floor);
         let has_quorum = assignment.complete.is_takeover_quorum(|node_id| {
             let feed = self.peers.iter().find(|feed| feed.peer == node_id);
@@ -143,6 +156,7 @@ impl Takeover {
         };
         let fetch =
             ReplicationMessage::Fetch { base: own_position, next_fragment: copy.next_fragment };
+        tracing::debug!(target: "move_trace", shard = %copy.shard, "fetch");
         copy.send(source, fetch);
         self.state = State::Fetching(source);
         false

@@ -364,7 +364,7 @@ impl ShardHost {
 
     /// Closes the lane, so that none of its open sections is ever acknowledged, and has `peer`
     /// send them again, apart from the deliveries that `holds` name.
-    pub(super) fn rewind_lane(&mut self, peer: NodeId, holds: Vec<Hold>) {
+    pub fn rewind_lane(&mut self, peer: NodeId, holds: Vec<Hold>) {
         let Some(lane_id) = self.close_lane(peer) else { return };
         let min_table_version = self.reclamation.min_table_version;
         self.flow.messages.push((

@@ -14,7 +14,7 @@ use seqmail_core::format::peer::{ControlReport, JoinRequest, ShardReport};
 use seqmail_core::id::{Epoch, Incarnation, Position, ShardId};
 use seqmail_core::metrics::SlowResource;
 use seqmail_core::placement::{
-    Assignment, CopyCount, Relief, Table, build_genesis_table_with_copies,
+    Assignment, CopyCount, Mobility, Relief, Table, build_genesis_table_with_copies,
 };
 use seqmail_core::rules::{compute_next_move, compute_next_table, list_takeover_peers};
 use stateright::{Model, Property};
@@ -31,6 +31,12 @@ pub struct HandoverModel {
     /// There are two more nodes. The shard starts on all but node 3, in the order of their roles.
     pub copy_count: CopyCount,
     pub slow_index: usize,
+    /// Whether the backup is slow together with that node.
+    pub is_backup_slow: bool,
+    /// The node that runs the shard while its home is slow. By default it is the backup.
+    pub substitute_index: Option<usize>,
+    /// Whether the shard starts as portable. An incoming primary may then refuse the shard.
+    pub is_portable: bool,
     /// Whether the slow node answers nothing, is never evicted and never recovers.
     pub is_slow_node_silent: bool,
     /// Whether nothing moves by choice, and only delayed nodes are evicted. That leaves room for more faults.
@@ -65,12 +71,17 @@ pub enum Defect {
     CommitOnTwoCopies,
     /// A restarted primary continues once it has heard any other complete replica.
     TakeoverFromTwoCopies,
+    /// An incoming primary continues from its own copy.
+    IncomingCopyTrusted,
+    /// An incoming primary fetches from a replica that is still in the previous epoch.
+    SourceNotFenced,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
     Move,
     TakeOver(usize),
+    Refuse(usize),
     Replicate(usize),
     ReplicateToSecondBackup(usize),
     Commit(usize),
@@ -101,6 +112,9 @@ impl Model for HandoverModel {
         let mut table =
             build_genesis_table_with_copies(&hellos, self.copy_count).expect("machines differ");
         table.assignments.truncate(1);
+        if self.is_portable {
+            table.assignments[0].mobility = Mobility::Portable;
+        }
         let roles = table.assignments[0].list_roles().into_iter().flatten();
         assert!(roles.map(get_index).eq([0, 1, 2, 4].into_iter().take(hellos.len() - 1)));
         let mut state = State::new(table, hellos.len());
@@ -119,6 +133,7 @@ impl Model for HandoverModel {
                 Action::Append(node),
                 Action::Evict(node),
                 Action::CommitAndMove(node),
+                Action::Refuse(node),
             ]);
             if !entry.was_delayed && self.delayed_indexes.contains(&node) {
                 actions.push(Action::Delay(node));
@@ -146,6 +161,13 @@ impl Model for HandoverModel {
             }
             Action::Move => state.set_table(compute_next_move(&previous.table, &[])?),
             Action::TakeOver(node) => self.take_over(&mut state, node)?,
+            // The shard then returns to the slow node, which alone may load its states.
+            Action::Refuse(_) if self.is_slow_node_silent => return None,
+            Action::Refuse(node) => {
+                state.nodes[node].primary?;
+                previous.get_assignment(node).filter(|entry| entry.has_incoming_primary())?;
+                report_shard(&mut state, node, ShardReport::Portable(false), false);
+            }
             Action::Replicate(node) => self.replicate(&mut state, node, 0)?,
             Action::ReplicateToSecondBackup(node) => self.replicate(&mut state, node, 1)?,
             Action::Commit(node) => self.commit(&mut state, node, false)?,
@@ -196,6 +218,10 @@ impl Model for HandoverModel {
             Property::always(MOVES_END, |model: &Self, state: &State| {
                 let entry = &state.table.assignments[0];
                 let is_planned = match state.phase {
+                    // One of the slow nodes must stay as the standby.
+                    Phase::Slow if model.is_backup_slow => {
+                        entry.complete.into_iter().all(|id| get_index(id) > 1)
+                    }
                     Phase::Slow => {
                         entry.iter_replicas().all(|id| get_index(id) != model.slow_index)
                     }
@@ -274,8 +300,11 @@ impl HandoverModel {
         let mut table = Table::clone(&state.table);
         let slow_node = get_node_id(self.slow_index);
         table.members.get_mut(&slow_node)?.relief = relief;
+        if self.is_backup_slow {
+            table.members.get_mut(&get_node_id(1))?.relief = relief;
+        }
         for entry in table.assignments.iter_mut().filter(|entry| entry.home == slow_node) {
-            entry.substitute = relief.and(entry.backup);
+            entry.substitute = relief.and(self.substitute_index.map(get_node_id).or(entry.backup));
         }
         state.set_table(table);
         state.phase = phase;
@@ -291,7 +320,8 @@ impl HandoverModel {
         let has_every_commit = |node: &Node| {
             node.first_epoch.is_some_and(|first| entry.complete_epoch.0 >= first.into())
         };
-        let is_recorded = has_every_commit(own);
+        let is_incoming = entry.has_incoming_primary();
+        let is_recorded = has_every_commit(own) && !is_incoming;
         let mut peers = match self.defect {
             Some(Defect::DepartedReplicaAwaited) => list_takeover_peers(entry, table, false),
             _ => list_takeover_peers(entry, table, is_recorded),
@@ -306,11 +336,15 @@ impl HandoverModel {
         if self.defect == Some(Defect::DepartedReplicaIgnored) {
             peers.retain(|id| entry.list_roles().contains(&Some(*id)));
         }
-        peers.iter().all(|id| state.is_in_epoch(get_index(*id), entry.epoch)).then_some(())?;
-        peers.retain(|id| entry.complete.contains(id));
-        let sources = peers.iter().map(|id| &state.nodes[get_index(*id)]).chain([own]);
+        let is_fenced = peers.iter().all(|id| state.is_in_epoch(get_index(*id), entry.epoch));
+        (is_fenced || (is_incoming && self.defect == Some(Defect::SourceNotFenced)))
+            .then_some(())?;
+        let is_trusted = is_incoming && self.defect == Some(Defect::IncomingCopyTrusted);
+        peers.retain(|id| entry.complete.contains(id) && !is_trusted);
+        let sources = peers.iter().map(|id| &state.nodes[get_index(*id)]);
+        let sources = sources.chain((!is_incoming || is_trusted).then_some(own));
         let source = sources.max_by_key(|source| source.get_position())?;
-        (source.get_position() >= entry.floor).then_some(())?;
+        (source.get_position() >= entry.floor || is_trusted).then_some(())?;
         let (log, primary_epoch) = (source.log.clone(), entry.primary_epoch.0 as u8);
         state.nodes[node].log = log;
         state.nodes[node].primary = Some(Primary { primary_epoch, ..Primary::default() });

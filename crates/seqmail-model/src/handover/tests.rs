@@ -7,6 +7,8 @@ use super::*;
 const PRIMARY: usize = 0;
 const BACKUP: usize = 1;
 const STANDBY: usize = 2;
+/// It has no role at first.
+const SPARE: usize = 3;
 
 /// Visits every state.
 fn assert_correct(model: &HandoverModel) {
@@ -59,6 +61,62 @@ fn shard_moves_away_and_back_while_a_replica_returns_with_an_old_disk() {
     for faulty_index in [PRIMARY, BACKUP, STANDBY] {
         let faulty_indexes = vec![faulty_index];
         assert_correct(&HandoverModel { faulty_indexes, has_return: true, ..Default::default() });
+    }
+}
+
+fn build_portable_model(substitute_index: usize) -> HandoverModel {
+    let substitute_index = Some(substitute_index);
+    HandoverModel { is_portable: true, substitute_index, ..Default::default() }
+}
+
+#[test]
+fn portable_shard_leaves_a_node_that_never_answers() {
+    for substitute_index in [BACKUP, STANDBY, SPARE] {
+        let model =
+            HandoverModel { is_slow_node_silent: true, ..build_portable_model(substitute_index) };
+        assert_correct(&model);
+    }
+}
+
+#[test]
+fn portable_shard_moves_away_and_back_while_any_node_is_late_or_returns_with_an_old_disk() {
+    for (substitute_index, is_backup_slow) in [(BACKUP, false), (STANDBY, false), (SPARE, true)] {
+        let model = HandoverModel {
+            is_backup_slow,
+            has_return: true,
+            ..build_portable_model(substitute_index)
+        };
+        for index in [PRIMARY, BACKUP, STANDBY, SPARE] {
+            assert_correct(&HandoverModel { delayed_indexes: vec![index], ..model.clone() });
+            assert_correct(&HandoverModel { faulty_indexes: vec![index], ..model.clone() });
+        }
+    }
+}
+
+#[test]
+fn incoming_primary_needs_the_copy_of_a_complete_replica_that_has_left_the_old_epoch() {
+    let model = HandoverModel {
+        is_backup_slow: true,
+        delayed_indexes: vec![PRIMARY, BACKUP],
+        ..build_portable_model(SPARE)
+    };
+    assert_correct(&model);
+    assert_violation(&model, Defect::IncomingCopyTrusted, COMMITS_SURVIVE);
+    assert_violation(&model, Defect::SourceNotFenced, COMMITS_SURVIVE);
+}
+
+#[test]
+fn portable_shard_survives_destroyed_disks_during_a_move() {
+    for first in 0..4 {
+        let model = HandoverModel { is_backup_slow: true, ..build_portable_model(SPARE) };
+        assert_correct(&HandoverModel { destroyed_indexes: vec![first], ..model });
+        for second in first + 1..5 {
+            assert_correct(&HandoverModel {
+                copy_count: CopyCount::Three,
+                destroyed_indexes: vec![first, second],
+                ..build_portable_model(SPARE)
+            });
+        }
     }
 }
 

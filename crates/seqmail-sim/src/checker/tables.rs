@@ -88,7 +88,7 @@ impl TableChecker {
                 && self.are_all_apart(entry.iter_synchronous_replicas())
                 && (entry.witnesses.iter_current())
                     .all(|witness| self.are_all_apart(entry.complete.into_iter().chain([witness])))
-                && entry.primary.is_none_or(|primary| entry.complete.contains(&primary))
+                && (!entry.has_incoming_primary() || (entry.is_portable() && !entry.is_active()))
                 && entry.primary_epoch.max(entry.complete_epoch) <= entry.epoch
                 // A pair is recorded on the evidence of a record of its own epoch.
                 && entry.floor.epoch >= entry.complete_epoch;

@@ -12,6 +12,7 @@ mod flow_control;
 mod forks;
 mod generations;
 mod handler_crashes;
+mod handover;
 mod interleavings;
 mod isolation;
 mod metrics;

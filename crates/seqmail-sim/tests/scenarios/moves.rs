@@ -139,11 +139,19 @@ fn interrupt_move(
     world: &mut World,
     step: usize,
     failing_node: FailingNode,
-    [is_delay, is_return]: [bool; 2],
+    [is_delay, is_return, is_portable]: [bool; 3],
 ) -> Outcome<bool> {
     world.create_cluster()?;
     let leader = world.find_leader().unwrap();
     let subject = world.add_subject_apart(&[leader]);
+    if !is_portable {
+        let state = vec![1; 5 * world.get_config().limits.part_bytes];
+        let actor = world.add_actor(subject.shard);
+        world.send_reaction(0, actor, Reaction::Store(state));
+        world.run_until("the shard is large", |it| {
+            !it.get_assignment(subject.shard).is_portable()
+        })?;
+    }
     world.run_load(millis(200))?;
     world.inject(Fault::Drain(subject.primary))?;
     let has_left = |world: &World| {
@@ -203,12 +211,16 @@ fn move_ends_whichever_node_dies_or_answers_late_at_whichever_step() {
     for failing_node in
         [FailingNode::Source, FailingNode::Target, FailingNode::Other, FailingNode::Leader]
     {
-        for seed in 0..6 {
+        for (seed, is_portable) in (0..6).flat_map(|seed| [(seed, false), (seed, true)]) {
             let (is_delay, is_return) = (seed % 2 == 1, seed >= 4);
             let has_step = |step: &usize| {
                 let mut has_step = false;
-                let report = run_scenario(build_config(seed), |world| {
-                    interrupt_move(world, *step, failing_node, [is_delay, is_return])
+                let mut config = build_config(seed);
+                if !is_portable {
+                    config.limits.part_bytes = 16 << 10;
+                }
+                let report = run_scenario(config, |world| {
+                    interrupt_move(world, *step, failing_node, [is_delay, is_return, is_portable])
                         .map(|result| has_step = result)
                 });
                 assert!(report.result.is_ok(), "{failing_node:?}, step {step}: {report}");
@@ -216,8 +228,10 @@ fn move_ends_whichever_node_dies_or_answers_late_at_whichever_step() {
             };
             // The node leaves at once, and returns as the standby, the backup and the primary. The
             // table starts each of these and records its end, and the last starts with the previous record.
+            // A portable shard also returns at once.
             let step_count = (0..).take_while(has_step).count();
-            assert!(step_count >= if is_return { 5 } else { 2 }, "the move has {step_count} steps");
+            let min_count = if is_return && !is_portable { 5 } else { 2 };
+            assert!(step_count >= min_count, "the move has {step_count} steps");
         }
     }
 }

@@ -193,7 +193,7 @@ fn list_steps(assignments: &[Assignment], ring: &Ring, decision: &MoveDecision) 
     let mut room =
         batch_limit.saturating_sub(assignments.iter().filter(|it| is_filling(it)).count());
     let primaries = choose_primaries(assignments, ring, decision);
-    let mut steps = Vec::new();
+    let (mut steps, has_slow_node) = (Vec::new(), ring.has_slow_node());
     for ((shard, assignment), primary) in (0..).map(ShardId).zip(assignments).zip(primaries) {
         if !assignment.is_active()
             || assignment.get_health() == ShardHealth::Stopped
@@ -208,14 +208,26 @@ fn list_steps(assignments: &[Assignment], ring: &Ring, decision: &MoveDecision) 
         let has_long_turn = decision.long_turn_shards.binary_search(&shard).is_ok();
         let primary =
             assignment.primary.filter(|id| has_long_turn && ring.is_eligible(*id)).or(primary);
-        let planned = ring.choose_replicas(shard, assignment.home, primary, may_take_role);
+        let mut planned = ring.choose_replicas(shard, assignment.home, primary, may_take_role);
+        // Among slow nodes the default replicas change with each plan, and following them gains nothing.
+        if has_slow_node
+            && planned[0] == current[0]
+            && crate::experiment::get_value(26) == 0
+            && are_backups_sufficient(assignment, planned, ring)
+        {
+            let standby = assignment.standby.filter(|id| ring.is_preferred(*id));
+            let standby =
+                standby.or_else(|| ring.choose_node(shard, assignment.home, &current[..3]));
+            planned = [current[0], current[1], current[2], standby];
+        }
         if planned == current {
             continue;
         }
         let is_urgent = current.into_iter().flatten().any(|node_id| ring.is_slow(node_id));
         let is_draining = current.into_iter().flatten().any(|node_id| !ring.is_eligible(node_id));
         let has_new_primary = planned[0] != current[0];
-        let needs_room = !is_urgent && !is_filling(assignment);
+        let is_direct = assignment.is_portable() && crate::experiment::get_value(24) == 0;
+        let needs_room = !(is_urgent || is_direct || is_filling(assignment));
         if (decision.is_membership_stable
             || is_urgent
             || is_draining
@@ -223,7 +235,7 @@ fn list_steps(assignments: &[Assignment], ring: &Ring, decision: &MoveDecision) 
             || ring.is_shard_unseparated(shard, assignment))
             && (room > 0 || !needs_room)
             && let Some(next) = choose_step(shard, assignment, planned, ring)
-            && !(assignment.is_pinned && next.primary != assignment.primary)
+            && !(assignment.is_pinned() && next.primary != assignment.primary)
         {
             let is_optional = !has_new_primary && are_backups_sufficient(assignment, planned, ring);
             steps.push(Step { shard, next, is_optional, needs_room });

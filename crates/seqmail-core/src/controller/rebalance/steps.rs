@@ -1,6 +1,6 @@
 //! Takes a shard one step toward its planned replicas.
 //!
-//! A node enters as the standby, becomes a backup once it is filled, and becomes the primary once
+//! A portable shard gets all of them in one step. In any other, a node enters as the standby, becomes a backup once it is filled, and becomes the primary once
 //! it is complete. A step that changes the primary or a backup is a takeover, so a fault in it is an ordinary fault.
 //! No step lowers the shard's tolerance, unless a drain leaves no other way.
 
@@ -54,6 +54,12 @@ pub(super) fn choose_step(
     // With fewer eligible machines than copies, a draining node keeps its copy.
     let planned = ReplicaSet::new(current.get_copy_count(), [primary, backup, second_backup])?;
     let previous = current.get_current_replicas()?;
+    if current.is_portable()
+        && crate::experiment::get_value(24) == 0
+        && keeps_tolerance(previous, &planned, ring)
+    {
+        return build_step(current, previous, &planned, planned_standby);
+    }
     let target = match choose_next_target(shard, current.home, previous, planned, ring) {
         None if previous.iter().any(|node_id| !ring.is_eligible(*node_id)) => planned,
         target => target?,
@@ -68,6 +74,16 @@ pub(super) fn choose_step(
         .unwrap_or_else(|| choose_handover(previous, target, ring));
     let standby =
         target.into_iter().chain(planned).find(|id| !replicas.contains(id)).or(planned_standby);
+    build_step(current, previous, &replicas, standby)
+}
+
+/// `previous` has the replicas of `current`. Returns `None` if nothing changes.
+fn build_step(
+    current: &Assignment,
+    previous: ReplicaSet,
+    replicas: &[NodeId],
+    standby: Option<NodeId>,
+) -> Option<Assignment> {
     let is_standby_ready = current.is_standby_ready && standby == current.standby;
     let primary = Some(replicas[0]);
     let mut next = Assignment { primary, standby, is_standby_ready, ..current.clone() };

@@ -4,7 +4,7 @@ use serde::Deserialize;
 
 use super::recovery::ForkVersion3;
 use crate::id::{Epoch, NodeId, Position};
-use crate::placement::{Assignment, Fork, ReplicaSet, Witnesses};
+use crate::placement::{Assignment, Fork, Mobility, ReplicaSet, Witnesses};
 
 #[derive(Deserialize)]
 pub(super) struct AssignmentVersion4 {
@@ -86,7 +86,7 @@ impl From<AssignmentVersion4> for Assignment {
             unconfirmed_position: entry.unconfirmed_position,
             forks: entry.forks,
             // The upgrade restarts every primary, which then reports it.
-            is_pinned: false,
+            mobility: Mobility::Stepwise,
         }
     }
 }
