@@ -206,10 +206,14 @@ impl Listing {
         self.add_enum(&[
             SpeedMessage::Probe { id: 1, speed },
             SpeedMessage::Reply { id: 1, speed, active_millis: 6 },
-            SpeedMessage::Report(Some(SpeedReport { speed, baseline: speed })),
+            SpeedMessage::Report(Some(SpeedReport {
+                speed,
+                baseline: speed,
+                work_time: Some(speed.round_trip),
+            })),
             SpeedMessage::PartnerReport {
                 node_id: NodeId(8),
-                report: SpeedReport { speed, baseline: speed },
+                report: SpeedReport { speed, baseline: speed, work_time: Some(speed.round_trip) },
             },
         ]);
         self.add_enum(&SlowResource::ALL);

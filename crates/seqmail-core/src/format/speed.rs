@@ -1,5 +1,7 @@
 //! The messages by which nodes compare their speed. Losing one is harmless, since all are repeated.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::id::NodeId;
@@ -17,9 +19,11 @@ pub enum SpeedMessage {
     PartnerReport { node_id: NodeId, report: SpeedReport },
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct SpeedReport {
     pub speed: NodeSpeed,
     /// The lower quartile of the sender and its partners.
     pub baseline: NodeSpeed,
+    /// The sender's time in turns, writes and sending, for one step and the mean number of shards.
+    pub work_time: Option<Duration>,
 }

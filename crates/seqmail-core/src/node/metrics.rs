@@ -155,6 +155,12 @@ impl Meter {
         }
     }
 
+    /// Returns the total time of the phases that wait for no other node.
+    pub fn get_work_time(&self) -> Duration {
+        let durations = self.phases.get_totals().durations;
+        [Phase::Turns, Phase::Disk, Phase::Sending].map(|it| durations[it as usize]).iter().sum()
+    }
+
     pub fn record_commit(&mut self, now: Instant, times: &CommitTimes) {
         self.counters.commit_latency.record(times.total, 1);
         let [backup, witness] = [times.backup, times.witness].map(|it| it.map(|(_, time)| time));

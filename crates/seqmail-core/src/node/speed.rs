@@ -5,7 +5,7 @@ use crate::format::peer::PeerMessage;
 use crate::format::speed::SpeedMessage;
 use crate::id::NodeId;
 use crate::metrics::Work;
-use crate::speed::{CpuSample, PeriodInput, RoundTotals, SlowNodes, SlowResource};
+use crate::speed::{CpuSample, PeriodInput, RoundTotals, SlowNodes, SlowResource, WorkSample};
 
 impl Node {
     /// Call about once in each [`SPEED_PERIOD`](crate::speed::SPEED_PERIOD).
@@ -33,6 +33,8 @@ impl Node {
             // An epoch's empty first record is no work, or each move could cause another in an idle cluster.
             let has_uncommitted_change =
                 self.shards.iter_present().any(|local| local.replica.get_uncommitted_bytes() > 0);
+            let primaries = table.assignments.iter().map(|entry| entry.primary);
+            let primary_count = primaries.filter(|it| *it == Some(self.config.node_id)).count();
             let input = PeriodInput {
                 turn_count: self.meter.counters.turn_count,
                 has_pending_work: has_uncommitted_change
@@ -41,6 +43,12 @@ impl Node {
                 round_totals: RoundTotals {
                     times: self.meter.get_round_times(),
                     step_round_count: self.schedule.counts[Work::StepRound],
+                },
+                work: WorkSample {
+                    total_time: self.meter.get_work_time(),
+                    step_count: self.schedule.get_step_count(),
+                    load: (primary_count * table.members.len()) as f64
+                        / table.assignments.len() as f64,
                 },
                 pending_write: self.storage.get_pending_write(),
             };

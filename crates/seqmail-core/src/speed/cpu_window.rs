@@ -7,6 +7,8 @@ use super::window::compute_trimmed_mean;
 use super::{PERIOD_COUNT, SPEED_PERIOD};
 
 const WINDOW_DURATION: Duration = SPEED_PERIOD.saturating_mul(PERIOD_COUNT as u32);
+/// One stop extends the sample in which it begins, and so never fills this many.
+const RISE_SAMPLE_COUNT: usize = 3;
 /// Fewer segments in a window count as this many, so that a few retransmissions are no packet loss.
 const MIN_SEGMENT_COUNT: u64 = 200;
 
@@ -43,6 +45,13 @@ impl CpuWindow {
             weight * get_time(sample).div_duration_f64(sample.duration).min(1.0)
         };
         (100.0 * self.iter_weighted_samples().map(get_share).sum::<f64>()).round() as u8
+    }
+
+    /// Returns the share that each of the last `RISE_SAMPLE_COUNT` samples has reached.
+    pub fn compute_latest_percent(&self, get_time: fn(&CpuSample) -> Duration) -> u8 {
+        let get_share = |it: &CpuSample| get_time(it).div_duration_f64(it.duration);
+        let shares = (0..RISE_SAMPLE_COUNT).map(|it| self.samples.get(it).map_or(0.0, get_share));
+        (100.0 * shares.fold(1.0, f64::min)).round() as u8
     }
 
     pub fn compute_wake_delay(&self) -> Duration {

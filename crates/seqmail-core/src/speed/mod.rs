@@ -11,6 +11,7 @@ mod reports;
 mod round_trips;
 mod verdict;
 mod window;
+mod work_window;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
@@ -18,12 +19,14 @@ use std::time::Duration;
 
 pub use self::cpu_window::CpuSample;
 use self::cpu_window::CpuWindow;
-pub(crate) use self::path::{PathCost, is_worth_reporting};
+pub(crate) use self::path::{PathCost, compute_fast_work_time, is_worth_reporting};
 pub use self::reports::SlowNodes;
 use self::reports::get_report_interval;
 use self::round_trips::RoundTrips;
 use self::verdict::{MIN_ADDED_DELAY, find_slowness};
 use self::window::{LatencyWindow, compute_trimmed_mean};
+pub(crate) use self::work_window::WorkSample;
+use self::work_window::WorkWindow;
 use crate::format::speed::{SpeedMessage, SpeedReport};
 use crate::id::NodeId;
 use crate::metrics::compute_quantile_speed;
@@ -55,6 +58,7 @@ const WRITE_BYTES_PER_MICROSECOND: usize = 100;
 pub(crate) struct SpeedMonitor {
     cpu: CpuWindow,
     writes: LatencyWindow,
+    work: WorkWindow,
     round_trips: RoundTrips,
     own_speed: NodeSpeed,
     /// The resource in which the node is an outlier, and since when it has been one in any.
@@ -86,6 +90,7 @@ pub(crate) struct PeriodInput {
     pub has_pending_work: bool,
     pub has_replica: bool,
     pub round_totals: RoundTotals,
+    pub work: WorkSample,
     /// The start and the size of the outstanding journal write.
     pub pending_write: Option<(Instant, usize)>,
 }
@@ -202,7 +207,7 @@ impl SpeedMonitor {
             && now >= self.next_partner_report_at
         {
             self.next_partner_report_at = now + 2 * get_report_interval(table.members.len());
-            let report = SpeedReport { speed, baseline: self.baseline };
+            let report = SpeedReport { speed, baseline: self.baseline, work_time: None };
             self.send_to_controller(table, SpeedMessage::PartnerReport { node_id, report });
         }
     }
@@ -227,6 +232,7 @@ impl SpeedMonitor {
             self.round_totals.pop_front();
         }
         self.round_totals.push_back(input.round_totals);
+        self.work.add_sample(input.work);
 
         let previous = self.own_speed.slowness;
         let (cpu_wait_percent, wake_delay) =
@@ -248,6 +254,13 @@ impl SpeedMonitor {
         let peers = self.peer_speeds.values().map(|(speed, _)| *speed);
         let speeds: Vec<_> = peers.chain([self.own_speed]).collect();
         self.update_verdict(now, compute_quantile_speed(&speeds, 2));
+        // A rise shows sooner in the figures than in the verdict, for which the partners' would be too old.
+        let NodeSpeed { cpu_wait_percent, stop_percent, .. } = &mut self.own_speed;
+        if crate::experiment::get_value(16) != 1 {
+            *cpu_wait_percent =
+                self.cpu.compute_latest_percent(|it| it.wait_time).max(*cpu_wait_percent);
+            *stop_percent = self.cpu.compute_latest_percent(|it| it.stop_time).max(*stop_percent);
+        }
         self.baseline = compute_quantile_speed(&speeds, 4);
         self.send_report(now, table, previous);
         let is_suspect = self.writes.get_latest() >= MIN_ADDED_DELAY / 2 || !input.has_replica;
@@ -276,10 +289,15 @@ impl SpeedMonitor {
 
     fn send_report(&mut self, now: Instant, table: &Table, previous: Option<Slowness>) {
         let slowness = self.own_speed.slowness;
+        let work_time = self.work.compute_work_time();
+        tracing::trace!(target: "speed_trace", "w {}", work_time.unwrap_or_default().as_micros());
         let report =
-            Some(SpeedReport { speed: self.own_speed, baseline: self.baseline }).filter(|report| {
-                slowness.is_some() || (is_worth_reporting(report) && self.is_cluster_active(now))
-            });
+            Some(SpeedReport { speed: self.own_speed, baseline: self.baseline, work_time }).filter(
+                |report| {
+                    slowness.is_some()
+                        || (is_worth_reporting(report) && self.is_cluster_active(now))
+                },
+            );
         let is_changed = slowness.map(|it| it.resource) != previous.map(|it| it.resource);
         if is_changed || self.next_report_at.map_or(report.is_some(), |time| now >= time) {
             self.next_report_at = report.map(|_| now + get_report_interval(table.members.len()));

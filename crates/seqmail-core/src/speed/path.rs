@@ -23,6 +23,21 @@ const REPLICA_SHARE: f64 = 0.25;
 /// A node whose path is longer by less counts as fast.
 const MIN_EXCESS: f64 = 0.1;
 
+/// A node's work also takes longer with busier shards, which would slow down any other node too. So it counts
+/// only up to this power of the slowdown by its stops, and up to this multiple of its predicted slowdown.
+const MAX_STOP_EXPONENT: i32 = 5;
+const MAX_WORK_FACTOR: f64 = 2.0;
+
+/// Returns the work time of a fast node: the lower quartile of `samples`, without their lost CPU time.
+pub(crate) fn compute_fast_work_time<'a>(
+    samples: impl Iterator<Item = &'a (SpeedReport, PathCost)>,
+) -> Option<Duration> {
+    let times = samples.filter_map(|(it, cost)| Some(it.work_time?.div_f64(cost.cpu_factor)));
+    let mut times: Vec<_> = times.filter(|time| !time.is_zero()).collect();
+    times.sort_unstable();
+    times.get(times.len() / 4).copied()
+}
+
 /// Whether the planner needs `report`. The controller compares CPU losses across the whole cluster, since
 /// on busy hosts even the fast quarter of a node's partners can be slow.
 pub(crate) fn is_worth_reporting(report: &SpeedReport) -> bool {
@@ -45,7 +60,7 @@ impl PathCost {
 
     /// `round_time` is the path of a fast node.
     pub fn from_report(report: &SpeedReport, round_time: Duration) -> Self {
-        let SpeedReport { speed, baseline } = report;
+        let SpeedReport { speed, baseline, .. } = report;
         let is_link_slow = speed.slowness.is_some_and(|it| it.resource == SlowResource::Network);
         let is_confirmed = is_link_slow && !round_time.is_zero();
         let round_time =
@@ -79,6 +94,16 @@ impl PathCost {
         let resource = speed.slowness.map_or(largest, |slowness| slowness.resource);
         let cost = Self { cpu_factor, delay, resource };
         if cost.get_slowdown() < 1.0 + MIN_EXCESS { Self::FAST } else { cost }
+    }
+
+    /// Raises the CPU factor to what the node's work has taken, as a multiple of `fast_work_time`.
+    pub fn add_measured_work(self, report: &SpeedReport, fast_work_time: Duration) -> Self {
+        let Some(work_time) = report.work_time else { return self };
+        let stop_factor = 100.0 / f64::from(100 - report.speed.stop_percent.min(99));
+        let limit = stop_factor.powi(MAX_STOP_EXPONENT).min(MAX_WORK_FACTOR * self.cpu_factor);
+        let factor = (work_time.div_duration_f64(fast_work_time) - self.delay).min(limit);
+        let cost = Self { cpu_factor: self.cpu_factor.max(factor), ..self };
+        if cost.get_slowdown() < 1.0 + MIN_EXCESS { self } else { cost }
     }
 
     /// Returns the path with the node's own shards.

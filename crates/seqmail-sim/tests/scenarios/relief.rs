@@ -18,20 +18,24 @@ const SLOWDOWNS: [Slowdown; 5] = [
     Slowdown::Loss(20),
 ];
 
-/// Runs `script` for a few timings, while an actor of each machine sends to two others.
+/// Creates a cluster in which an actor of each machine sends to two others.
+fn start_load(world: &mut World) -> Outcome {
+    world.create_cluster()?;
+    let nodes = 0..world.get_node_count();
+    let actors: Vec<_> = nodes.map(|node| world.add_subject(|it| it[0] == node).actor).collect();
+    for (index, actor) in actors.iter().enumerate() {
+        let recipients = [1, 2].map(|offset| actors[(index + offset) % actors.len()]).into();
+        let ticks = Reaction::Tick { recipients, period: millis(100), tick_count: 250 };
+        world.submit_command(*actor, ticks);
+    }
+    world.run_for(seconds(3))
+}
+
+/// Runs `script` for a few timings.
 fn assert_under_load(script: impl Fn(&mut World) -> Outcome) {
     for seed in 0..2 {
         let report = run_scenario(WorldConfig::new(seed, MACHINE_COUNT), |world| {
-            world.create_cluster()?;
-            let actors = (0..MACHINE_COUNT).map(|node| world.add_subject(|it| it[0] == node).actor);
-            let actors: Vec<_> = actors.collect();
-            for (index, actor) in actors.iter().enumerate() {
-                let recipients =
-                    [1, 2].map(|offset| actors[(index + offset) % actors.len()]).into();
-                let ticks = Reaction::Tick { recipients, period: millis(100), tick_count: 250 };
-                world.submit_command(*actor, ticks);
-            }
-            world.run_for(seconds(3))?;
+            start_load(world)?;
             script(world)?;
             world.check_convergence()
         });
@@ -209,4 +213,28 @@ fn many_machines_of_a_large_cluster_move_with_a_short_pause() {
         Ok(())
     });
     assert!(report.result.is_ok(), "{report}");
+}
+
+#[test]
+fn any_three_slow_machines_of_seven_lose_at_least_half_of_their_shards() {
+    let disk = Slowdown::Disk(millis(60));
+    for (seed, nodes) in (0..).zip([[0, 1, 2], [0, 1, 4], [0, 2, 4], [2, 5, 6]]) {
+        for slowdowns in
+            [[disk; 3], [SLOWDOWNS[0], disk, SLOWDOWNS[1]], [SLOWDOWNS[4], disk, SLOWDOWNS[2]]]
+        {
+            let report = run_scenario(WorldConfig::new(seed, 7), |world| {
+                start_load(world)?;
+                world.inject_all(
+                    nodes.into_iter().zip(slowdowns).map(|(node, it)| Fault::SlowMachine(node, it)),
+                )?;
+                let count_all = |world: &World| nodes.map(|node| count_primaries(world, node));
+                let is_relieved = |world: &World| count_all(world).iter().all(|count| *count <= 4);
+                world.run_for_at_most(seconds(8), is_relieved)?;
+                assert!(is_relieved(world), "{slowdowns:?} on {nodes:?}: {:?}", count_all(world));
+                world.lift_all()?;
+                world.check_convergence()
+            });
+            assert!(report.result.is_ok(), "{report}");
+        }
+    }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
+use std::ops::Range;
 use std::time::Duration;
 
 use super::BUDGET_DIVISOR;
@@ -18,6 +19,13 @@ const MIN_MASS_RETURN_COUNT: usize = 8;
 /// The delay that doubles is at least this many failure timeouts, so that the shards of a node that
 /// keeps being evicted make progress elsewhere even without a `Timeouts::rebalance_delay`.
 const MIN_REPEAT_DELAY_FACTOR: u32 = 2;
+/// A *recovery* begins when this fraction of the members, and at least this many, are admitted or evicted
+/// within `RECOVERY_TIME`. Its copies and backlog then take seconds, and a node's figures cover two more.
+const RECOVERY_DIVISOR: usize = 10;
+const MIN_RECOVERY_NODE_COUNT: usize = 3;
+const RECOVERY_TIME: Duration = Duration::from_secs(5);
+/// Nodes that keep failing prolong a recovery up to this, and the next begins twice as late at the earliest.
+const MAX_RECOVERY_TIME: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub(super) struct Arrivals {
@@ -28,6 +36,7 @@ pub(super) struct Arrivals {
     /// The last table that admitted too many nodes for the others to run their shards at the usual rate.
     /// Nothing waits after it.
     mass_return_version: Option<u64>,
+    last_recovery: Option<Range<Instant>>,
 }
 
 struct Arrival {
@@ -36,6 +45,8 @@ struct Arrival {
     is_up: bool,
     /// `None` if that was before the first table that this controller member saw.
     admitted_at: Option<Instant>,
+    /// The last admission or eviction, with the same exception.
+    changed_at: Option<Instant>,
     /// Admissions of the same process in quick succession, each after an eviction.
     repeat_count: u32,
 }
@@ -50,7 +61,9 @@ impl Arrivals {
             let is_up = member.is_up;
             match self.members.get_mut(&node_id) {
                 Some(known) if known.join_version == join_version => {
-                    is_changed |= mem::replace(&mut known.is_up, is_up) != is_up;
+                    if mem::replace(&mut known.is_up, is_up) != is_up {
+                        (known.changed_at, is_changed) = (time, true);
+                    }
                 }
                 known => {
                     let repeated = known.filter(|known| {
@@ -63,6 +76,7 @@ impl Arrivals {
                         incarnation,
                         is_up,
                         admitted_at: time,
+                        changed_at: time,
                         repeat_count,
                     };
                     self.members.insert(node_id, arrival);
@@ -74,7 +88,12 @@ impl Arrivals {
             let recent = self.change_times.filter(|[_, last]| now - *last < delay);
             self.change_times = Some([recent.map_or(now, |[first, _]| first), now]);
             self.detect_mass_return(table);
+            self.update_recovery(now);
         }
+    }
+
+    pub fn is_recovering(&self, now: Instant) -> bool {
+        self.last_recovery.as_ref().is_some_and(|span| span.contains(&now))
     }
 
     /// Whether a series of changes began less than `delay` ago. A longer one, such as a rolling
@@ -107,6 +126,16 @@ impl Arrivals {
         let count = self.members.values().filter(is_admitted).count();
         if count > MIN_MASS_RETURN_COUNT.max(self.members.len() / BUDGET_DIVISOR) {
             (self.mass_return_version, self.change_times) = (Some(table.version), None);
+        }
+    }
+
+    fn update_recovery(&mut self, now: Instant) {
+        let change_times = self.members.values().filter_map(|arrival| arrival.changed_at);
+        let changed_count = change_times.filter(|time| now - *time < RECOVERY_TIME).count();
+        if changed_count >= MIN_RECOVERY_NODE_COUNT.max(self.members.len() / RECOVERY_DIVISOR) {
+            let last_start = self.last_recovery.as_ref().map(|span| span.start);
+            let start = last_start.filter(|it| now - *it < 2 * MAX_RECOVERY_TIME).unwrap_or(now);
+            self.last_recovery = Some(start..(now + RECOVERY_TIME).min(start + MAX_RECOVERY_TIME));
         }
     }
 

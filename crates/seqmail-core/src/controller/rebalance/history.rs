@@ -17,6 +17,8 @@ const MAX_ABSENCE_PERIOD_COUNT: u32 = 10;
 const RELAPSE_PERIOD_COUNT: u32 = 12;
 /// The time constant with which the expected cost follows a faster sample.
 const DECAY_PERIOD_COUNT: f64 = 0.8;
+/// The same while the node still loses CPU time. Stolen time rises again on the same machines.
+const NOISY_DECAY_PERIOD_COUNT: f64 = 2.0;
 
 pub(super) struct NodeHistory {
     pub latest_cost: PathCost,
@@ -76,7 +78,9 @@ impl NodeHistory {
             self.held_cost
                 .take_if(|held| 2.0 * (cost.cpu_factor - 1.0) >= held.get_slowdown() - 1.0);
         }
-        let weight = (elapsed.div_duration_f64(period) / DECAY_PERIOD_COUNT).min(1.0);
+        let is_noisy = cost.cpu_factor > 1.0 && !super::policy::is_old();
+        let period_count = if is_noisy { NOISY_DECAY_PERIOD_COUNT } else { DECAY_PERIOD_COUNT };
+        let weight = (elapsed.div_duration_f64(period) / period_count).min(1.0);
         self.latest_cost = cost;
         self.expected_cost = cost.select_slower(self.expected_cost.blend(cost, weight));
     }

@@ -93,7 +93,10 @@ impl Rebalancer {
         input: SpeedInput,
         timeouts: &Timeouts,
     ) {
-        self.speed_planner.handle_tick(now, table, input, timeouts.overload);
+        match self.arrivals.is_recovering(now) {
+            true => self.speed_planner.discard_plan(),
+            false => self.speed_planner.handle_tick(now, table, input, timeouts.overload),
+        }
     }
 
     /// Call before each plan.

@@ -5,6 +5,7 @@ use crate::speed::RoundTimes;
 
 #[derive(Clone, Copy)]
 pub(super) struct Policy {
+    pub has_steps: bool,
     /// The share of a node's path that does not depend on its shards.
     pub fixed_share: f64,
     /// A node runs none of its shards, or at least this fraction.
@@ -23,14 +24,16 @@ pub(super) struct Policy {
 impl Policy {
     /// Nobody waits for the slowest node, so each only has to keep up, and every moved role delays messages.
     const WITHOUT_STEPS: Self = Self {
+        has_steps: false,
         fixed_share: 0.25,
-        relief_factor: 1.8,
-        return_factor: 1.5,
+        relief_factor: 2.2,
+        return_factor: 1.8,
         min_tolerance: 0.2,
         ..Self::LONG_TURNS
     };
     /// A step is mostly computation, to which a slow node can contribute.
     const LONG_TURNS: Self = Self {
+        has_steps: true,
         fixed_share: 0.45,
         min_share_divisor: 4,
         max_added_load: 0.625,
@@ -39,19 +42,43 @@ impl Policy {
         min_tolerance: 0.05,
     };
     /// A step is mostly frames and commits, which a slow node delays however few shards it has.
-    const SHORT_TURNS: Self = Self {
-        min_share_divisor: 1,
-        max_added_load: 1.0,
-        relief_factor: 1.15,
-        return_factor: 1.05,
-        ..Self::LONG_TURNS
-    };
+    const SHORT_TURNS: Self =
+        Self { min_share_divisor: 2, relief_factor: 1.3, return_factor: 1.15, ..Self::LONG_TURNS };
 
     pub fn new(round: RoundTimes) -> Self {
+        let mut policy = Self::select(round);
+        let get = crate::experiment::get_value;
+        if get(16) == 1 && policy.min_share_divisor == 2 {
+            (policy.min_share_divisor, policy.max_added_load) = (1, 1.0);
+            (policy.relief_factor, policy.return_factor) = (1.15, 1.05);
+        } else if get(16) == 1 && round.path_time.is_zero() {
+            (policy.relief_factor, policy.return_factor) = (1.8, 1.5);
+        }
+        policy.fixed_share = get_percent(18, policy.fixed_share);
+        policy.relief_factor = get_percent(20, policy.relief_factor);
+        policy.max_added_load = get_percent(22, policy.max_added_load);
+        if get(19) > 0 {
+            policy.min_share_divisor = get(19) as usize;
+        }
+        policy
+    }
+
+    fn select(round: RoundTimes) -> Self {
         match round.path_time.is_zero() {
             true => Self::WITHOUT_STEPS,
             false if 2 * round.turn_time >= round.path_time => Self::LONG_TURNS,
             false => Self::SHORT_TURNS,
         }
     }
+}
+
+pub(super) fn get_percent(slot: usize, default: f64) -> f64 {
+    match crate::experiment::get_value(slot) {
+        0 => default,
+        percent => percent as f64 / 100.0,
+    }
+}
+
+pub(super) fn is_old() -> bool {
+    crate::experiment::get_value(16) == 1
 }

@@ -11,7 +11,8 @@ const REPAYMENT_FACTOR: f64 = 1.5;
 const MIN_REGRET_DIVISOR: u32 = 8;
 /// Noise rarely explains a plan that would save this share of the time, so it needs half of the regret.
 const LARGE_GAIN: f64 = 0.6;
-/// Each useless plan in a row doubles the regret that the next one needs.
+/// Each useless plan in a row, from the second on, doubles the regret that the next one needs. One may only
+/// seem useless, because another machine has slowed down meanwhile.
 const MAX_DOUBLING_COUNT: u32 = 6;
 
 #[derive(Debug, Default)]
@@ -25,6 +26,8 @@ pub(super) struct Regret {
     previous_step_time: Option<f64>,
     awaited_seconds: f64,
     useless_plan_count: u32,
+    /// Whether a plan has been applied, which shows that the machines differ.
+    has_plan: bool,
 }
 
 impl Regret {
@@ -33,6 +36,10 @@ impl Regret {
         (self.step_time, self.gain) = (step_time, 1.0 - best_step_time / step_time);
         let added_seconds = (self.gain - MIN_GAIN) * elapsed.as_secs_f64();
         self.lost_seconds = (self.lost_seconds + added_seconds).max(0.0);
+    }
+
+    pub fn get_gain(&self) -> f64 {
+        self.gain
     }
 
     /// Call after `add_sample`, once the samples are from after the last plan.
@@ -46,9 +53,13 @@ impl Regret {
 
     /// Without steps a late node gathers a backlog, which makes any plan urgent.
     pub fn is_repaid(&self, plan_cost: Duration, period: Duration, has_steps: bool) -> bool {
-        let doubling_count = self.useless_plan_count.min(MAX_DOUBLING_COUNT);
+        let is_old = super::policy::is_old();
+        let doubling_count =
+            self.useless_plan_count.saturating_sub((!is_old).into()).min(MAX_DOUBLING_COUNT);
         let min_seconds = compute_price(plan_cost, period) * f64::from(1 << doubling_count);
         let factor = if self.gain >= LARGE_GAIN || !has_steps { 0.5 } else { 1.0 };
+        let factor = if !has_steps && self.has_plan && !is_old { 0.2 } else { factor };
+        let factor = factor * super::policy::get_percent(21, 1.0);
         self.gain > MIN_GAIN && self.lost_seconds >= factor * min_seconds
     }
 
@@ -59,7 +70,7 @@ impl Regret {
             self.awaited_seconds = compute_price(plan_cost, period) / 2.0;
             self.useless_plan_count += 1;
         }
-        (self.lost_seconds, self.gain) = (0.0, 0.0);
+        (self.lost_seconds, self.gain, self.has_plan) = (0.0, 0.0, true);
     }
 }
 

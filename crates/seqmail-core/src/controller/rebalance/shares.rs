@@ -16,6 +16,9 @@ const REPLACEMENT_FACTOR: f64 = 1.4;
 const MIN_UNRELIEVED_COUNT: usize = 4;
 /// A node on probation runs this fraction of its shards.
 const PROBATION_DIVISOR: usize = 4;
+/// A node loses CPU time at random moments, so its path varies. On virtual machines, the chance that it was
+/// the last of a step grew with about this power of its predicted path, and such paths' maximum is their norm.
+const TAIL_EXPONENT: i32 = 10;
 const BISECTION_COUNT: usize = 20;
 
 /// A node's part of a plan.
@@ -35,6 +38,7 @@ pub(super) struct Candidate {
     /// Whether it may get back what it has lost.
     pub may_return: bool,
     pub is_load_suspect: bool,
+    pub skips_probation: bool,
     /// Whether it may be without other roles. Set by `select_relievable`.
     pub is_relievable: bool,
 }
@@ -55,7 +59,10 @@ impl Candidate {
 
     /// Whether the node has not been measured under load, and so gets only the smallest share.
     pub fn needs_probation(&self) -> bool {
-        self.is_relievable && self.current.primary_count == 0 && self.home_count > 0
+        self.is_relievable
+            && self.current.primary_count == 0
+            && self.home_count > 0
+            && !self.skips_probation
     }
 }
 
@@ -70,6 +77,7 @@ impl Candidates {
             cost: PathCost::FAST,
             may_return: false,
             is_load_suspect: false,
+            skips_probation: false,
             is_relievable: false,
         });
         let mut candidates =
@@ -93,14 +101,21 @@ impl Candidates {
         self.nodes.iter().map(|node| node.current).collect()
     }
 
-    /// Returns the longest path. `costs` and `shares` are indexed like `nodes`.
+    /// Returns the expected longest path. `costs` and `shares` are indexed like `nodes`.
     pub fn predict_step_time(&self, costs: &[PathCost], shares: &[Share]) -> f64 {
         let paths = self.nodes.iter().zip(costs).zip(shares).map(|((node, cost), share)| {
             let partner_path = if share.is_relieved { 0.0 } else { cost.predict_partner_path() };
             cost.predict_path(self.get_load(node, share.primary_count), self.policy.fixed_share)
                 .max(partner_path)
         });
-        paths.fold(1.0, f64::max)
+        let (mut steady_path, mut power_sum) = (1.0_f64, 0.0);
+        for (path, cost) in paths.zip(costs) {
+            match cost.cpu_factor > 1.0 && self.policy.has_steps && !super::policy::is_old() {
+                true => power_sum += path.powi(TAIL_EXPONENT),
+                false => steady_path = steady_path.max(path),
+            }
+        }
+        (power_sum + steady_path.powi(TAIL_EXPONENT)).powf(1.0 / f64::from(TAIL_EXPONENT))
     }
 
     pub fn predict_path(&self, node: &Candidate, primary_count: usize) -> f64 {
@@ -113,15 +128,16 @@ impl Candidates {
             && node.cost.get_slowdown() < self.policy.return_factor * self.median_slowdown
     }
 
-    /// Selects the slowest nodes: any fifth, and beyond that up to half of each failure domain. Otherwise
-    /// the few fast nodes of a rack would hold a replica of everything. A relieved node for which that
-    /// leaves no room returns.
+    /// Selects the slowest nodes: any fifth, and beyond that up to half. A failure domain loses more than half
+    /// only while no other has most of the remaining nodes. Otherwise the few fast nodes outside that one would
+    /// hold a replica of everything. A relieved node for which that leaves no room returns.
     pub fn select_relievable(&mut self, domains: &FailureDomains) {
         let node_count = self.nodes.len();
-        let mut room_counts = BTreeMap::<_, isize>::new();
+        let mut domain_sizes = BTreeMap::<_, usize>::new();
         for node in &self.nodes {
-            *room_counts.entry(domains.get_domain(node.node_id)).or_default() += 1;
+            *domain_sizes.entry(domains.get_domain(node.node_id)).or_default() += 1;
         }
+        let mut kept_counts = domain_sizes.clone();
         let mut slowdowns: Vec<_> = self.nodes.iter().map(|it| it.cost.get_slowdown()).collect();
         slowdowns.sort_by(f64::total_cmp);
         self.median_slowdown =
@@ -137,14 +153,20 @@ impl Candidates {
         slow.sort_by(|left, right| get_priority(right).total_cmp(&get_priority(left)));
         let mut count = 0;
         for node in slow {
-            let room = room_counts.entry(domains.get_domain(node.node_id)).or_default();
-            let has_room = *room >= 2 && count + MIN_UNRELIEVED_COUNT < node_count;
+            let (domain, kept_count) = (domains.get_domain(node.node_id), node_count - count - 1);
+            let is_balanced = 2 * (kept_counts[&domain] - 1) >= domain_sizes[&domain]
+                || kept_counts.iter().all(|(key, it)| *key == domain || 2 * it <= kept_count);
+            let has_room = is_balanced && kept_count >= MIN_UNRELIEVED_COUNT.max(count + 1);
             if has_room || count < node_count / BUDGET_DIVISOR {
-                (node.is_relievable, count, *room) = (true, count + 1, *room - 2);
+                (node.is_relievable, count) = (true, count + 1);
+                kept_counts.entry(domain).and_modify(|it| *it -= 1);
             } else {
                 node.may_return |= node.current.is_relieved;
             }
         }
+        // A slow disk or link delays one shard as much as all, so the others must have room for all.
+        let needed_load = count as f64 / (node_count - count).max(1) as f64;
+        self.policy.max_added_load = self.policy.max_added_load.max(needed_load);
     }
 
     /// Returns the shortest path at which the nodes have room for all shards.

@@ -18,7 +18,9 @@ use super::substitutes::Substitution;
 use crate::format::speed::SpeedReport;
 use crate::id::NodeId;
 use crate::placement::{FailureDomains, Relief, Table};
-use crate::speed::{NodeSpeed, PathCost, RoundTimes, SPEED_PERIOD, SlowNodes};
+use crate::speed::{
+    NodeSpeed, PathCost, RoundTimes, SPEED_PERIOD, SlowNodes, compute_fast_work_time,
+};
 use crate::time::Instant;
 
 /// With fewer nodes, every machine is in most commit paths whatever the plan.
@@ -49,6 +51,7 @@ pub(super) struct SpeedPlanner {
     placements: Vec<[NodeId; 2]>,
     congestion: Congestion,
     persistence: Persistence,
+    variant: u64,
     /// The plan for the next table.
     pub plan: Option<SpeedPlan>,
 }
@@ -100,6 +103,11 @@ impl SpeedPlanner {
         self.batch_cost.handle_table(now, table, is_new_plan, period);
     }
 
+    /// Call instead of `handle_tick` while the nodes' figures show a recovery, and not their speed.
+    pub fn discard_plan(&mut self) {
+        (self.plan, self.regret, self.best_shares, self.persistence) = Default::default();
+    }
+
     pub fn handle_tick(
         &mut self,
         now: Instant,
@@ -142,10 +150,23 @@ impl SpeedPlanner {
                     *latest = node.cost;
                 }
                 // A share of the CPU time scales with the load, so that node may regain some shards.
-                node.may_return &= is_return_time
+                // A return that shares the pause of another plan costs nothing.
+                node.may_return &= (is_return_time || (has_steps && !super::policy::is_old()))
                     && history.changed_at.is_none_or(|time| now - time >= return_interval)
                     && held_cost.is_none()
                     && 1.0 + node.cost.delay < RETURN_SLOWDOWN;
+            }
+        }
+        let variant = (16..24).fold(0_u64, |hash, slot| {
+            hash.wrapping_mul(1009).wrapping_add(crate::experiment::get_value(slot))
+        });
+        let is_switch = mem::replace(&mut self.variant, variant) != variant;
+        for node in &mut candidates.nodes {
+            if is_switch {
+                node.may_return = node.has_lost_roles();
+                node.skips_probation = true;
+                node.cost =
+                    self.nodes.get(&node.node_id).map_or(PathCost::FAST, |it| it.expected_cost);
             }
         }
         candidates.select_relievable(&FailureDomains::new(table));
@@ -163,10 +184,18 @@ impl SpeedPlanner {
             && (has_plan || input.slow_nodes.iter().next().is_some());
         let is_return_due = is_return_time
             && candidates.nodes.iter().zip(&shares).any(|(node, share)| is_return(node, *share));
-        if is_repaid || is_return_due {
-            tracing::debug!(
+        if is_repaid || is_return_due || (is_switch && has_plan) {
+            tracing::info!(
                 table_version = table.version,
                 is_repaid,
+                gain_percent = (100.0 * self.regret.get_gain()) as i32,
+                cost = ?plan_cost,
+                empty_count = shares.iter().filter(|it| it.primary_count == 0).count(),
+                relieved_count = shares.iter().filter(|it| it.is_relieved).count(),
+                max_share = shares.iter().map(|it| it.primary_count).max(),
+                "planned new shares"
+            );
+            tracing::debug!(
                 regret = ?self.regret,
                 ?batch_cost,
                 round_time = ?input.round.path_time,
@@ -209,13 +238,24 @@ impl SpeedPlanner {
             let sample = report.map(|it| (it, PathCost::from_report(&it, input.round.path_time)));
             samples.extend(sample.map(|sample| (*node_id, sample)));
         }
+        if let Some(fast_time) = compute_fast_work_time(samples.values())
+            && !super::policy::is_old()
+            && crate::experiment::get_value(23) == 0
+        {
+            samples
+                .values_mut()
+                .for_each(|(it, cost)| *cost = cost.add_measured_work(it, fast_time));
+        }
         let up_count = table.members.values().filter(|member| member.is_up).count();
         self.persistence.record_sample(now, &samples, up_count, input.step_count, period);
         for (node_id, history) in &mut self.nodes {
             let is_counted = history.has_lost_roles()
                 || (history.is_relapse(now, period) && !self.persistence.is_cluster_overloaded())
                 || self.persistence.is_confirmed(*node_id, input.step_count.is_some(), period);
-            let cost = samples.get(node_id).map(|(_, cost)| *cost).filter(|_| is_counted);
+            let cost = samples
+                .get(node_id)
+                .map(|(_, cost)| *cost)
+                .filter(|_| is_counted && crate::experiment::get_value(16) != 2);
             history.add_sample(now, cost.unwrap_or(PathCost::FAST), elapsed, period);
         }
     }

@@ -1,5 +1,6 @@
 //! The planner on tables alone: every takeover and fill succeeds in the change after its start.
 
+mod replay;
 mod tolerance;
 
 use std::collections::BTreeMap;
@@ -68,7 +69,7 @@ fn build_report(resource: SlowResource, factor_percent: u32) -> SpeedReport {
         SlowResource::Disk => speed.write_latency = added_time / 4 + Duration::from_millis(5),
         SlowResource::Network => speed.round_trip = added_time / 5 + Duration::from_millis(5),
     }
-    SpeedReport { speed, baseline: NodeSpeed::default() }
+    SpeedReport { speed, ..Default::default() }
 }
 
 impl Cluster {
@@ -224,8 +225,9 @@ fn nodes_are_relieved_only_if_the_longest_path_gets_shorter() {
     for (resource, factor_percents, expected) in [
         (Cpu, &[400, 300, 300][..], &[0, 4, 8][..]),
         (Disk, &[300; 4], &[0, 1, 4, 8]),
-        (Disk, &[300; 5], &[]),
-        (Disk, &[900, 300, 300, 300, 300], &[0]),
+        (Disk, &[300; 5], &[0, 1, 2, 4, 8]),
+        (Disk, &[300; 7], &[]),
+        (Disk, &[900, 300, 300, 300, 300, 300, 300], &[0]),
         (Cpu, &[300; 12], &[]),
         (Cpu, &[115], &[]),
     ] {
@@ -461,7 +463,7 @@ fn machine_whose_partners_are_all_slow_is_compared_with_the_whole_cluster() {
 #[test]
 fn packet_loss_and_a_slow_disk_are_relieved_during_the_batch_of_another_plan() {
     let speed = NodeSpeed { retransmission_percent: 15, ..NodeSpeed::default() };
-    let lossy = SpeedReport { speed, baseline: NodeSpeed::default() };
+    let lossy = SpeedReport { speed, ..Default::default() };
     for report in [lossy, build_report(SlowResource::Disk, 400)] {
         let mut cluster = Cluster::new(20, None);
         cluster.factor_percents.insert(3, 300);
@@ -545,7 +547,8 @@ fn draw_overload_reports(
         let round_trip = Duration::from_millis(random.u64(100..1100));
         let slowness = build_report(SlowResource::Network, 300).speed.slowness;
         let slowness = slowness.filter(|_| round_trip.as_secs() >= 1);
-        (number, SpeedReport { speed: NodeSpeed { round_trip, slowness, ..baseline }, baseline })
+        let speed = NodeSpeed { round_trip, slowness, ..baseline };
+        (number, SpeedReport { speed, baseline, work_time: None })
     };
     (0..node_count).map(draw_report).collect()
 }
@@ -598,4 +601,36 @@ fn node_that_keeps_being_evicted_waits_longer_each_time() {
         waits.push((0..).take_while(is_delayed).count());
     }
     assert_eq!(waits, [2, 4, 8, 16, 32, 32]);
+}
+
+#[test]
+fn recovery_of_many_nodes_delays_a_plan_but_repeated_ones_do_not_prevent_it() {
+    for (admitted_count, repeat_seconds, expected_seconds) in [(2, 0, 1), (8, 0, 7), (8, 60, 17)] {
+        let mut cluster = Cluster::new(40, None);
+        cluster.run_for(1);
+        cluster.factor_percents.insert(39, 300);
+        let mut seconds = 0;
+        while cluster.plan_count == 0 {
+            if seconds <= repeat_seconds {
+                cluster.update_table(|table| {
+                    let admitted = table.members.values_mut().take(admitted_count);
+                    admitted.for_each(|member| member.join_version = table.version + 1);
+                });
+            }
+            cluster.run_for(1);
+            seconds += 1;
+        }
+        assert_eq!(seconds, expected_seconds, "{admitted_count} nodes for {repeat_seconds} s");
+    }
+}
+
+#[test]
+fn backups_of_relieved_machines_spread_over_the_others() {
+    let mut cluster = Cluster::new(200, None);
+    let numbers = fastrand::Rng::with_seed(1).choose_multiple(0..200, 60);
+    cluster.factor_percents = numbers.into_iter().map(|number| (number, 400)).collect();
+    cluster.run_for(5);
+    assert_eq!(cluster.list_relieved().len(), 60);
+    let max_count = (0..200).map(|number| cluster.count_roles(number)[1]).max().unwrap();
+    assert!(max_count <= 22, "a node has {max_count} backups, and the mean is 11.4");
 }
