@@ -60,6 +60,7 @@ impl Node {
 
     /// Reports that the driver has been writing output for `span`, which the next call may extend.
     pub fn record_output(&mut self, span: Range<Instant>, is_finished: bool) {
+        self.tick_timer.record_flush_end(span.end);
         self.meter.phases.record_output(span, is_finished);
     }
 

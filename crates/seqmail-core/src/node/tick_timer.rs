@@ -9,9 +9,9 @@ use crate::time::Instant;
 
 /// The resolution of heartbeats, failure detection, delayed receipts and parking.
 pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(50);
-/// Ticks are at least this multiple of their usual delay apart,
-const DELAY_FACTOR: u32 = 4;
-/// and at most this fraction of the failure timeout.
+/// Ticks are at least this multiple of their usual delay apart, and of the last one's duration.
+const INTERVAL_FACTOR: u32 = 4;
+/// The time between two ticks is at most this fraction of the failure timeout.
 const FAILURE_TIMEOUT_DIVISOR: u32 = 4;
 /// The usual delay is the median of this many, which a pause or a long pass does not move.
 const SAMPLE_COUNT: usize = 5;
@@ -22,6 +22,9 @@ const MAX_POSTPONEMENT: Duration = Duration::from_millis(25);
 pub(super) struct TickTimer {
     pub last_tick_at: Instant,
     interval: Duration,
+    max_gap: Duration,
+    /// Of the last tick's flush, once that has ended.
+    duration: Option<Duration>,
     /// The last time at which the due tick was postponed.
     postponed_at: Option<Instant>,
     /// Newest first.
@@ -30,23 +33,17 @@ pub(super) struct TickTimer {
 
 impl TickTimer {
     pub fn new(now: Instant) -> Self {
-        Self {
-            last_tick_at: now,
-            interval: TICK_INTERVAL,
-            postponed_at: None,
-            delays: Default::default(),
-        }
+        let (max_gap, duration, postponed_at, delays) = Default::default();
+        Self { last_tick_at: now, interval: TICK_INTERVAL, max_gap, duration, postponed_at, delays }
     }
 
     pub fn get_deadline(&self) -> Instant {
-        self.last_tick_at
-            + self.interval
-            + self.postponed_at.map_or(Duration::ZERO, |_| MAX_POSTPONEMENT)
+        self.get_due_time() + self.postponed_at.map_or(Duration::ZERO, |_| MAX_POSTPONEMENT)
     }
 
     /// Returns whether to start a tick.
     pub fn poll_tick(&mut self, now: Instant, should_postpone: bool) -> bool {
-        let due_at = self.last_tick_at + self.interval;
+        let due_at = self.get_due_time();
         if should_postpone && (due_at..due_at + MAX_POSTPONEMENT).contains(&now) {
             self.postponed_at = Some(now);
             return false;
@@ -54,24 +51,35 @@ impl TickTimer {
         now >= due_at
     }
 
+    fn get_due_time(&self) -> Instant {
+        let duration = self.duration.unwrap_or_default();
+        let interval = (duration * INTERVAL_FACTOR).min(duration + self.max_gap);
+        self.last_tick_at + interval.max(self.interval)
+    }
+
     /// Returns by which factor ticks are rarer than on a node that has a core.
     pub fn get_slowdown(&self) -> f64 {
         self.interval.div_duration_f64(TICK_INTERVAL)
     }
 
-    /// Returns how late the tick is, apart from its postponement.
+    /// Returns for how long the node has been unable to run this tick, apart from its postponement.
     pub fn start_tick(&mut self, now: Instant, failure_timeout: Duration) -> Duration {
         self.delays.rotate_right(1);
-        self.delays[0] =
-            now - self.postponed_at.take().unwrap_or(self.last_tick_at + self.interval);
+        self.delays[0] = now - self.postponed_at.take().unwrap_or(self.get_due_time());
+        let overrun = self.duration.take().unwrap_or_default().saturating_sub(self.interval);
         let usual_delay = *self.delays.clone().select_nth_unstable(SAMPLE_COUNT / 2).1;
-        let max_interval = failure_timeout / FAILURE_TIMEOUT_DIVISOR;
-        self.interval = (usual_delay * DELAY_FACTOR).min(max_interval).max(TICK_INTERVAL);
+        self.max_gap = failure_timeout / FAILURE_TIMEOUT_DIVISOR;
         if crate::experiment::get_value(42) == 1 {
-            self.interval = TICK_INTERVAL;
+            self.max_gap = Duration::ZERO;
         }
+        self.interval = (usual_delay * INTERVAL_FACTOR).min(self.max_gap).max(TICK_INTERVAL);
         self.last_tick_at = now;
-        self.delays[0]
+        self.delays[0] + overrun
+    }
+
+    /// Call after each flush, once its outputs have been executed.
+    pub fn record_flush_end(&mut self, now: Instant) {
+        self.duration.get_or_insert(now - self.last_tick_at);
     }
 }
 
@@ -98,6 +106,17 @@ mod tests {
         assert!(timer.poll_tick(at_millis(74), false) && timer.poll_tick(at_millis(75), true));
         assert_eq!(timer.start_tick(at_millis(75), Duration::MAX), Duration::from_millis(1));
         assert_eq!(timer.get_deadline(), at_millis(125));
+    }
+
+    #[test]
+    fn long_tick_leaves_time_for_other_work() {
+        let intervals = [5, 30, 5000].map(|duration_ms| {
+            let (mut timer, now) = (TickTimer::new(Instant(0)), Instant(50_000));
+            timer.start_tick(now, Duration::from_millis(800));
+            timer.record_flush_end(now + Duration::from_millis(duration_ms));
+            (timer.get_deadline() - now).as_millis()
+        });
+        assert_eq!(intervals, [50, 120, 5200]);
     }
 
     #[test]

@@ -10,8 +10,8 @@ use crate::metrics::compute_quantile_speed;
 use crate::time::Instant;
 
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(500);
-/// A member gets at most 2,000 reports a second.
-const REPORT_INTERVAL_PER_NODE: Duration = Duration::from_micros(500);
+/// A member gets at most 400 reports a second.
+const REPORT_INTERVAL_PER_NODE: Duration = Duration::from_micros(2500);
 const REPORT_LIFETIME_INTERVALS: u32 = 4;
 /// A probe can carry an old verdict for as long as TCP backs off.
 const WITHDRAWAL_LIFETIME: Duration = Duration::from_secs(10);

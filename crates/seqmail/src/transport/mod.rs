@@ -471,7 +471,9 @@ impl Transport {
         };
         let to_priority = |is_bulk| if is_bulk { Priority::Bulk } else { Priority::Urgent };
         if can_read {
-            self.read_queue.push(index, to_priority(connection.is_deferrable));
+            // Hundreds of handshakes would keep a controller member from its partners' heartbeats.
+            let is_bulk = connection.is_deferrable || stream.is_handshaking();
+            self.read_queue.push(index, to_priority(is_bulk));
         }
         if stream.can_write(&connection.outgoing) {
             self.write_queue.push(index, to_priority(connection.outgoing.is_bulk()));

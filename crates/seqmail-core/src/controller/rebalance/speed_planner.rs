@@ -25,6 +25,8 @@ use crate::time::Instant;
 
 /// With fewer nodes, every machine is in most commit paths whatever the plan.
 const MIN_NODE_COUNT: usize = 5;
+/// A sample reads every node and shard, so this bounds its share of a member's time.
+const SAMPLE_INTERVAL_PER_NODE: Duration = Duration::from_millis(1);
 /// A return waits for this multiple of a batch's cost after the previous one,
 /// within these numbers of periods.
 const RETURN_COST_FACTOR: u32 = 20;
@@ -115,10 +117,11 @@ impl SpeedPlanner {
         input: SpeedInput,
         period: Duration,
     ) {
-        if now - self.sampled_at < SPEED_PERIOD {
+        let interval = SPEED_PERIOD.max(SAMPLE_INTERVAL_PER_NODE * table.members.len() as u32);
+        if now - self.sampled_at < interval {
             return;
         }
-        let elapsed = (now - mem::replace(&mut self.sampled_at, now)).min(2 * SPEED_PERIOD);
+        let elapsed = (now - mem::replace(&mut self.sampled_at, now)).min(2 * interval);
         self.record_samples(now, elapsed, table, &input, period);
         (self.plan, self.round_time) = (None, input.round.path_time);
         let has_plan = self.nodes.values().any(NodeHistory::has_lost_roles);

@@ -1,8 +1,11 @@
 //! Changes the *substitutes* of as few shards as brings every node near the target path.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
 use super::shares::{Candidates, RETURN_SLOWDOWN, Share};
 use crate::id::NodeId;
-use crate::placement::{Assignment, Table};
+use crate::placement::Table;
 
 const RETURN_MARGIN: f64 = 1.1;
 
@@ -84,6 +87,11 @@ impl<'a> Substitution<'a> {
     /// substitute is down moves too.
     fn move_excess_shards(&mut self, receivers: Receivers, max_path: f64) {
         let candidates = self.candidates;
+        // A search of all nodes for each shard would take tens of milliseconds in a large cluster.
+        let mut heap = BinaryHeap::new();
+        if matches!(receivers, Receivers::Any) {
+            heap.extend((0..self.shares.len()).filter_map(|index| self.build_heap_entry(index)));
+        }
         for is_foreign in [true, false] {
             for (shard, entry) in self.table.assignments.iter().enumerate() {
                 let substitute = self.substitutes[shard];
@@ -97,44 +105,39 @@ impl<'a> Substitution<'a> {
                 if substitute.is_some() == is_foreign
                     && is_excess
                     && self.table.is_eligible(entry.home)
-                    && let Some(target) = self.choose_receiver(entry, receivers, max_path)
+                    && let Some(target) = match receivers {
+                        Receivers::Backup => self.find_replica(entry.backup, max_path),
+                        Receivers::Standby => self.find_replica(entry.standby, max_path),
+                        Receivers::Any => heap.pop().map(|Reverse((_, index))| index),
+                    }
                 {
                     self.assign(shard, source, target);
+                    if matches!(receivers, Receivers::Any) {
+                        heap.extend(self.build_heap_entry(target));
+                    }
                 }
             }
         }
     }
 
-    fn choose_receiver(
-        &self,
-        entry: &Assignment,
-        receivers: Receivers,
-        max_path: f64,
-    ) -> Option<usize> {
-        let nodes = &self.candidates.nodes;
-        let find = |node_id: Option<NodeId>| {
-            node_id.and_then(|id| self.candidates.find_index(id)).map_or(0..0, |it| it..it + 1)
-        };
-        // A node that has a copy may exceed its share by one.
-        let (indexes, extra_count) = match receivers {
-            Receivers::Backup => (find(entry.backup), 1),
-            Receivers::Standby => (find(entry.standby), 1),
-            Receivers::Any => (0..nodes.len(), 0),
-        };
-        let may_receive = |index: &usize| {
-            let (node, share) = (&nodes[*index], self.shares[*index]);
-            !share.is_relieved
-                && self.limits[*index] >= node.current.primary_count.max(node.home_count)
-                && share.primary_count < self.candidates.get_max_count(node) + extra_count
-        };
-        let paths = indexes.filter(may_receive).map(|index| {
-            (
-                self.candidates.predict_path(&nodes[index], self.shares[index].primary_count + 1),
-                index,
-            )
-        });
-        let best = paths.min_by(|left, right| left.0.total_cmp(&right.0));
-        best.filter(|(path, _)| *path <= max_path).map(|(_, index)| index)
+    /// A node that has a copy may exceed its share by one.
+    fn find_replica(&self, node_id: Option<NodeId>, max_path: f64) -> Option<usize> {
+        let index = self.candidates.find_index(node_id?)?;
+        (self.predict_next_path(index, 1)? <= max_path).then_some(index)
+    }
+
+    /// Paths are positive, so their bits have the same order.
+    fn build_heap_entry(&self, index: usize) -> Option<Reverse<(u64, usize)>> {
+        Some(Reverse((self.predict_next_path(index, 0)?.to_bits(), index)))
+    }
+
+    /// Returns the node's path with one more shard, if it may have `extra_count` beyond its share.
+    fn predict_next_path(&self, index: usize, extra_count: usize) -> Option<f64> {
+        let (node, share) = (&self.candidates.nodes[index], self.shares[index]);
+        let may_receive = !share.is_relieved
+            && self.limits[index] >= node.current.primary_count.max(node.home_count)
+            && share.primary_count < self.candidates.get_max_count(node) + extra_count;
+        may_receive.then(|| self.candidates.predict_path(node, share.primary_count + 1))
     }
 
     fn assign(&mut self, shard: usize, source: Option<usize>, target: usize) {
