@@ -16,8 +16,8 @@ The two results are not required to be equal, only to differ by less than 2^bits
 In one run on a loaded VM, the second call took a block of 256 `int32` values with `lambda a, b: a + b` from 0.05 to 2 ms for scalars, and from 4 to 11 ms for
 1,000 elements. `np.maximum` on 1,000 elements went from 0.7 to 6 ms. `np.add` and floats did not change.
 
-In Rust, `combine` is compiled with the application's profile, and the runtime sees only its result. The documentation says `checked_add`, and the tutorial
-turns on `overflow-checks`. No check in the runtime is possible: in a release build, `left + right` is the same machine code as an intended `wrapping_add`.
+In Rust, `combine` is compiled with the application's profile, and the runtime sees only its result. In a release build, `left + right` is the same machine code
+as an intended `wrapping_add`, so the user declares the latter with `ALLOWS_WRAPPING`. [The bug's entry](../bugs/steps/rust-reduction-wraps.md) has the check.
 
 ## Contributors that are not members
 

@@ -32,6 +32,6 @@ It leaves idle actors in every earlier encoding, so no derived schema reads it.
 
 ## Not covered
 
-- Replies, unregistered outputs and the values that a hook has recorded have no registered type.
+- Replies to clients and unregistered outputs have no registered type. A hook's replies and records [have theirs in its input log](../bugs/input-replay/edited-type-misreads-record.md).
 - A change of meaning that keeps the structure, such as a unit.
 - A checkpoint during a rolling upgrade has the newest schemas that the node with shard 0 has seen in a handshake when it takes its snapshot.

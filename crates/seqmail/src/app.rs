@@ -15,7 +15,7 @@ use crate::dynamic::{DynamicRole, build_batch_handler, load_dynamic_behavior};
 use crate::export::OutputTypes;
 use crate::group::remove_module_paths;
 use crate::recorder::RecorderEntry;
-use crate::reduction::{combine_values, get_groups};
+use crate::reduction::{build_combine_function, get_groups};
 use crate::render::convert_to_plain_json;
 use crate::render::render_value;
 use crate::schema::expect_schema;
@@ -186,14 +186,14 @@ impl App {
     #[must_use]
     #[track_caller]
     pub fn register_reduction<R: Reduction>(self) -> Self {
-        let combine = |values: &[&[u8]]| combine_values::<R>(values).map_err(|it| it.to_string());
+        let schema = expect_schema(R::Value::trace_payload_schema());
         let name = remove_module_paths(type_name::<R>());
         expect_registered(self.register_dynamic_reduction(
             name,
             get_groups::<R>(),
-            Arc::new(combine),
+            build_combine_function::<R>(&schema),
         ))
-        .set_reduction_format(get_groups::<R>(), expect_schema(R::Value::trace_payload_schema()))
+        .set_reduction_format(get_groups::<R>(), schema)
     }
 
     /// Like [`App::register_reduction`], for a reduction that is defined at run time.

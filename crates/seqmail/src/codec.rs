@@ -9,7 +9,7 @@ use seqmail_core::turn::Schema;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::schema::{check_value, trace_schema};
+use crate::schema::{check_sharing, check_value, trace_schema};
 
 /// A message type: any `serde` type, encoded with `postcard`, or `[u8]`, passed without a copy.
 ///
@@ -52,6 +52,12 @@ pub trait State: Sized {
     #[doc(hidden)]
     fn render_packed(&self) -> Result<serde_json::Value, CodecError> {
         self.render()
+    }
+
+    /// Fails if a load would separate values that the state shares.
+    #[doc(hidden)]
+    fn check_sharing(&self) -> Result<(), CodecError> {
+        Ok(())
     }
 
     /// An implementation by hand is trusted to read the stored states. No derived type can follow it.
@@ -131,6 +137,11 @@ impl<T: Serialize + DeserializeOwned> State for T {
 
     fn render_packed(&self) -> Result<serde_json::Value, CodecError> {
         crate::packed_array::allow_packing(|| self.render())
+    }
+
+    #[inline]
+    fn check_sharing(&self) -> Result<(), CodecError> {
+        check_sharing(self)
     }
 
     fn trace_state_schema() -> Result<Schema, CodecError> {

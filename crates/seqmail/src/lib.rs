@@ -27,6 +27,7 @@ mod query;
 mod random;
 mod recorder;
 mod reduction;
+mod reduction_overflow;
 mod render;
 mod reply;
 mod rewiring;

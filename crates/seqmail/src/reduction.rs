@@ -1,16 +1,21 @@
 //! Reductions and broadcasts over many step actors.
 
 use std::any::type_name;
+use std::panic::catch_unwind;
+use std::sync::Arc;
 
 use seqmail_core::id::{ActorId, GroupId};
-use seqmail_core::reduction::{ReducerState, ReductionError, ReductionGroups, get_distributor_key};
+use seqmail_core::reduction::{
+    CombineFunction, ReducerState, ReductionError, ReductionGroups, get_distributor_key,
+};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::context::expect_encoded;
+use crate::reduction_overflow::OverflowCheck;
 use crate::{
-    Actor, App, Backlog, CodecError, Context, Payload, Queue, SendError, StartError, StartSends,
-    StepActor,
+    Actor, App, Backlog, CodecError, Context, Payload, Queue, Schema, SendError, StartError,
+    StartSends, StepActor,
 };
 
 /// Combines one value of each contributor in each step, and gives every recipient the result.
@@ -22,6 +27,10 @@ pub trait Reduction: 'static {
     /// Like [`Actor::GROUP`], for the actors that the runtime uses to combine the values.
     const GROUP: u16;
 
+    /// Whether an integer sum or product may wrap around, as a checksum does. Otherwise that suspends
+    /// the reducer, also in a build without overflow checks.
+    const ALLOWS_WRAPPING: bool = false;
+
     type Contributor: Actor;
     type Recipient: StepActor;
     type Value: Serialize + DeserializeOwned;
@@ -29,8 +38,8 @@ pub trait Reduction: 'static {
     /// Must be deterministic, and associative apart from rounding. The default is for a *broadcast*,
     /// in which at most one contributor has a value in each step.
     ///
-    /// Add integers with `checked_add`, since `+` wraps around in a release build. A panic suspends
-    /// the reducer.
+    /// A panic suspends the reducer. So does a sum or a product that has wrapped around, unless it is
+    /// only an intermediate value: compute those with `checked_add` or `checked_mul`.
     fn combine(left: Self::Value, right: Self::Value) -> Self::Value {
         let _ = (left, right);
         panic!("{} got two values in one step, and has no combine function", type_name::<Self>())
@@ -183,7 +192,23 @@ pub(crate) fn get_groups<R: Reduction>() -> ReductionGroups {
     ReductionGroups { reducers: R::GROUP, contributors, recipients }
 }
 
-pub(crate) fn combine_values<R: Reduction>(values: &[&[u8]]) -> Result<Vec<u8>, CodecError> {
+pub(crate) fn build_combine_function<R: Reduction>(schema: &Schema) -> Arc<CombineFunction> {
+    let check = OverflowCheck::new(schema).filter(|_| !R::ALLOWS_WRAPPING);
+    // It gets made-up values, at which `combine` may panic.
+    let probe = |values: &[&[u8]]| catch_unwind(|| combine_values::<R>(values)).ok()?.ok();
+    Arc::new(move |values| {
+        let result = combine_values::<R>(values).map_err(|error| error.to_string())?;
+        match check.as_ref().and_then(|check| check.find_overflow(values, &result, probe)) {
+            None => Ok(result),
+            Some(overflow) => Err(format!(
+                "in {}, {overflow}; use a wider type, or set ALLOWS_WRAPPING = true",
+                type_name::<R>()
+            )),
+        }
+    })
+}
+
+fn combine_values<R: Reduction>(values: &[&[u8]]) -> Result<Vec<u8>, CodecError> {
     let add_value = |result, bytes: &&[u8]| Ok(R::combine(result, R::Value::decode(bytes)?));
     let result = values[1..].iter().try_fold(R::Value::decode(values[0])?, add_value);
     result.and_then(|result| result.encode_with(<[u8]>::to_vec))

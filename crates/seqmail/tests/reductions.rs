@@ -272,3 +272,51 @@ fn contribution_of_an_actor_that_is_not_a_member_suspends_the_reducer() {
         check_suspended(&client, "is not a contributor in start_reduction");
     }
 }
+
+/// Its `combine` is what `+` compiles to in a release build.
+struct Count;
+
+impl Reduction for Count {
+    const GROUP: u16 = 1;
+    type Contributor = Counter;
+    type Recipient = Counter;
+    type Value = u16;
+
+    fn combine(left: u16, right: u16) -> u16 {
+        left.wrapping_add(right)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Counter;
+
+impl Actor for Counter {
+    const GROUP: u16 = 2;
+    type Message = ();
+
+    fn create(_: u64) -> Self {
+        Self
+    }
+
+    fn handle(&mut self, context: &mut Context, _: ActorId, (): &()) {
+        context.set_voters([Count::get_voter(context.get_key())]);
+    }
+}
+
+impl StepActor for Counter {
+    type Vote = ();
+
+    fn handle_step(&mut self, context: &mut Context, _: &mut Votes<'_, ()>) {
+        context.contribute::<Count>(Some(&40_000)).unwrap();
+    }
+}
+
+#[test]
+fn sum_that_wraps_around_suspends_the_reducer() {
+    let app = App::new("counts", 1).register_step_actor::<Counter>().register_reduction::<Count>();
+    let cluster = TestCluster::start(app);
+    let client = cluster.connect("driver");
+    (0..2).for_each(|key| client.send(Address::<Counter>::new(key), &()).unwrap());
+    client.start_reduction(&ReductionPlan::new::<Count>(0..2, 0..2, 1).unwrap()).unwrap();
+    check_suspended(&client, "a sum of u16 has wrapped around to 14464");
+}

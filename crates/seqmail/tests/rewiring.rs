@@ -57,6 +57,7 @@ struct Sum;
 
 impl Reduction for Sum {
     const GROUP: u16 = 2;
+    const ALLOWS_WRAPPING: bool = true;
     type Contributor = Cell;
     type Recipient = Cell;
     type Value = u64;

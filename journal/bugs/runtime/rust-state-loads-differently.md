@@ -9,6 +9,6 @@
 **Fix.** The feature is off, so an application has to ask for it. Registration encodes a made-up value with the last variant of each enum, and panics if that does not decode again.
 A reply or an output is checked at its first use. Comparing the loaded state at each save was rejected: it misses messages, and the bytes of a `HashMap` differ anyway.
 
-**Left.** A dependency of the application can still enable `rc`. A type that rejects the made-up values was [fixed later](validated-field-hides-skip.md).
+**Left.** A dependency of the application can [still enable `rc`](shared-pointers-load-separately.md). A type that rejects the made-up values was [fixed later](validated-field-hides-skip.md).
 
 **Tests.** `skipped_variant_before_another_is_found_at_any_depth`, and the last three in `crates/seqmail/tests/type_formats.rs`.

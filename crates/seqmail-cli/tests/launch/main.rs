@@ -14,6 +14,7 @@ mod thread_pools;
 #[path = "../trials/mod.rs"]
 mod trials;
 mod tutorial;
+mod value_types;
 
 use std::process::ExitCode;
 
@@ -26,6 +27,7 @@ fn main() -> ExitCode {
         Ok(thread_pools::APPLICATION_NAME) => {
             return seqmail_cli::run(thread_pools::build_program());
         }
+        Ok(value_types::APPLICATION_NAME) => return seqmail_cli::run(value_types::build_program()),
         Ok(_) => return seqmail_cli::run(application::build_program()),
         Err(_) => {}
     }
@@ -61,5 +63,6 @@ fn main() -> ExitCode {
         thread_pools::task_that_rayon_runs_within_a_record_has_its_own_record,
         thread_pools::recorded_error_is_equal_in_every_driver,
         tutorial::commands_of_the_tutorial_give_its_results,
+        value_types::edit_that_would_misread_a_stored_value_is_refused,
     ]
 }

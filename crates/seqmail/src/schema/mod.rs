@@ -1,9 +1,11 @@
 //! Derives the [`Schema`] of a `serde` type. `journal/design/type-formats.md` has the design.
 
 mod probe;
+mod sharing_check;
 #[cfg(test)]
 mod tests;
 mod value_check;
+mod value_walk;
 mod variant_check;
 
 use std::any::type_name;
@@ -17,6 +19,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use self::probe::{Access, Findings, Probe, Request};
+pub(crate) use self::sharing_check::check_sharing;
 pub(crate) use self::value_check::check_value;
 use crate::group::remove_module_paths;
 use crate::{CodecError, Payload};

@@ -135,7 +135,9 @@ impl EventLog {
         value: &[u8],
         serializer: S,
     ) -> Result<S::Ok, S::Error> {
-        if !collector::is_saving() {
+        if crate::schema::is_tracing() {
+            return serializer.serialize_unit();
+        } else if !collector::is_saving() {
             return Err(S::Error::custom("an event log is serialized outside its actor's save"));
         }
         let index = collector::with_collector(|collector| match collector.purpose {

@@ -61,6 +61,9 @@ impl StateSaver {
         output: &mut Vec<u8>,
     ) -> Result<SaveFormat, String> {
         let is_first_save = !std::mem::replace(&mut self.has_saved, true);
+        if should_verify_every_save || is_first_save {
+            state.check_sharing().map_err(|error| error.to_string())?;
+        }
         Collector::with_thread_local(|collector| {
             // A save without checks writes plain values, and must not leave the logs' regions as gaps.
             let previous = (self.layout.take())

@@ -189,6 +189,33 @@ fn buffer_that_is_saved_twice_or_by_two_actors_stays_correct() {
     }
 }
 
+#[test]
+fn state_whose_pointers_would_load_with_another_meaning_is_refused() {
+    use std::cell::RefCell;
+    use std::rc::Rc;
+    use std::sync::Mutex;
+
+    #[derive(Serialize, Deserialize)]
+    struct Handle(Rc<Counter>);
+    #[derive(Default, Serialize, Deserialize)]
+    struct Counter {
+        count: RefCell<u64>,
+    }
+    fn find_error(state: impl State) -> String {
+        StateSaver::default().save_state(&state, true, &mut Vec::new()).err().unwrap_or_default()
+    }
+    let (lock, counter) = (Arc::new(Mutex::new(0_u64)), Rc::new(Counter::default()));
+    assert!(find_error((Some(lock.clone()), vec![lock.clone()])).contains("twice"));
+    assert!(find_error([(); 2].map(|()| Handle(counter.clone()))).contains("twice"));
+    let locks: Arc<[Mutex<u8>]> = Arc::new([Mutex::new(0)]);
+    assert!(find_error((locks.clone(), vec![locks])).contains("twice"));
+    assert!(find_error(vec![Rc::downgrade(&counter)]).contains("Weak"));
+    let constant = Arc::new(vec![1_u8]);
+    let separate_locks = [(); 2].map(|()| Arc::<[Mutex<u8>]>::from([Mutex::new(0)]));
+    let dangling = std::rc::Weak::<u8>::new();
+    assert_eq!(find_error((dangling, constant.clone(), constant, lock, separate_locks)), "");
+}
+
 #[derive(PartialEq)]
 struct ByHand {
     checksum: u8,

@@ -12,6 +12,7 @@ use seqmail::ActorId;
 use super::calls::{RecordedCall, RecordedCalls, RecordedWaits};
 use super::file::{CallId, Entry, FileStart, Prefix, SUFFIX, build_path, read_entries};
 use super::migration::ConvertedInput;
+use super::value_types::{ValueId, ValueTypes};
 use crate::launch::shared_file::list_numbers;
 
 /// Above this many accepted messages, only every few are compared, and each recipient's last.
@@ -21,6 +22,7 @@ const MAX_DIGEST_COUNT: u64 = 1 << 26;
 pub struct EarlierFiles {
     pub recipients: HashMap<ActorId, EarlierInput>,
     pub calls: RecordedCalls,
+    pub value_types: ValueTypes,
     pub converted: ConvertedInput,
     pub max_send_interval: Duration,
     /// That of the last file with an accepted message.
@@ -59,6 +61,7 @@ struct FileScan {
     is_hook_thread_key: bool,
     calls: Vec<(CallId, RecordedCall)>,
     waits: Vec<(u64, RecordedWaits)>,
+    value_digests: Vec<(ValueId, u64)>,
 }
 
 impl EarlierFiles {
@@ -111,6 +114,8 @@ impl EarlierFiles {
         let is_hook_thread_key = mem::take(&mut scan.is_hook_thread_key);
         match entry {
             Entry::HookThreadKey => scan.is_hook_thread_key = true,
+            Entry::Schema { digest, schema } => self.value_types.add_schema(digest, schema),
+            Entry::ValueType { id, digest } => scan.value_digests.push((id, digest)),
             Entry::Start(start) => scan.start = start,
             Entry::Message { recipient, prefix, is_from_hook_thread } => {
                 self.add_message(scan, recipient, prefix, is_from_hook_thread);
@@ -180,6 +185,9 @@ impl EarlierFiles {
             input.add_known_message(self.continuation_count, count);
         }
         scan.calls.drain(..).for_each(|(id, call)| self.calls.add_call(id, call));
+        scan.value_digests
+            .drain(..)
+            .for_each(|(id, digest)| self.value_types.add_value(id, digest));
         scan.waits.drain(..).for_each(|(count, waits)| self.calls.add_waits(count, waits));
     }
 }

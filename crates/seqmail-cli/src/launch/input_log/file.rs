@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use crc_fast::crc32_iscsi;
-use seqmail::ActorId;
+use seqmail::{ActorId, Schema};
 use serde::{Deserialize, Serialize};
 
 use super::migration::ConvertedCall;
+use super::value_types::ValueId;
 use super::{CallKind, CallResult, compute_digest};
 
 pub const VERSION: u8 = 4;
@@ -48,6 +49,16 @@ pub enum Entry<'a> {
     ConvertedCall(ConvertedCall),
     /// The next entry is a call with a key of the hook's thread.
     HookThreadKey,
+    /// Precedes the file's first `ValueType` with that `digest`.
+    Schema {
+        digest: u64,
+        schema: Schema,
+    },
+    /// Precedes the result of a record, or the message of a request.
+    ValueType {
+        id: ValueId,
+        digest: u64,
+    },
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]

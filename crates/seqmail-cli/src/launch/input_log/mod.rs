@@ -14,11 +14,13 @@ mod migration;
 mod replay;
 #[cfg(test)]
 mod tests;
+mod value_types;
 
 use std::collections::HashMap;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
 
@@ -36,6 +38,8 @@ use self::file::{
 pub use self::migration::has_messages_of_earlier_release;
 use self::migration::{ConvertedInput, convert_files};
 use self::replay::Replay;
+pub use self::value_types::ValueType;
+use self::value_types::{ValueId, ValueTypes};
 use super::outage::retry_storage_errors;
 use super::shared_file::{Writer, create_directory};
 
@@ -53,6 +57,7 @@ pub struct InputLog {
     request_counts: HashMap<ActorId, u64>,
     replay: Replay,
     calls: RecordedCalls,
+    value_types: ValueTypes,
     /// By description, the identity and the call site of the records without a key since the last
     /// message of the hook's thread.
     record_sites: HashMap<u64, (String, String)>,
@@ -107,6 +112,7 @@ pub enum CallKind {
 pub struct LiveCall {
     id: CallId,
     signature: CallSignature,
+    value_type: Option<Arc<ValueType>>,
 }
 
 /// The encoded value, or the encoded error.
@@ -153,6 +159,7 @@ impl InputLog {
             request_counts: HashMap::new(),
             replay: Replay::new(earlier.recipients, continuation_count),
             calls: earlier.calls,
+            value_types: earlier.value_types,
             record_sites: HashMap::new(),
             converted: earlier.converted.with_directory(directory),
             earlier_continuation_count: earlier.continuation_count,
@@ -225,8 +232,23 @@ impl InputLog {
         key: Option<&str>,
         arguments: &[u8],
     ) -> Result<Result<CallResult, LiveCall>> {
-        let call = self.identify_call(kind, key, arguments)?;
+        self.start_typed_call(kind, key, arguments, None)
+    }
+
+    /// Like `start_call`, for a result that is decoded as `value_type`.
+    pub fn start_typed_call(
+        &mut self,
+        kind: CallKind,
+        key: Option<&str>,
+        arguments: &[u8],
+        value_type: Option<Arc<ValueType>>,
+    ) -> Result<Result<CallResult, LiveCall>> {
+        let call = LiveCall { value_type, ..self.identify_call(kind, key, arguments)? };
         let result = self.keep_error(|log| log.find_result(&call))?;
+        if let (Some(Ok(_)), Some(value_type)) = (&result, &call.value_type) {
+            let id = ValueId::of_record(&call.id);
+            self.keep_error(|log| log.value_types.check_value(kind.get_name(), id, value_type))?;
+        }
         if result.is_some() {
             self.calls.count_call(&call.id);
         }
@@ -246,7 +268,7 @@ impl InputLog {
 
     /// The result is written with the next message, so a hook that sends no more stores nothing.
     pub fn record_result(&mut self, call: LiveCall, result: Result<&[u8], &[u8]>) {
-        let LiveCall { mut id, signature } = call;
+        let LiveCall { mut id, signature, value_type } = call;
         if signature.kind == CallKind::Wait && matches!(id, CallId::Position(..)) {
             if result.is_ok() {
                 return self.append_entry(self.calls.build_wait_entry());
@@ -257,6 +279,9 @@ impl InputLog {
         self.calls.count_call(&id);
         self.value_bytes = self.value_bytes.saturating_add(value.len() + VALUE_OVERHEAD_BYTES);
         if self.value_bytes <= MAX_VALUE_BYTES {
+            if let Some(value_type) = value_type.filter(|_| result.is_ok()) {
+                self.append_value_type(ValueId::of_record(&id), &value_type);
+            }
             if matches!(id, CallId::Key(_)) && self.replay.is_hook_thread() {
                 self.append_entry(Entry::HookThreadKey);
             }
@@ -356,6 +381,22 @@ impl InputLog {
         Ok(())
     }
 
+    /// Call it before the request `number` is sent, or skipped because it `is_accepted`.
+    pub fn set_reply_type(
+        &mut self,
+        number: u64,
+        value_type: &ValueType,
+        is_accepted: bool,
+    ) -> Result<()> {
+        let id = ValueId::of_reply(number);
+        if is_accepted {
+            return self
+                .keep_error(|log| log.value_types.check_value("run.request", id, value_type));
+        }
+        self.append_value_type(id, value_type);
+        Ok(())
+    }
+
     /// Returns the number for a request's reply, or the key under which to record a request that
     /// was not input in the release that has made it.
     pub fn start_request(&mut self, recipient: ActorId) -> Result<u64, String> {
@@ -445,7 +486,7 @@ impl InputLog {
             ),
         }
         let signature = CallSignature { kind, argument_digest: compute_digest(arguments) };
-        Ok(LiveCall { id: self.calls.build_id(key), signature })
+        Ok(LiveCall { id: self.calls.build_id(key), signature, value_type: None })
     }
 
     fn find_result(&mut self, call: &LiveCall) -> Result<Option<CallResult>> {
@@ -515,7 +556,8 @@ impl InputLog {
                 (self.calls.build_wait_failure_id(), has_ended)
             }
         };
-        let entry = self.take_entry(&LiveCall { id, signature: call.signature })?;
+        let entry =
+            self.take_entry(&LiveCall { id, signature: call.signature, value_type: None })?;
         let is_current = |entry: &RecordedCall| {
             !self.replay.follows_later_input(entry.continuation_count)
                 && !self.replay.follows_own_new_message()
@@ -547,6 +589,12 @@ impl InputLog {
 
     fn append_entry(&mut self, entry: Entry) {
         append_frame(&mut self.unsynced, &entry);
+    }
+
+    fn append_value_type(&mut self, id: ValueId, value_type: &ValueType) {
+        for entry in self.value_types.build_entries(id, value_type) {
+            self.append_entry(entry);
+        }
     }
 
     fn record_send_interval(&mut self) {

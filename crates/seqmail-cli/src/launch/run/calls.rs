@@ -3,6 +3,7 @@
 use std::any::type_name;
 use std::fmt::Display;
 use std::panic::Location;
+use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
@@ -15,13 +16,14 @@ use super::recorder::run_skippable;
 use super::step_waits::WATCH_INTERVAL;
 use super::{HeldWait, ReplayStall, Run, poll_with_client};
 use crate::launch::hook_gate::{run_call, run_hook};
-use crate::launch::input_log::CallKind;
+use crate::launch::input_log::{CallKind, ValueType};
 
 /// One read, record or wait of the input hook. See [`Run::with_key`].
 #[must_use]
 pub struct RecordedCall<'a> {
     run: &'a Run,
     key: Option<String>,
+    value_type: Option<Arc<ValueType>>,
 }
 
 /// What identifies a record that has no key, apart from its position.
@@ -99,7 +101,7 @@ impl Run {
     /// For an interpreter: like [`Run::with_key`], if there is a key.
     #[doc(hidden)]
     pub fn start_call(&self, key: Option<String>) -> RecordedCall<'_> {
-        RecordedCall { run: self, key }
+        RecordedCall { run: self, key, value_type: None }
     }
 }
 
@@ -146,7 +148,7 @@ impl RecordedCall<'_> {
         let call = (CallKind::Read, self.key.as_deref(), &arguments[..]);
         let recorder = &self.run.shared.recorder;
         let encoded =
-            run_call(|| recorder.record_call(call, read, encode_timeout, decode_failure))??;
+            run_call(|| recorder.record_call(call, None, read, encode_timeout, decode_failure))??;
         let states: Vec<Option<&[u8]>> =
             postcard::from_bytes(&encoded).context("a recorded read is invalid")?;
         Ok(states.into_iter().map(|state| state.map(<[u8]>::to_vec)).collect())
@@ -161,7 +163,8 @@ impl RecordedCall<'_> {
         seqmail::check_unregistered_type::<T>();
         let function = RecordFunction::describe_function(&compute);
         let encode = || Ok(compute()?.encode_with(<[u8]>::to_vec)?);
-        Ok(T::decode(&self.record_function(&function, encode)?)?)
+        let call = Self { value_type: Some(ValueType::of::<T>()?), ..self };
+        Ok(T::decode(&call.record_function(&function, encode)?)?)
     }
 
     /// See [`Run::record_bytes`].
@@ -199,7 +202,15 @@ impl RecordedCall<'_> {
                 .transpose()?;
         }
         let call = (CallKind::Record, self.key.as_deref(), arguments);
-        run_call(|| recorder.record_call(call, || run_hook(compute), encode_error, decode_error))
+        run_call(|| {
+            recorder.record_call(
+                call,
+                self.value_type,
+                || run_hook(compute),
+                encode_error,
+                decode_error,
+            )
+        })
     }
 
     /// See [`Run::wait_until`].

@@ -35,7 +35,7 @@ use self::step_limits::HookLimit;
 pub(super) use self::step_limits::RepeatedPause;
 use self::step_waits::WATCH_INTERVAL;
 use super::hook_gate::{extend_timeout, run_call};
-use super::input_log::{CallKind, InputLog, MessageContent, RunHistory, compute_digest};
+use super::input_log::{CallKind, InputLog, MessageContent, RunHistory, ValueType, compute_digest};
 use super::outage::retry_storage_errors;
 use super::output_log::OutputStore;
 use super::parameters::{read_run_history, record_input_config};
@@ -237,11 +237,17 @@ impl Run {
         recipient: Address<A>,
         build_message: impl FnOnce(ReplyTo<R>) -> M,
     ) -> Result<R> {
-        let reply = self.request_to::<A::Message, R, M>(recipient.into(), build_message)?;
-        Ok(reply.decode::<R>()?)
+        let reply_type = Some(ValueType::of::<R>()?);
+        let pending = self.start_typed_request::<A::Message, R, M>(
+            recipient.into(),
+            build_message,
+            None,
+            reply_type,
+        )?;
+        Ok(self.wait_for_reply(&pending)?.decode::<R>()?)
     }
 
-    /// Like [`Run::request`], but returns the encoded reply. The message type `P` is not checked.
+    /// Like [`Run::request`], but returns the encoded reply. The types `P` and `R` are not checked.
     pub fn request_to<P: Payload + ?Sized, R: ?Sized, M: Borrow<P>>(
         &self,
         recipient: ActorId,
@@ -268,6 +274,16 @@ impl Run {
         build_message: impl FnOnce(ReplyTo<R>) -> M,
         fingerprint: Option<u64>,
     ) -> Result<PendingReply> {
+        self.start_typed_request(recipient, build_message, fingerprint, None)
+    }
+
+    fn start_typed_request<P: Payload + ?Sized, R: ?Sized, M: Borrow<P>>(
+        &self,
+        recipient: ActorId,
+        build_message: impl FnOnce(ReplyTo<R>) -> M,
+        fingerprint: Option<u64>,
+        reply_type: Option<Arc<ValueType>>,
+    ) -> Result<PendingReply> {
         run_call(|| {
             check_not_skippable()?;
             self.wait_for_replay("run.request", false)?;
@@ -283,6 +299,11 @@ impl Run {
             let reply_to =
                 ReplyTo::with_number(ActorId::for_client(&self.shared.input_name), number);
             let is_skipped = self.lock_input().skip_counts.contains_key(&recipient);
+            if let Some(reply_type) = &reply_type {
+                let set_type =
+                    |log: &mut InputLog| log.set_reply_type(number, reply_type, is_skipped);
+                self.shared.recorder.update_log(set_type).transpose()?;
+            }
             let fingerprint = fingerprint
                 .map(|hash| compute_digest([hash, number].map(u64::to_le_bytes).as_flattened()));
             self.send_with_fingerprint(recipient, build_message(reply_to).borrow(), fingerprint)?;
@@ -405,7 +426,8 @@ impl Run {
         };
         let arguments = format!("request to {recipient}");
         let call = (CallKind::Read, Some(key), arguments.as_bytes());
-        let bytes = self.shared.recorder.record_call(call, request, |_| None, decode_failure)??;
+        let bytes =
+            self.shared.recorder.record_call(call, None, request, |_| None, decode_failure)??;
         let (number, sender, payload): (_, _, Vec<u8>) = postcard::from_bytes(&bytes)?;
         Ok(Received { number, sender, payload: payload.into() })
     }

@@ -2,13 +2,13 @@
 
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use anyhow::{Result, ensure};
 use seqmail::{CallGuard, ClientError};
 
 use crate::launch::hook_gate::run_call;
-use crate::launch::input_log::{CallKind, InputLog, LiveCall};
+use crate::launch::input_log::{CallKind, InputLog, LiveCall, ValueType};
 use crate::launch::outage::retry_storage_errors;
 
 #[derive(Default)]
@@ -59,12 +59,13 @@ impl Recorder {
     pub fn record_call<E>(
         &self,
         (kind, key, arguments): (CallKind, Option<&str>, &[u8]),
+        value_type: Option<Arc<ValueType>>,
         compute: impl FnOnce() -> Result<Vec<u8>, E>,
         encode_error: impl FnOnce(&E) -> Option<Vec<u8>>,
         decode_error: impl FnOnce(&[u8]) -> E,
     ) -> Result<Result<Vec<u8>, E>> {
         let call = match self
-            .start_call(key, |log, key| log.start_call(kind, key, arguments))
+            .start_call(key, |log, key| log.start_typed_call(kind, key, arguments, value_type))
             .transpose()?
         {
             Some(Ok(result)) => return Ok(result.map_err(|bytes| decode_error(&bytes))),
