@@ -10,6 +10,11 @@ use std::time::{Duration, UNIX_EPOCH};
 const SLOT_COUNT: usize = 64;
 static VALUES: [AtomicU64; SLOT_COUNT] = [const { AtomicU64::new(0) }; SLOT_COUNT];
 
+pub fn is_enabled() -> bool {
+    static IS_ENABLED: std::sync::OnceLock<bool> = std::sync::OnceLock::new();
+    *IS_ENABLED.get_or_init(|| std::env::var_os("SEQMAIL_EXPERIMENT").is_some())
+}
+
 pub fn get_value(slot: usize) -> u64 {
     static START: Once = Once::new();
     START.call_once(|| {

@@ -25,6 +25,7 @@ mod saturation;
 mod session;
 mod setup;
 mod socket_options;
+mod stall_trace;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -100,6 +101,7 @@ pub struct Transport {
     write_queue: WorkQueue,
     bulk_waiting_since: Instant,
     bulk_write_count: usize,
+    next_trace_at: Instant,
     /// The deadlines of the dialed connections that have not finished their handshake.
     outbound_deadlines: BTreeSet<(Instant, usize)>,
     /// The same for accepted connections, which also orders them by age.
@@ -145,6 +147,7 @@ impl Transport {
             write_queue: WorkQueue::default(),
             bulk_waiting_since: Instant::now(),
             bulk_write_count: 0,
+            next_trace_at: Instant::now(),
             outbound_deadlines: BTreeSet::new(),
             inbound_deadlines: BTreeSet::new(),
             unadopted: Vec::new(),
@@ -253,6 +256,7 @@ impl Transport {
             self.bulk_waiting_since = now;
         }
         self.handle_timeouts(now, events);
+        self.trace_stalls(now);
         Ok(())
     }
 
@@ -514,6 +518,7 @@ struct Connection {
     incoming: Vec<Bytes>,
     /// Applied before the next write.
     is_deferrable: bool,
+    stall_trace: stall_trace::StallTrace,
 }
 
 impl Connection {
@@ -526,6 +531,7 @@ impl Connection {
             outgoing: FrameQueue::default(),
             incoming: Vec::new(),
             is_deferrable: false,
+            stall_trace: Default::default(),
         }
     }
 

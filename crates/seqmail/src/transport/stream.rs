@@ -124,6 +124,10 @@ impl Stream {
         self.backlog.len() + queue.get_length()
     }
 
+    pub fn get_socket(&self) -> &TcpStream {
+        &self.socket
+    }
+
     pub fn get_last_read_bytes(&self) -> usize {
         self.last_read_bytes
     }

@@ -352,6 +352,12 @@ impl Schedule {
         shards: &[ShardId],
     ) {
         self.counts[Work::StepRound] += u64::from(self.round_shards.is_empty());
+        if crate::experiment::is_enabled()
+            && now - self.round_started_at > Duration::from_millis(200)
+        {
+            let ages = self.frames.list_latest_sources(now);
+            tracing::info!(step = id.step.0, ?ages, "slow round");
+        }
         tracing::trace!(target: STEP_TRACE, now = now.0, step = id.step.0, "round");
         self.steps.add_threshold(now, id.get_next(), next_rank, threshold);
         self.is_step_round = true;

@@ -8,13 +8,22 @@ use crate::id::ShardId;
 use crate::time::Instant;
 
 impl Schedule {
+    pub fn is_long_after_round(&self, now: Instant) -> bool {
+        (150..400).contains(&(now - self.round_started_at).as_millis())
+            && self.uncommitted_rounds.is_empty()
+    }
+
     /// Returns when to transmit the committed part of a round. Call it after `poll_transmit_deadline`.
     pub fn poll_partial_sweep(
         &mut self,
         now: Instant,
         commit_starts: impl Iterator<Item = (ShardId, Instant)>,
     ) -> Instant {
-        let wait = Duration::from_millis(experiment::get_value(13));
+        let wait = Duration::from_millis(match experiment::get_value(13) {
+            0 => 4,
+            1000 => 0,
+            millis => millis,
+        });
         let Some(since) =
             self.transmit_pending_since.filter(|_| self.is_step_round && !wait.is_zero())
         else {
