@@ -84,6 +84,7 @@ impl Node {
     /// Call once for each tick, since it reads every lane of a node with a backlog.
     pub(super) fn measure_backlog(&mut self) {
         let now = self.now;
+        crate::experiment::flush_trace();
         if crate::experiment::is_enabled()
             && self.schedule.is_long_after_round(now)
             && let unsent_bytes @ 1.. = self.outbox.get_unsent_bytes(now)
@@ -105,8 +106,7 @@ impl Node {
         let Self { now, links, config, .. } = self;
         let has_data = self.outbox.can_transmit(|peer| links.sender.get_backlog(peer));
         let commit_starts = self.shards.iter_commit_starts();
-        let round_end = self.schedule.poll_transmit_deadline(*now, has_data, commit_starts.clone());
-        let round_end = round_end.min(self.schedule.poll_partial_sweep(*now, commit_starts));
+        let round_end = self.schedule.poll_transmit_deadline(*now, has_data, commit_starts);
         if self.schedule.has_unsent_step_round() {
             links.sender.pacer.allow_sweep(*now);
         }
@@ -194,7 +194,7 @@ impl Node {
         let write_at = self.schedule.get_write_deadline(now, priority, since);
         let is_large = priority == Priority::Record
             && self.schedule.is_write_large(
-                self.storage.get_queued_bytes() << (crate::experiment::get_value(14) & 8 ^ 8),
+                self.storage.get_queued_bytes() << (crate::experiment::get_value(14) & 8),
             );
         if now < write_at && !is_large {
             self.write_deadline = write_at;

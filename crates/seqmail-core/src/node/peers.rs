@@ -119,6 +119,7 @@ impl Node {
         body: FrameBytes<'_>,
     ) -> Result<(), DecodeError> {
         self.meter.count_message(&message);
+        crate::experiment::trace_message('<', peer, &message);
         self.pending_inputs.add_message(&message);
         match message {
             PeerMessage::Lane(LaneMessage::Data { table_version }) => {

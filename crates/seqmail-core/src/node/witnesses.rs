@@ -13,11 +13,7 @@ impl Node {
     pub(super) fn flush_witnesses(&mut self) {
         let Self { now, evidence, witness_requests, storage, links, .. } = self;
         let may_wait = self.schedule.is_running_rounds(*now);
-        let max_wait = if may_wait && crate::experiment::get_value(14) & 16 != 0 {
-            self.schedule.get_sharing_wait()
-        } else {
-            Duration::ZERO
-        };
+        let max_wait = if may_wait { self.schedule.get_sharing_wait() } else { Duration::ZERO };
         let write_at = evidence.answer_witness_requests(*now, max_wait, storage, &mut links.sender);
         self.witness_deadline = write_at;
         let table = self.tables.table.as_ref().filter(|_| self.is_joined);

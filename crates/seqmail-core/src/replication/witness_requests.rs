@@ -102,14 +102,6 @@ impl WitnessRequests {
         if self.held.is_empty() {
             return Instant::NEVER;
         }
-        let variant = crate::experiment::get_value(14);
-        let is_half = variant & 4 != 0
-            && self.held.len() * crate::experiment::get_value(15).max(2) as usize
-                >= self.replication_times.len();
-        if variant & 2 != 0 || is_half {
-            self.uncommitted.append(&mut self.held);
-            return Instant::NEVER;
-        }
         let round_end =
             round_seals.filter(|it| it.contains(&self.held_sealed_at)).map(|it| *it.end());
         if let Some(round_end) = round_end.filter(|end| now < *end) {
@@ -140,7 +132,7 @@ impl WitnessRequests {
                 if witness.sent_times.front().is_some_and(|sent_at| now >= *sent_at + timeout) {
                     witness.hedged_count = HEDGED_REQUEST_COUNT;
                 }
-                if witness.hedged_count == 0 && crate::experiment::get_value(14) & 1 == 0 {
+                if witness.hedged_count == 0 {
                     break;
                 }
             }

@@ -22,6 +22,7 @@ impl Transport {
         let counts = queues.map(|queue| queue.get_length(Bulk));
         let max_thread_count = (counts[0] + counts[1]) / MIN_CONNECTIONS_PER_THREAD;
         if !self.has_spare_cores
+            || self.sweep_rate.is_some()
             || max_thread_count < 2
             || queues.iter().any(|queue| queue.get_length(Urgent) > 0)
         {

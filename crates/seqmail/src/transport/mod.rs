@@ -102,6 +102,9 @@ pub struct Transport {
     bulk_waiting_since: Instant,
     bulk_write_count: usize,
     next_trace_at: Instant,
+    /// In bytes for each microsecond.
+    pub sweep_rate: Option<u64>,
+    next_bulk_write_at: Instant,
     /// The deadlines of the dialed connections that have not finished their handshake.
     outbound_deadlines: BTreeSet<(Instant, usize)>,
     /// The same for accepted connections, which also orders them by age.
@@ -148,6 +151,8 @@ impl Transport {
             bulk_waiting_since: Instant::now(),
             bulk_write_count: 0,
             next_trace_at: Instant::now(),
+            sweep_rate: None,
+            next_bulk_write_at: Instant::now(),
             outbound_deadlines: BTreeSet::new(),
             inbound_deadlines: BTreeSet::new(),
             unadopted: Vec::new(),
@@ -262,7 +267,14 @@ impl Transport {
 
     /// Whether the next `poll` has something to read or write.
     pub fn has_queued_work(&self) -> bool {
-        !self.read_queue.is_empty() || !self.write_queue.is_empty() || self.can_recall_connection()
+        !self.read_queue.is_empty()
+            || self.write_queue.get_length(Priority::Urgent) > 0
+            || (!self.write_queue.is_empty() && self.may_write_bulk())
+            || self.can_recall_connection()
+    }
+
+    fn may_write_bulk(&self) -> bool {
+        self.sweep_rate.is_none() || self.next_bulk_write_at <= Instant::now()
     }
 
     /// Whether a socket has room for a queued bulk frame.
@@ -312,7 +324,13 @@ impl Transport {
     ) -> Instant {
         let mut now = start;
         while now < start + duration {
-            let has_written = self.write_next(Priority::Bulk, events);
+            let earlier_bytes = self.bytes_sent;
+            let has_written = self.may_write_bulk() && self.write_next(Priority::Bulk, events);
+            if let Some(rate) = self.sweep_rate.filter(|_| has_written) {
+                self.next_bulk_write_at =
+                    self.next_bulk_write_at.max(now - Duration::from_millis(2))
+                        + Duration::from_micros((self.bytes_sent - earlier_bytes) / rate);
+            }
             self.bulk_write_count += usize::from(has_written);
             let may_read =
                 !has_written || self.bulk_write_count.is_multiple_of(BULK_WRITES_PER_READ);
@@ -330,6 +348,9 @@ impl Transport {
     fn get_max_wait(&self) -> Option<Duration> {
         if self.has_queued_work() {
             return Some(Duration::ZERO);
+        }
+        if !self.write_queue.is_empty() {
+            return Some(self.next_bulk_write_at.saturating_duration_since(Instant::now()));
         }
         let handshake_deadline = self.get_first_deadline().map(|(deadline, _)| deadline);
         let deadline = handshake_deadline.into_iter().chain(self.get_accept_deadline()).min()?;

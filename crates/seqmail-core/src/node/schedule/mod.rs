@@ -8,7 +8,6 @@
 //! that is ready, so a node that is behind does less work for each step.
 
 mod barrier;
-mod partial_sweeps;
 mod step_records;
 mod steps;
 mod timer_credit;
@@ -137,7 +136,6 @@ pub(super) struct Schedule {
     /// A round has committed since the last transmission.
     has_unsent_round: bool,
     transmit_pending_since: Option<Instant>,
-    partial_sweep: (Instant, usize),
     pub counts: WorkCounts,
 }
 
@@ -169,7 +167,6 @@ impl Schedule {
             uncommitted_rounds: VecDeque::new(),
             has_unsent_round: false,
             transmit_pending_since: None,
-            partial_sweep: (Instant(0), 0),
             counts: WorkCounts::default(),
         }
     }
@@ -271,6 +268,23 @@ impl Schedule {
         let frame_size =
             self.round_sizes[0].max(self.round_sizes[1]) / self.get_peer_count().max(1);
         self.steps.are_votes_missing(received_count + (frame_size * frame_count) as u64)
+    }
+
+    pub fn is_long_after_round(&self, now: Instant) -> bool {
+        (150..400).contains(&(now - self.round_started_at).as_millis())
+            && self.uncommitted_rounds.is_empty()
+    }
+
+    /// In bytes for each microsecond.
+    pub fn get_sweep_rate(&self) -> Option<u64> {
+        let (rate, percent) =
+            (crate::experiment::get_value(10), crate::experiment::get_value(13) as usize);
+        let is_late = || {
+            percent > 0
+                && self.frames.count_sources_after(self.round_opened_at) * 100
+                    >= self.get_peer_count() * percent
+        };
+        (rate > 0 && self.is_step_round && !is_late()).then_some(rate)
     }
 
     pub fn handle_arrivals_released(&mut self) {
