@@ -471,7 +471,7 @@ impl Client {
                 return Ok(Err(error));
             }
             py.check_signals()?;
-            if let Some(message) = client.try_receive() {
+            if let Some(message) = client.try_receive_if_unlocked() {
                 return Ok(Ok(Received::new(message, Some(&client))));
             }
         }

@@ -2,8 +2,8 @@
 
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, Barrier};
 use std::thread;
 use std::time::Duration;
 
@@ -113,6 +113,30 @@ fn reply_follows_the_outputs_of_its_turn() {
         client.request(Address::<Server>::new(round / 10), Command::EmitBurst).unwrap();
         let outputs = Vec::from_iter(std::iter::from_fn(|| client.try_receive()));
         assert_eq!(outputs.len(), BURST_LENGTH, "in round {round}");
+        client.acknowledge(outputs[BURST_LENGTH - 1].number).unwrap();
+    }
+}
+
+#[test]
+fn try_receive_returns_an_arrived_message_while_another_thread_uses_the_client() {
+    let cluster = TestCluster::start(build_app());
+    let client = cluster.connect(NAME);
+    for _ in 0..20 {
+        client.request(SERVER, Command::EmitBurst).unwrap();
+        let (barrier, is_finished) = (Barrier::new(2), AtomicBool::new(false));
+        let outputs = thread::scope(|scope| {
+            scope.spawn(|| {
+                barrier.wait();
+                while !is_finished.load(Ordering::Relaxed) {
+                    client.set_timeout(TIMEOUT);
+                }
+            });
+            barrier.wait();
+            let outputs = Vec::from_iter(std::iter::from_fn(|| client.try_receive()));
+            is_finished.store(true, Ordering::Relaxed);
+            outputs
+        });
+        assert_eq!(outputs.len(), BURST_LENGTH);
         client.acknowledge(outputs[BURST_LENGTH - 1].number).unwrap();
     }
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use seqmail_core::client::IncomingMessage;
 
 use super::diagnosis::describe_shards;
-use super::driver::{Deadline, Shared};
+use super::driver::{Deadline, Shared, State};
 use super::{Client, ClientError};
 use crate::reply::split_reply;
 use crate::{ActorId, CodecError, Payload};
@@ -69,12 +69,16 @@ impl Client {
             .map_err(|error| self.explain_empty_queue(error))
     }
 
-    /// Takes the next message without blocking, so it also returns `None` while another thread
-    /// holds the client's lock.
+    /// Takes the next message, if one has arrived.
     pub fn try_receive(&self) -> Option<Received> {
-        let mut state = self.shared.try_lock()?;
-        state.check_session().ok()?;
-        state.inbox.queue.pop_front()
+        pop_message(&mut self.shared.lock())
+    }
+
+    /// Like [`Client::try_receive`], and also returns `None` while another thread holds the client's
+    /// lock. A language binding calls it with its interpreter's lock.
+    #[doc(hidden)]
+    pub fn try_receive_if_unlocked(&self) -> Option<Received> {
+        pop_message(&mut *self.shared.try_lock()?)
     }
 
     /// Makes `message` the next one again, unless it is acknowledged or a later one has been taken.
@@ -129,6 +133,11 @@ impl Client {
             None => error,
         }
     }
+}
+
+fn pop_message(state: &mut State) -> Option<Received> {
+    state.check_session().ok()?;
+    state.inbox.queue.pop_front()
 }
 
 impl Shared {
