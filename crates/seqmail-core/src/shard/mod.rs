@@ -21,6 +21,7 @@ mod inputs;
 mod inspection;
 mod long_turns;
 mod mailbox;
+mod outbox_excess;
 mod overdue_votes;
 mod pacing;
 mod parking;
@@ -72,6 +73,7 @@ use self::flow::FlowControl;
 use self::inbox::{Inbox, LaneSection};
 use self::inputs::ActorInputs;
 use self::long_turns::LongTurns;
+use self::outbox_excess::OutboxExcess;
 use self::pacing::RoomWaiters;
 use self::recipients::Recipients;
 use self::reclamation::Reclamation;
@@ -142,6 +144,7 @@ pub(crate) struct ShardHost {
     /// Bounds the share of the time that goes to the search for overdue messages.
     next_parking_scan_at: Instant,
     room_waiters: RoomWaiters,
+    outbox_excess: OutboxExcess,
     reclamation: Reclamation,
     long_turns: LongTurns,
     application: Arc<Application>,
@@ -230,6 +233,7 @@ impl ShardHost {
             next_parking_scan_at: Instant(0),
             long_turns: LongTurns::default(),
             room_waiters: RoomWaiters::default(),
+            outbox_excess: OutboxExcess::default(),
             reclamation: Reclamation::new(now, table_version),
             application,
             scratch_indexes: Vec::new(),

@@ -135,7 +135,8 @@ impl ShardHost {
         if turns[0].is_abandoned() {
             return turns.iter_mut().for_each(Turn::drop_actor);
         }
-        let length = turns.len();
+        let (length, lacks_room) =
+            (turns.len(), self.outbox_excess.should_undo(turns, limits, log));
         for index in 0..length {
             if let Some(next) = turns.get(index + 1).filter(|next| next.should_save) {
                 let actor = log.image.get_actor(next.owner.slot);
@@ -151,7 +152,7 @@ impl ShardHost {
                 let runtime = &mut self.runtimes[turn.owner.slot];
                 runtime.failures.get_or_insert_default().confirm_blocker(turn);
                 self.discard_turn(turn);
-            } else if (log.get_open_bytes() > max_open_bytes
+            } else if ((log.get_open_bytes() > max_open_bytes || (lacks_room && turn.get_used_room_bytes() > 0))
                 && turn.error.is_none()
                 // A save-only turn may hold the only copy of a value whose events fail to replay.
                 && turn.get_kind().is_some())

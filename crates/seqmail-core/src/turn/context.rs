@@ -51,6 +51,7 @@ pub struct TurnContext {
     admission: Option<Arc<Admission>>,
     /// A send is admitted while any room is left, so a message larger than the room cannot starve.
     room_bytes: usize,
+    pub(super) had_room: bool,
     /// The turn has waited for room, so backlogs do not refuse its sends.
     is_paced: bool,
     /// `room_bytes` started at its maximum, so no wait would prevent an `OutboxFull`.
@@ -141,6 +142,10 @@ impl TurnContext {
         }
     }
 
+    pub(crate) fn get_admission(&self) -> &Admission {
+        self.admission.as_deref().expect("the node sets up a turn before it runs")
+    }
+
     pub(crate) fn is_awaiting_graph(&self, group: GroupId) -> bool {
         self.admission.as_ref().is_some_and(|admission| admission.is_awaiting_graph(group))
     }
@@ -201,7 +206,7 @@ impl TurnContext {
             self.admission = Some(admission.clone());
             self.admitted_groups = [None; 2];
         }
-        self.room_bytes = room_bytes.min(MAX_TURN_SEND_BYTES);
+        (self.room_bytes, self.had_room) = (room_bytes.min(MAX_TURN_SEND_BYTES), room_bytes > 0);
         self.messages.clear();
         self.recipients.clear();
         self.send_ends.clear();

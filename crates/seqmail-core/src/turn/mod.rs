@@ -51,6 +51,7 @@ pub use vote_numbering::{StepProgress, VoteLead};
 
 pub(crate) use self::input_buffers::InputBuffers;
 use crate::config::MAX_STATE_BYTES;
+use crate::format::message::DELIVERY_OVERHEAD_BYTES;
 use crate::id::{ActorId, Epoch, ShardId, Slot};
 pub use crate::prefetch::{prefetch, prefetch_range};
 pub use crate::types::{
@@ -150,6 +151,14 @@ impl Turn {
             None if self.is_step => Some(TurnKind::Step),
             None => (!self.inputs.is_empty()).then_some(TurnKind::Messages),
         }
+    }
+
+    /// Returns the size of the sends of a turn that has run, if it started with room in the outbox.
+    pub fn get_used_room_bytes(&self) -> usize {
+        let TurnContext { messages, recipients, had_room, is_dry_run, .. } = &self.context;
+        let is_recorded = self.error.is_none() && !is_dry_run;
+        (messages.len() + recipients.len() * DELIVERY_OVERHEAD_BYTES)
+            * usize::from(*had_room && is_recorded)
     }
 
     /// Returns the size of the state and the sends of a turn that has run.

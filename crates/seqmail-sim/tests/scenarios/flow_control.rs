@@ -208,3 +208,34 @@ fn client_that_acknowledges_in_batches_receives_a_burst_past_its_parking_quota()
         });
     }
 }
+
+#[test]
+fn concurrent_slow_turns_do_not_each_get_the_whole_outbox() {
+    const SENDER_COUNT: usize = 16;
+    const LIMIT_BYTES: usize = 16 << 10;
+    let build_config = |seed| {
+        let mut config = build_five_machines(seed);
+        config.limits.shard_outbox_bytes = LIMIT_BYTES;
+        config.process.worker_count = SENDER_COUNT;
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let subject = world.add_subject(|_| true);
+        let recipient = world.add_subject(|roles| !roles.contains(&subject.primary));
+        world.inject(Fault::Disk(recipient.primary, DiskCondition::Slow(millis(100))))?;
+        let senders = [(); SENDER_COUNT].map(|()| world.add_actor(subject.shard));
+        for sender in senders {
+            world.inject(Fault::SlowActor(sender, millis(300)))?;
+            flood_actor(world, sender, recipient.actor, 250);
+        }
+        let mut peak_bytes = 0;
+        world.run_for_at_most(seconds(3), |world| {
+            peak_bytes = peak_bytes.max(world.get_subject_status(subject).outbox_bytes as usize);
+            false
+        })?;
+        assert!((LIMIT_BYTES..5 * LIMIT_BYTES).contains(&peak_bytes), "{peak_bytes} bytes");
+        world.lift_all()?;
+        world.check_convergence()
+    });
+}
