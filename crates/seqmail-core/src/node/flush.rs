@@ -112,7 +112,8 @@ impl Node {
         let has_steps = self.shards.iter_present_hosts().any(|host| host.cohorts.has_members());
         let step_count = Some(self.schedule.get_step_count())
             .filter(|count| has_steps || (*count > 0 && self.shards.has_loan()));
-        let speed = SpeedInput { slow_nodes, round, step_count };
+        let speed =
+            SpeedInput { slow_nodes, round, step_count, is_starved: self.tick_timer.is_starved() };
         self.controller.handle_tick(now, &self.tables, speed, &self.config, &mut self.links);
         self.schedule.handle_tick(now);
         let overload_time =

@@ -40,6 +40,7 @@ impl Node {
                 has_pending_work: has_uncommitted_change
                     || self.outbox.iter_awaited_peers().next().is_some(),
                 has_replica: self.shards.iter_ids().next().is_some(),
+                overload_time: self.schedule.overload_time,
                 round_totals: RoundTotals {
                     times: self.meter.get_round_times(),
                     step_round_count: self.schedule.counts[Work::StepRound],

@@ -57,6 +57,11 @@ impl TickTimer {
         self.last_tick_at + interval.max(self.interval)
     }
 
+    /// Whether several of the last ticks were late by a whole `TICK_INTERVAL`.
+    pub fn is_starved(&self) -> bool {
+        self.delays.iter().filter(|delay| **delay > TICK_INTERVAL).count() > 1
+    }
+
     /// Returns by which factor ticks are rarer than on a node that has a core.
     pub fn get_slowdown(&self) -> f64 {
         self.interval.div_duration_f64(TICK_INTERVAL)

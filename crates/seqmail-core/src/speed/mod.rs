@@ -89,6 +89,8 @@ pub(crate) struct PeriodInput {
     /// Whether a change is uncommitted, or a message is unacknowledged.
     pub has_pending_work: bool,
     pub has_replica: bool,
+    /// What overload has added to the failure timeout.
+    pub overload_time: Duration,
     pub round_totals: RoundTotals,
     pub work: WorkSample,
     /// The start and the size of the outstanding journal write.
@@ -227,7 +229,7 @@ impl SpeedMonitor {
         self.peer_speeds.retain(|peer, (_, received_at)| {
             table.is_up(*peer) && now - *received_at < PEER_SPEED_LIFETIME
         });
-        self.slow_nodes.remove_expired_reports(now, table.members.len());
+        self.slow_nodes.remove_expired_reports(now, table.members.len(), input.overload_time);
         if self.round_totals.len() > ROUND_PERIOD_COUNT {
             self.round_totals.pop_front();
         }

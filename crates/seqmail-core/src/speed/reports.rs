@@ -78,8 +78,14 @@ impl SlowNodes {
         }
     }
 
-    pub(super) fn remove_expired_reports(&mut self, now: Instant, node_count: usize) {
-        let lifetime = get_report_interval(node_count) * REPORT_LIFETIME_INTERVALS;
+    /// Overloaded nodes report late. Without their reports, the others would seem a slow minority.
+    pub(super) fn remove_expired_reports(
+        &mut self,
+        now: Instant,
+        node_count: usize,
+        overload_time: Duration,
+    ) {
+        let lifetime = get_report_interval(node_count) * REPORT_LIFETIME_INTERVALS + overload_time;
         self.reports.retain(|_, (_, received_at)| now - *received_at < lifetime);
         self.withdrawals.retain(|_, received_at| now - *received_at < WITHDRAWAL_LIFETIME);
     }

@@ -73,7 +73,7 @@ fn measure_steps(world: &mut World, step_count: usize) -> Outcome<StepCosts> {
 
 /// Compares 8 steps under the `build_faults` with 8 steps before them, and with 8 after them.
 fn assert_overload_adds_no_work(build_faults: impl Fn(&World) -> Vec<Fault>) {
-    for seed in 0..2 {
+    for seed in 0..8 {
         let report = run_scenario(build_mesh(seed), |world| {
             world.create_cluster()?;
             world.wait_until_redundant()?;

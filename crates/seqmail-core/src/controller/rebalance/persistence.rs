@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::speed_planner::SpeedInput;
 use crate::format::speed::SpeedReport;
 use crate::id::NodeId;
 use crate::speed::PathCost;
@@ -30,16 +31,16 @@ pub(super) struct Persistence {
 }
 
 impl Persistence {
-    /// Starts a sample with the `reports` of some of `node_count` nodes. `step_count` is `None` without steps.
+    /// Starts a sample with the `reports` of some of `node_count` nodes.
     pub fn record_sample(
         &mut self,
         now: Instant,
         reports: &BTreeMap<NodeId, (SpeedReport, PathCost)>,
         node_count: usize,
-        step_count: Option<u64>,
+        input: &SpeedInput,
         period: Duration,
     ) {
-        let sample = (now, step_count.unwrap_or_default());
+        let sample = (now, input.step_count.unwrap_or_default());
         if self.samples[0].0 == Instant(0) {
             self.samples = [sample; 2];
         }
@@ -47,7 +48,12 @@ impl Persistence {
             report.baseline.cpu_wait_percent >= OVERLOAD_WAIT_PERCENT
                 || cost.delay >= OVERLOAD_DELAY
         };
-        if reports.values().filter(is_late).count() * 2 > node_count {
+        // The first reports of an overload are a minority.
+        if input.is_starved || reports.values().filter(is_late).count() * 2 > node_count {
+            // The fast steps before it show nothing.
+            if now >= self.overloaded_until {
+                (self.slow_since, self.samples) = (BTreeMap::new(), [sample; 2]);
+            }
             self.overloaded_until = now + period;
         }
         let slow = reports.iter().filter(|(_, (report, cost))| {

@@ -72,6 +72,8 @@ pub(crate) struct SpeedInput<'a> {
     pub round: RoundTimes,
     /// The steps that this node has started, if it has step actors.
     pub step_count: Option<u64>,
+    /// This node keeps waiting for a core.
+    pub is_starved: bool,
 }
 
 impl SpeedPlanner {
@@ -250,7 +252,7 @@ impl SpeedPlanner {
                 .for_each(|(it, cost)| *cost = cost.add_measured_work(it, fast_time));
         }
         let up_count = table.members.values().filter(|member| member.is_up).count();
-        self.persistence.record_sample(now, &samples, up_count, input.step_count, period);
+        self.persistence.record_sample(now, &samples, up_count, input, period);
         for (node_id, history) in &mut self.nodes {
             let is_counted = history.has_lost_roles()
                 || (history.is_relapse(now, period) && !self.persistence.is_cluster_overloaded())

@@ -125,7 +125,12 @@ impl Cluster {
                 slow_nodes.record_report(*now, get_node_id(*number), Some(report));
             }
             let step_count = Some(now.0 / self.step_time.as_micros() as u64);
-            let input = SpeedInput { slow_nodes: &slow_nodes, round: self.round, step_count };
+            let input = SpeedInput {
+                is_starved: false,
+                slow_nodes: &slow_nodes,
+                round: self.round,
+                step_count,
+            };
             rebalancer.handle_tick(*now, table, input, &Timeouts::default());
             let moves = rebalancer.decide_moves(*now, table, &Timeouts::default());
             self.plan_count += usize::from(moves.speed_plan.is_some());

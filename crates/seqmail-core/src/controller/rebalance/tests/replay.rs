@@ -78,7 +78,7 @@ fn replay() {
         }
         let has_steps = !path_time.is_zero();
         let step_count = Some(now.0 / 200_000).filter(|_| has_steps);
-        let input = SpeedInput { slow_nodes: &slow_nodes, round, step_count };
+        let input = SpeedInput { is_starved: false, slow_nodes: &slow_nodes, round, step_count };
         rebalancer.handle_tick(now, &table, input, &timeouts);
         let moves = rebalancer.decide_moves(now, &table, &timeouts);
         let decision = EvictionDecision::default();
