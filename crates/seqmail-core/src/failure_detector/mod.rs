@@ -61,6 +61,8 @@ pub struct Pong {
 }
 
 pub(crate) struct FailureDetector {
+    configured_timeout: Duration,
+    /// That, times the load factor of the links.
     failure_timeout: Duration,
     partners: BTreeMap<NodeId, Partner>,
     /// How late this node's ticks have been. A node that is late itself waits longer for pings.
@@ -99,6 +101,7 @@ pub(crate) enum Action {
 impl FailureDetector {
     pub fn new(failure_timeout: Duration) -> Self {
         Self {
+            configured_timeout: failure_timeout,
             failure_timeout,
             partners: BTreeMap::new(),
             own_delay: RecentMax::default(),
@@ -149,6 +152,7 @@ impl FailureDetector {
         write_started_at: Option<Instant>,
         links: &mut Links,
     ) {
+        self.failure_timeout = self.configured_timeout * links.get_load_factor();
         self.own_delay.record(delay);
         self.own_delay.decay();
         self.own_overload_delay.record(delay);

@@ -139,6 +139,7 @@ impl Listing {
             is_echo_requested: true,
             is_disk_stalled: false,
             idle_percent: 7,
+            load_factor: 8,
         };
         let mut floors = Vec::new();
         super::floors::write_floor(&mut floors, SHARD, END, true);

@@ -35,6 +35,8 @@ pub struct FrameHeader {
     pub is_disk_stalled: bool,
     /// The share of recent time in which the sender had no turn to run. Zero if it is unknown.
     pub idle_percent: u8,
+    /// The factor of the sender's failure timeout. Heartbeats for it may be that much rarer.
+    pub load_factor: u8,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

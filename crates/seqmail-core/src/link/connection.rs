@@ -435,6 +435,7 @@ impl Links {
             is_dialer,
             progress: Progress::default(),
             is_echo_owed: false,
+            load_factor: 1,
             last_progress_at: now,
             disk_stalled_since: None,
         });

@@ -13,13 +13,7 @@ use crate::time::Instant;
 /// A peer that only exchanges messages with this node has partners that will report it sooner.
 /// This longer timeout matters when only the link to it has failed.
 pub(crate) const NON_PARTNER_TIMEOUT_FACTOR: u32 = 3;
-/// A heartbeat and its echo on every link cost twice a step's frames, and more than a machine can send
-/// if it has thousands. So beyond `MAX_UNDELAYED_LINK_COUNT`, each this many links add a failure timeout
-/// to `Links::bulk_delay`. The next step's frames then usually answer first.
-const LINKS_PER_FAILURE_TIMEOUT: u32 = 160;
-const MAX_UNDELAYED_LINK_COUNT: usize = 32;
 const IDLE_CHECKS_PER_BULK_DELAY: u32 = 4;
-const MAX_BULK_DELAY: Duration = Duration::from_secs(30);
 /// A peer whose host accepts connections and that does not answer them is overloaded or stopped, and
 /// each handshake adds to its load. So each such timeout doubles the next, up to this many times.
 const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
@@ -141,6 +135,7 @@ impl Links {
         established.disk_stalled_since =
             header.is_disk_stalled.then(|| established.disk_stalled_since.unwrap_or(now));
         established.is_echo_owed |= header.is_echo_requested;
+        established.load_factor = header.load_factor;
         let had_echo = established.progress.has_echo();
         link.last_alive_at = self.sender.confirm_bytes(index, header).or(link.last_alive_at);
         if established.progress.handle_header(header) {
@@ -177,7 +172,8 @@ impl Links {
     /// Restarts every timeout, after a time in which this node could not have noticed an answer.
     /// One that spans the previous pause is only extended, or repeated pauses would never let it expire.
     pub fn restart_timeouts(&mut self, now: Instant) {
-        let extension = (now - self.last_tick_at).saturating_sub(self.heartbeat_interval);
+        let extension = (now - self.last_tick_at)
+            .saturating_sub(self.heartbeat_interval * self.get_load_factor());
         let resumed_at = mem::replace(&mut self.last_resumed_at, now);
         let postpone_start =
             |since| if since <= resumed_at { since + extension } else { now.max(since) };
@@ -208,19 +204,15 @@ impl Links {
         self.restart_stalled_dials(now);
         let mut expired = self.expire_handshakes(now);
         self.last_tick_at = now;
-        let max_transit_time = self.heartbeat_interval * NON_PARTNER_TIMEOUT_FACTOR;
+        self.measure_load(now);
+        let max_transit_time =
+            self.heartbeat_interval * NON_PARTNER_TIMEOUT_FACTOR * self.get_load_factor();
         self.sender.min_transit_start =
             Instant(now.0.saturating_sub(max_transit_time.as_micros() as u64));
         expired.extend(self.sender.control.handle_tick(now, self.get_silence_timeout(0)));
         self.dial_queue.release_old_dials(now, self.failure_timeout / 2);
         let mut indexes = mem::take(&mut self.peer_buffer);
         indexes.extend(self.sender.iter_peers().map(|(_, index)| index));
-        let delayed_count = indexes.len().saturating_sub(MAX_UNDELAYED_LINK_COUNT) as u32;
-        self.bulk_delay =
-            (self.failure_timeout / LINKS_PER_FAILURE_TIMEOUT * delayed_count).min(MAX_BULK_DELAY);
-        if crate::experiment::get_value(40) == 1 {
-            self.bulk_delay = Duration::ZERO;
-        }
         for index in indexes.drain(..) {
             self.extend_links(index);
             let timeout = self.get_silence_timeout(self.links[index.to_index()].timeout_count);
@@ -243,6 +235,8 @@ impl Links {
             let is_silent = (link.unanswered_since)
                 .is_some_and(|since| now - since.max(established.last_progress_at) > timeout);
             let factor = if queue.is_partner { 1 } else { NON_PARTNER_TIMEOUT_FACTOR };
+            // The peer's timeouts follow its own load.
+            let factor = factor.max(self.load_factor.min(established.load_factor).into());
             let has_due_message = queue.has_messages() && idle_time >= self.bulk_delay;
             if is_silent || idle_time > IDLE_TIMEOUT {
                 expired.push(established.connection);

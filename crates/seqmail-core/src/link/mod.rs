@@ -9,6 +9,7 @@ mod creation;
 mod dial_queue;
 mod identity;
 mod liveness;
+mod load;
 mod pacer;
 mod peer_set;
 mod progress;
@@ -70,6 +71,8 @@ pub(crate) struct Link {
     established: Option<Established>,
     /// An outbound connection that has not finished its handshake.
     dial: Option<ConnectionId>,
+    /// When data or an ack for a peer that is no partner was last due.
+    last_bulk_at: Option<Instant>,
     is_dial_queued: bool,
     next_dial_at: Instant,
     dial_count: u32,
@@ -104,6 +107,8 @@ struct Established {
     is_dialer: bool,
     progress: Progress,
     is_echo_owed: bool,
+    /// From the peer's last header.
+    load_factor: u8,
     /// The last echo, or the last part of a frame that may be ahead of one.
     last_progress_at: Instant,
     /// Since when every header has reported a stall.
@@ -124,6 +129,8 @@ pub(crate) struct Links {
     failure_timeout: Duration,
     /// For how long a link with only data and acks causes no frame but its sweeps'.
     bulk_delay: Duration,
+    load_factor: u8,
+    pub machine_node_count: usize,
     /// By the sender's `PeerIndex`. It catches up with new indexes at the next flush or tick.
     links: Vec<Link>,
     /// Empty between two calls.
@@ -165,6 +172,8 @@ impl Links {
             silence_timeout,
             failure_timeout: config.timeouts.failure,
             bulk_delay: Duration::ZERO,
+            load_factor: 1,
+            machine_node_count: 1,
             links: Vec::new(),
             peer_buffer: Vec::new(),
             connections: FxHashMap::default(),
@@ -227,6 +236,7 @@ impl Links {
             graph_count: table.map_or(0, |table| table.shard_map.graphs.len() as u16),
             is_disk_stalled,
             idle_percent: self.idle_percent,
+            load_factor: self.load_factor,
             ..FrameHeader::default()
         };
         self.flush_control(now, &header);
@@ -239,12 +249,15 @@ impl Links {
             let is_bulk = !queue.is_partner && !queue.has_urgent_message;
             if !is_bulk {
                 link.expect_echo(now);
-            } else if link.established.is_some() && queue.has_messages() {
-                link.expect_echo(now + self.bulk_delay);
+            } else if queue.has_messages() {
+                link.last_bulk_at = Some(now);
+                if link.established.is_some() {
+                    link.expect_echo(now + self.bulk_delay);
+                }
             }
             let is_echo_requested = link.is_awaiting_echo(now);
             let Some(established) = &mut link.established else {
-                if !is_bulk || crate::experiment::get_value(41) == 1 {
+                if !is_bulk {
                     link.expect_echo(now);
                     self.dial_peer(now, peer, table);
                 } else if link.dial.is_none() && !mem::replace(&mut link.is_dial_queued, true) {

@@ -200,12 +200,39 @@ fn build_peers(count: u64) -> (Vec<NodeId>, Table) {
     (peers, table)
 }
 
+/// Returns 1,000 links whose peers have answered a first sweep, with the local node's load factor.
+fn build_links_with_data(machine_node_count: usize) -> (Links, Vec<NodeId>, Table) {
+    let ((mut links, _), (peers, table)) = (build_links(), build_peers(1000));
+    links.machine_node_count = machine_node_count;
+    peers.iter().for_each(|peer| _ = accept_link(&mut links, *peer));
+    links.sender.pacer.allow_sweep(Instant(0));
+    send_data(&mut links, &peers);
+    (0..2).for_each(|_| drop(run_tick(&mut links, 0, &table)));
+    let header = FrameHeader { echo: 1, load_factor: links.load_factor, ..Default::default() };
+    peers.iter().for_each(|peer| links.handle_header(Instant(0), *peer, &header));
+    (links, peers, table)
+}
+
+#[test]
+fn heartbeats_are_rarer_only_between_machines_with_thousands_of_links() {
+    let frame_counts = [(1, 4), (5, 1), (5, 4)].map(|(machine_node_count, load_factor)| {
+        let (mut links, peers, table) = build_links_with_data(machine_node_count);
+        links.handle_header(
+            Instant(0),
+            peers[0],
+            &FrameHeader { load_factor, ..Default::default() },
+        );
+        links.sender.set_partners([peers[0]].into());
+        let commands =
+            (0..2000).step_by(50).flat_map(|millis| run_tick(&mut links, millis, &table));
+        commands.filter(|command| matches!(command, NetworkCommand::Send { .. })).count()
+    });
+    assert_eq!(frame_counts, [14, 14, 4]);
+}
+
 #[test]
 fn data_on_many_links_causes_no_heartbeat_within_a_slow_step() {
-    let (mut links, _) = build_links();
-    let (peers, table) = build_peers(1000);
-    peers.iter().for_each(|peer| _ = accept_link(&mut links, *peer));
-    run_tick(&mut links, 0, &table);
+    let (mut links, peers, table) = build_links_with_data(1);
     send_data(&mut links, &peers);
     let mut count_commands = |times: Range<u64>| {
         let commands = times.step_by(50).flat_map(|millis| run_tick(&mut links, millis, &table));

@@ -101,6 +101,7 @@ impl Node {
             self.evidence.handle_tick(now, table, &mut self.storage, &mut self.links.sender);
         }
         self.links.handle_tick(now, self.tables.table.as_ref());
+        self.tick_timer.set_load_factor(self.links.get_load_factor());
         if !self.is_joined {
             self.reporter.contact_seed(now, &self.config, &mut self.links);
         }

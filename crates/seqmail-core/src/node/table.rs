@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::Node;
 use crate::id::CLIENT_GROUP;
-use crate::placement::Assignment;
+use crate::placement::{Assignment, Member};
 use crate::shard::WindowBudget;
 use crate::turn::{Admission, Backlogs, GroupRule, Placement};
 
@@ -58,6 +58,8 @@ impl Node {
         self.links
             .set_join_version(member.filter(|_| is_joined).map_or(0, |member| member.join_version));
         self.links.get_node_hello().table_version = table.version;
+        let is_local = |member: &&Member| member.is_up && member.machine == self.config.machine;
+        self.links.machine_node_count = table.members.values().filter(is_local).count().max(1);
         self.links.add_voter_groups(&table.voter_groups);
         self.links.add_formats(&table.inherited_formats);
         self.links.set_creation_id(table.creation_id);

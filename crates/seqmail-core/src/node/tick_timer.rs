@@ -13,6 +13,8 @@ pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(50);
 const INTERVAL_FACTOR: u32 = 4;
 /// The time between two ticks is at most this fraction of the failure timeout.
 const FAILURE_TIMEOUT_DIVISOR: u32 = 4;
+/// A machine that stops for longer, while the others run, is evicted and not relieved.
+const MIN_STARVED_DELAY: Duration = Duration::from_millis(200);
 /// The usual delay is the median of this many, which a pause or a long pass does not move.
 const SAMPLE_COUNT: usize = 5;
 /// A tick recalls every shard, and may then wait for a preempted borrower. So it waits this long for the
@@ -22,6 +24,8 @@ const MAX_POSTPONEMENT: Duration = Duration::from_millis(25);
 pub(super) struct TickTimer {
     pub last_tick_at: Instant,
     interval: Duration,
+    /// Of a node that has a core.
+    min_interval: Duration,
     max_gap: Duration,
     /// Of the last tick's flush, once that has ended.
     duration: Option<Duration>,
@@ -34,7 +38,15 @@ pub(super) struct TickTimer {
 impl TickTimer {
     pub fn new(now: Instant) -> Self {
         let (max_gap, duration, postponed_at, delays) = Default::default();
-        Self { last_tick_at: now, interval: TICK_INTERVAL, max_gap, duration, postponed_at, delays }
+        Self {
+            last_tick_at: now,
+            interval: TICK_INTERVAL,
+            min_interval: TICK_INTERVAL,
+            max_gap,
+            duration,
+            postponed_at,
+            delays,
+        }
     }
 
     pub fn get_deadline(&self) -> Instant {
@@ -57,14 +69,19 @@ impl TickTimer {
         self.last_tick_at + interval.max(self.interval)
     }
 
-    /// Whether several of the last ticks were late by a whole `TICK_INTERVAL`.
+    pub fn set_load_factor(&mut self, load_factor: u32) {
+        self.min_interval = TICK_INTERVAL * load_factor;
+        self.interval = self.interval.max(self.min_interval);
+    }
+
+    /// Whether several of the last ticks were late by `MIN_STARVED_DELAY`.
     pub fn is_starved(&self) -> bool {
-        self.delays.iter().filter(|delay| **delay > TICK_INTERVAL).count() > 1
+        self.delays.iter().filter(|delay| **delay > MIN_STARVED_DELAY).count() > 1
     }
 
     /// Returns by which factor ticks are rarer than on a node that has a core.
     pub fn get_slowdown(&self) -> f64 {
-        self.interval.div_duration_f64(TICK_INTERVAL)
+        self.interval.div_duration_f64(self.min_interval)
     }
 
     /// Returns for how long the node has been unable to run this tick, apart from its postponement.
@@ -74,10 +91,7 @@ impl TickTimer {
         let overrun = self.duration.take().unwrap_or_default().saturating_sub(self.interval);
         let usual_delay = *self.delays.clone().select_nth_unstable(SAMPLE_COUNT / 2).1;
         self.max_gap = failure_timeout / FAILURE_TIMEOUT_DIVISOR;
-        if crate::experiment::get_value(42) == 1 {
-            self.max_gap = Duration::ZERO;
-        }
-        self.interval = (usual_delay * INTERVAL_FACTOR).min(self.max_gap).max(TICK_INTERVAL);
+        self.interval = (usual_delay * INTERVAL_FACTOR).min(self.max_gap).max(self.min_interval);
         self.last_tick_at = now;
         self.delays[0] + overrun
     }

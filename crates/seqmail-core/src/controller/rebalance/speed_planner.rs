@@ -31,6 +31,8 @@ const SAMPLE_INTERVAL_PER_NODE: Duration = Duration::from_millis(1);
 /// within these numbers of periods.
 const RETURN_COST_FACTOR: u32 = 20;
 const RETURN_PERIOD_COUNTS: [u32; 2] = [2, 3];
+/// A batch takes longer in a larger cluster, so the upper number is for each this many nodes.
+const NODES_PER_RETURN_INTERVAL: usize = 250;
 /// A plan costs all pauses of the last batch up to this fraction of a period, and at least one. The further
 /// pauses of a large return must not delay the relief of a machine with a fault.
 const MAX_COST_DIVISOR: u32 = 6;
@@ -136,7 +138,9 @@ impl SpeedPlanner {
         if self.batch_cost.get_running_since(now, period).is_none() {
             self.return_interval = batch_cost * RETURN_COST_FACTOR;
         }
-        let return_interval = self.return_interval.clamp(min_interval, max_interval);
+        let size_factor = table.members.len().div_ceil(NODES_PER_RETURN_INTERVAL) as u32;
+        let return_interval =
+            self.return_interval.clamp(min_interval, max_interval.saturating_mul(size_factor));
         let is_return_time = self.returned_at.is_none_or(|time| now - time >= return_interval);
         let has_steps = !input.round.path_time.is_zero();
         let policy = Policy::new(input.round);
