@@ -205,8 +205,8 @@ impl Links {
         let mut expired = self.expire_handshakes(now);
         self.last_tick_at = now;
         self.measure_load(now);
-        let max_transit_time =
-            self.heartbeat_interval * NON_PARTNER_TIMEOUT_FACTOR * self.get_load_factor();
+        // Under overload, a second connection would be as late.
+        let max_transit_time = self.failure_timeout / 2;
         self.sender.min_transit_start =
             Instant(now.0.saturating_sub(max_transit_time.as_micros() as u64));
         expired.extend(self.sender.control.handle_tick(now, self.get_silence_timeout(0)));
