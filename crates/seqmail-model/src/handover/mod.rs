@@ -41,6 +41,8 @@ pub struct HandoverModel {
     pub is_slow_node_silent: bool,
     /// Whether nothing moves by choice, and only delayed nodes are evicted. That leaves room for more faults.
     pub is_static: bool,
+    /// That leaves room for two delayed nodes during moves.
+    pub is_eviction_disabled: bool,
     /// Whether the slow node recovers.
     pub has_return: bool,
     /// The nodes that may stop learning tables once, and may be evicted meanwhile.
@@ -156,6 +158,7 @@ impl Model for HandoverModel {
             Action::Move | Action::CommitAndMove(_) | Action::ChangeSpeed if self.is_static => {
                 return None;
             }
+            Action::Evict(_) if self.is_eviction_disabled => return None,
             Action::Evict(node) if self.is_static && state.nodes[node].stale_table.is_none() => {
                 return None;
             }

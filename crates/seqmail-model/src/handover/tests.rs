@@ -98,6 +98,7 @@ fn incoming_primary_needs_the_copy_of_a_complete_replica_that_has_left_the_old_e
     let model = HandoverModel {
         is_backup_slow: true,
         delayed_indexes: vec![PRIMARY, BACKUP],
+        is_eviction_disabled: true,
         ..build_portable_model(SPARE)
     };
     assert_correct(&model);
