@@ -5,6 +5,7 @@ use std::time::Duration;
 use seqmail_core::config::{Limits, Timeouts};
 use seqmail_core::consensus;
 use seqmail_core::journal::BLOCK_BYTES;
+use seqmail_core::node::StateFilter;
 
 use crate::payload::MIN_PAYLOAD_BYTES;
 use crate::random::{Draw, Rng, micros, millis};
@@ -65,6 +66,8 @@ pub struct ProcessConfig {
     pub max_jitter: Duration,
     /// The share of a node's polls in which it expands parts or drops a route.
     pub route_fallback_probability: f64,
+    /// Selects the saved states that count as event-sourced.
+    pub state_filter: StateFilter,
 }
 
 #[derive(Clone, Debug)]
@@ -130,6 +133,7 @@ impl WorldConfig {
                 event_time: Duration::ZERO,
                 max_jitter: Duration::ZERO,
                 route_fallback_probability: 0.0,
+                state_filter: |_| false,
             },
             workload: WorkloadConfig {
                 actor_count: 24,
@@ -198,6 +202,7 @@ impl WorldConfig {
                 event_time: draw_from_zero(rng, micros(1), micros(30)),
                 max_jitter: draw_from_zero(rng, micros(100), millis(10)),
                 route_fallback_probability: [0.0, 0.005, 0.1][seed as usize % 3],
+                state_filter: |_| false,
             },
             workload: WorkloadConfig {
                 actor_count: rng.draw_scaled(2, 100) as u64,

@@ -230,7 +230,9 @@ impl NodeProcess {
                     let file = file.ok_or_else(|| std::io::Error::other("a simulated I/O error"));
                     run.node.handle_finished_file_job(job.run(file));
                 }
-                Output::Convert(_) => unreachable!("the node has no state filter"),
+                Output::Convert(_) => {
+                    unreachable!("no scenario with a state filter converts a state")
+                }
                 Output::Query { connection, request_id, body } => {
                     run.node.answer_query(connection, request_id, body);
                 }
@@ -290,6 +292,7 @@ impl NodeProcess {
         {
             node.set_recorded_creation(creation_id);
         }
+        node.set_state_filter(environment.config.process.state_filter);
         node.set_recovery_duration(environment.config.reported_recovery_duration);
         self.stored_crashes.retain(|crash| crash.node_id == self.disk.image.node_id);
         node.add_own_crashes(self.stored_crashes.clone());

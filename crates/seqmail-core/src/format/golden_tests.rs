@@ -289,6 +289,7 @@ impl Listing {
             ShardReport::LongTurn,
             ShardReport::Portable(true),
         ]);
+        self.add_enum(&[Mobility::Stepwise, Mobility::Pinned, Mobility::Portable]);
         let mark = DiskMark { table_version: 1, durable_end: Lsn(2) };
         self.add_enum(&[
             EvidenceMessage::StoreFloors(vec![(shard, END)]),
@@ -626,7 +627,7 @@ fn build_table() -> Table {
         backup: Some(NodeId(6)),
         standby: Some(NodeId(7)),
         is_standby_ready: true,
-        mobility: crate::placement::Mobility::Stepwise,
+        mobility: Mobility::Stepwise,
         complete: [NodeId(8), NodeId(9)].into(),
         complete_epoch: Epoch(10),
         floor: BASE,

@@ -128,7 +128,7 @@ impl Node {
         });
         let portability = local.replica.get_primary_epoch().and_then(|_| {
             let assignment = local.replica.copy.get_assignment();
-            let is_portable = local.host.is_some() && local.is_portable;
+            let is_portable = local.is_portable();
             let is_refused = local.host.is_none() && assignment.has_incoming_primary();
             // By itself, the report would cancel a move that is about to end.
             let is_due = is_refused || assignment.is_active() || report.is_some();

@@ -50,6 +50,7 @@ pub use crate::storage::RecoveryError;
 
 use self::clocks::PeerClocks;
 use self::crashes::Crashes;
+use self::early_lanes::EarlyLanes;
 use self::event_states::TableObserver;
 pub use self::file_jobs::{FileJob, FinishedFileJob};
 use self::imports::ShardImport;
@@ -170,7 +171,7 @@ pub struct Node {
     limits: pause::AppliedLimits,
     run_changed_at: Instant,
     description: RunDescription,
-    early_lanes: early_lanes::EarlyLanes,
+    early_lanes: EarlyLanes,
     state_filter: StateFilter,
     /// The wall clock's interval of the last `check_portability`.
     portability_period: u64,
@@ -270,7 +271,7 @@ impl Node {
             limits: pause::AppliedLimits::default(),
             run_changed_at: now.monotonic,
             description: RunDescription::default(),
-            early_lanes: Default::default(),
+            early_lanes: EarlyLanes::default(),
             state_filter: |_| false,
             portability_period: 0,
             table_observer: None,

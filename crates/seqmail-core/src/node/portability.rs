@@ -1,7 +1,7 @@
 //! Decides which shards are *portable*: they move to nodes without a copy in one takeover.
 //!
 //! A copy of such a shard takes about as long as a standby's delta, and any node can load its states.
-//! The table's flag may be outdated, so the incoming primary checks the states again.
+//! The table's `Mobility` may be outdated, so the incoming primary checks the states again.
 
 use std::time::Duration;
 
@@ -11,12 +11,15 @@ use super::state_conversions::build_actor_filter;
 use crate::config::Limits;
 use crate::id::Slot;
 use crate::image::{ActorMut, ShardLog};
+use crate::time::Instant;
 
 /// All nodes check at the same wall time, so that their reports share a table change.
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
-/// In units of `Limits::part_bytes`: the largest copy with which a shard becomes portable, and stays so.
-const MAX_INITIAL_PART_COUNT: usize = 2;
-const MAX_PART_COUNT: usize = 4;
+/// A shard whose size varies around the limit causes at most two table changes in this time.
+const MIN_STEPWISE_DURATION: Duration = Duration::from_secs(30);
+/// A portable shard's copy has at most this fraction of `Limits::repair_bytes_per_second`. A node's
+/// primaries and backups then arrive within a third of a second at that rate.
+const REPAIR_RATE_DIVISOR: usize = 48;
 
 impl Node {
     /// Call once for each tick.
@@ -27,23 +30,31 @@ impl Node {
         }
         let has_events = build_actor_filter(&self.application, self.state_filter);
         for local in self.shards.iter_mut().filter(|local| local.host.is_some()) {
-            local.update_portability(&self.config.limits, &has_events);
+            local.check_portability(self.now, &self.config.limits, &has_events);
         }
     }
 }
 
 impl LocalShard {
-    /// Call only on the running primary. `has_events` selects the states that may not load on another node.
-    pub(super) fn update_portability(
+    /// `has_events` selects the states that may not load on another node.
+    pub(super) fn check_portability(
         &mut self,
+        now: Instant,
         limits: &Limits,
         has_events: impl Fn(ActorMut<'_>) -> bool,
     ) {
-        let copy = &mut self.replica.copy;
-        let was_portable = copy.get_assignment().is_portable();
-        let part_count = if was_portable { MAX_PART_COUNT } else { MAX_INITIAL_PART_COUNT };
-        self.is_portable = copy.log.image.is_copy_within(limits.part_bytes * part_count)
-            && !has_matching_actor(&mut copy.log, has_events);
+        let log = &mut self.replica.copy.log;
+        if !log.image.is_copy_within(limits.repair_bytes_per_second / REPAIR_RATE_DIVISOR)
+            || has_matching_actor(log, has_events)
+        {
+            self.stepwise_until = Some(now + MIN_STEPWISE_DURATION);
+        }
+        self.stepwise_until.take_if(|time| now >= *time);
+    }
+
+    /// Only a primary with a host has checked its shard.
+    pub(super) fn is_portable(&self) -> bool {
+        self.host.is_some() && self.stepwise_until.is_none()
     }
 }
 

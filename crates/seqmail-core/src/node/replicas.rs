@@ -51,7 +51,7 @@ impl Node {
             return;
         }
         tracing::debug!(%shard, epoch = primary_epoch.0, "started a primary");
-        local.update_portability(&self.config.limits, &has_events);
+        local.check_portability(self.now, &self.config.limits, &has_events);
         let log = &mut local.replica.copy.log;
         self.clocks.correct_own_offset(node_id, shard, table, log);
         log.adopt_timers(node_id, self.wall_time);

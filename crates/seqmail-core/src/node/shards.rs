@@ -30,8 +30,8 @@ pub(super) struct LocalShard {
     pub host: Option<Box<ShardHost>>,
     /// Whether commits kept up at the last flush.
     pub is_committing: bool,
-    /// Valid while it has a host.
-    pub is_portable: bool,
+    /// Present while the shard is not portable, by this node's checks as its primary.
+    pub stepwise_until: Option<Instant>,
     /// Whether the log's open record is awaited, and since when that is so, as of the last flush.
     pub open_since: Option<(bool, Instant)>,
 }
@@ -110,7 +110,7 @@ impl Entry {
             replica,
             host: None,
             is_committing: false,
-            is_portable: false,
+            stepwise_until: None,
             open_since: None,
         };
         Self { id, local: Lendable::new(local), lent_commit_start: None }

@@ -1,5 +1,7 @@
 //! What a planned move costs, and the incoming primaries of portable shards.
 
+use std::cell::Cell;
+
 use seqmail_core::format::peer::LaneMessage;
 use seqmail_core::id::ShardId;
 use seqmail_core::metrics::Work;
@@ -67,7 +69,7 @@ fn portable_shards_return_in_one_takeover() {
 fn large_shard_moves_through_its_standby_until_it_has_shrunk() {
     let build_config = |seed| {
         let mut config = build_config(seed);
-        config.limits.part_bytes = 4 << 10;
+        config.limits.repair_bytes_per_second = 480 << 10;
         config
     };
     assert_scenario(build_config, |world| {
@@ -88,7 +90,40 @@ fn large_shard_moves_through_its_standby_until_it_has_shrunk() {
 }
 
 #[test]
-fn incoming_primary_runs_turns_before_its_pair_is_recorded_and_commits_none() {
+fn incoming_primary_refuses_a_state_with_events_that_the_table_does_not_know_of() {
+    const EVENTS: &[u8] = b"a state with events";
+    let build_config = |seed| {
+        let mut config = build_config(seed);
+        config.process.state_filter = |state| state.windows(EVENTS.len()).any(|it| it == EVENTS);
+        config
+    };
+    let refusal_count = Cell::new(0);
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let subject = add_displaced_subject(world)?;
+        let message = world.send_reaction(0, subject.actor, Reaction::Store(EVENTS.into()));
+        world.run_until("the state is committed", |world| is_confirmed(world, message))?;
+        start_return(world, subject)?;
+        // The primary's periodic check may have come first.
+        if world.get_assignment(subject.shard).has_incoming_primary() {
+            world.run_until("a pair is recorded", |it| {
+                it.get_assignment(subject.shard).is_active()
+            })?;
+            let home = world.get_node_id(subject.primary);
+            assert!(!world.get_assignment(subject.shard).complete.contains(&home));
+            refusal_count.set(refusal_count.get() + 1);
+        }
+        world.run_until("the shard returns through its standby", |world| {
+            let entry = world.get_assignment(subject.shard);
+            entry.is_active() && entry.primary == Some(entry.home)
+        })?;
+        world.check_convergence()
+    });
+    assert!(refusal_count.get() > 0);
+}
+
+#[test]
+fn incoming_primary_receives_messages_before_its_pair_is_recorded() {
     assert_scenario(build_config, |world| {
         world.create_cluster()?;
         let subject = add_displaced_subject(world)?;

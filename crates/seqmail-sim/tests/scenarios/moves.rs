@@ -145,7 +145,7 @@ fn interrupt_move(
     let leader = world.find_leader().unwrap();
     let subject = world.add_subject_apart(&[leader]);
     if !is_portable {
-        let state = vec![1; 5 * world.get_config().limits.part_bytes];
+        let state = vec![1; world.get_config().limits.repair_bytes_per_second / 40];
         let actor = world.add_actor(subject.shard);
         world.send_reaction(0, actor, Reaction::Store(state));
         world.run_until("the shard is large", |it| {
@@ -217,7 +217,7 @@ fn move_ends_whichever_node_dies_or_answers_late_at_whichever_step() {
                 let mut has_step = false;
                 let mut config = build_config(seed);
                 if !is_portable {
-                    config.limits.part_bytes = 16 << 10;
+                    config.limits.repair_bytes_per_second = 3 << 20;
                 }
                 let report = run_scenario(config, |world| {
                     interrupt_move(world, *step, failing_node, [is_delay, is_return, is_portable])
