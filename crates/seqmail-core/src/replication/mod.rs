@@ -374,7 +374,8 @@ impl Replica {
         {
             tracing::debug!(target: "move_trace", shard = %copy.shard, "start");
             copy.discard_fragments();
-            self.role = Role::Primary(Box::new(Primary::start(now, copy)));
+            let feed = takeover.take_current_feed(copy);
+            self.role = Role::Primary(Box::new(Primary::start(now, feed, copy)));
         }
         if let Role::Primary(primary) = &mut self.role {
             primary.advance(now, copy);
