@@ -194,6 +194,8 @@ class _CallLog(pickle.Pickler):
             return value.__qualname__
         if not (isinstance(value, float | complex) or hasattr(value, "__array__")):
             return None
+        if _has_mask(value):
+            return [np.asarray(value), np.ma.getmaskarray(value)]
         # The pickle of a row can depend on the strides or the storage of its whole stack.
         array = np.asarray(value)
         if array.dtype.names:
@@ -387,10 +389,18 @@ def _convert_value(value: Any, value_format: object) -> Row:
             # The dtype that NumPy infers for a stack can depend on the other rows.
             return [value_format.convert_value(value).copy()]
     with contextlib.suppress(Exception):
-        if (array := np.asarray(value)).dtype.kind in "biufcV" and not array.dtype.hasobject:
+        array = np.asarray(None if _has_mask(value) else value)
+        if array.dtype.kind in "biufcV" and not array.dtype.hasobject:
             return [array.copy()]
     (log := _CallLog()).record_call("", value)
     return [np.array(log.buffer.getvalue()), *log.floats]
+
+
+def _has_mask(value: Any) -> bool:
+    """`np.asarray` would drop it. NumPy imports `numpy.ma` only on demand."""
+    if isinstance(value, list | tuple):
+        return any(map(_has_mask, value))
+    return "numpy.ma" in sys.modules and isinstance(value, np.ma.MaskedArray)
 
 
 def _convert_keys(keys: Any) -> NDArray[Any]:

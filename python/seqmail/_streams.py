@@ -69,6 +69,11 @@ class Streams(dict[str, Any]):
         digest = hashlib.shake_128(sources.encode()).digest(bit_count // 8 + 1)
         return int.from_bytes(digest) % (1 << bit_count)
 
+    def build_unused_copy(self) -> "Streams":
+        streams = Streams(self.seed, self.owner)
+        streams.actor = self.actor
+        return streams
+
     def __missing__(self, library: str) -> Any:
         sources = repr((self.seed, self.owner, library, _seed_digests.get(library)))
         self.revision += 1

@@ -60,6 +60,10 @@ def test_punctuated_commented_header_has_weights(tmp_path: Path, header: str) ->
         "# source_index: -1\n5 7\n",
         "# dst/src/weight.tsv\n5 7 0.5\n",
         "# u v weight\n1 2 0.5\n# V U weight\n5 7 0.5\n",
+        "# u v weight\n1 2 0.5\n# v u\n5 7 0.5\n",
+        "# u v weight\n1 2 0.5\n# V -> U\n5 7 0.5\n",
+        "# u v\n1 2\n# v u weight\n5 7\n",
+        "1 2 0.5\n# v u\n5 7 0.5\n",
         "source,target\n# target column 1\n5,7\n",
         "# u v weight\n1 2 0.5\n# v u weight\n5 7 0.5\n",
         "# u v weight\n1 2 0.5\n# u v delay\n5 7 3.5\n",
@@ -88,7 +92,13 @@ def test_later_header_that_moves_the_weight_is_refused_with_columns(
 
 @pytest.mark.parametrize(
     "comment",
-    ["source,target\n# cortical column 1", "#src/make_graph.py --out x", "# target degree: 25"],
+    [
+        "source,target\n# cortical column 1",
+        "#src/make_graph.py --out x",
+        "# target degree: 25",
+        "u,v\n# u v",
+        "u,v\n# 1,0",
+    ],
 )
 def test_comment_that_describes_no_column_is_ignored(tmp_path: Path, comment: str) -> None:
     path = tmp_path / "edges.txt"

@@ -8,6 +8,7 @@ import functools
 import itertools
 import json
 import pickle
+import random
 import sys
 from typing import Any
 
@@ -442,11 +443,16 @@ def test_a_view_of_the_value_as_an_argument_follows_the_call(wrap: Any) -> None:
     assert weights.value.tolist() == [2, 2]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a stack's function gets a copy of the view")
-def test_a_view_of_a_stack_as_an_argument_follows_the_call() -> None:
-    stack = EventSourcedStack._from_values([EventSourced(np.zeros(2), add_one_and_alias)])
-    stack.apply(stack.value)
-    assert stack.value.tolist() == [[2, 2]]
+@pytest.mark.parametrize("row_count", [1, 3])
+@pytest.mark.parametrize("columns", [slice(None), slice(None, None, -1)])
+def test_a_view_of_a_stack_as_an_argument_follows_the_call(row_count: int, columns: slice) -> None:
+    expected = np.arange(2.0 * row_count).reshape(row_count, 2)
+    values = [EventSourced(row, add_one_and_alias) for row in expected]
+    stack = EventSourcedStack._from_values(values)
+    stack.apply(stack.value[:, columns])
+    for row in expected[:, None]:
+        add_one_and_alias(row, row[:, columns])
+    assert stack.value.tolist() == expected.tolist()
 
 
 def add_uniform_noise(value: NDArray[Any], bounds: tuple[float, float]) -> None:
@@ -529,3 +535,35 @@ def test_a_value_that_is_not_numeric_is_refused(dtype: Any) -> None:
 def test_a_function_that_returns_a_new_value_is_an_error() -> None:
     with pytest.raises(TypeError, match="return_sum must change its first argument in place"):
         EventSourced([1.0], return_sum).apply()
+
+
+def add_noise_and_terms(value: NDArray[Any], terms: Any) -> None:
+    value += np.random.uniform(size=value.shape) + random.random()
+    value += terms[0]
+    if type(terms) is list:
+        terms.append(0)
+
+
+@app.actor(3)
+class TermAdder:
+    def __init__(self, key: int) -> None:
+        self.weights = EventSourced(np.zeros(2), add_noise_and_terms)
+
+    def handle_request(
+        self, context: seqmail.Context, reply_to: seqmail.ReplyTo, kind: str
+    ) -> None:
+        plain, results = np.zeros(2), []
+        calls = [(self.weights.apply, self.weights.value)]
+        for apply, value in [*calls, (functools.partial(add_noise_and_terms, plain), plain)]:
+            np.random.seed(1)
+            random.seed(1)
+            apply({"changed list": [1], "view": value, "view in a tuple": (value,)}[kind])
+            results.append([*value, np.random.uniform(), random.random()])
+        context.reply(reply_to, results)
+
+
+@pytest.mark.parametrize("kind", ["changed list", "view", "view in a tuple"])
+def test_function_that_draws_has_the_result_of_a_plain_call(kind: str) -> None:
+    with Simulation(app) as simulation:
+        actual, expected = simulation.client.request(seqmail.Address(TermAdder, 0), kind)
+    assert actual == expected

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+import forwarding_application
 import held_senders_application
 import seqmail
 from held_senders_application import STEP_LIMIT, Cell, Controller, Sensor, app
@@ -56,3 +57,17 @@ def test_continuation_holds_a_sensor_whose_relays_have_no_queue(tmp_path: Path) 
         checkpoint = seqmail.Checkpoint(tmp_path / name / "checkpoints", app)
         sensors.append(checkpoint.read_all(Sensor)[0])
     assert sensors[1].marks == [sensors[0].frame_count]
+
+
+def test_forwarded_parameter_precedes_the_steps_of_a_continuation(tmp_path: Path) -> None:
+    cells = []
+    for name, *arguments in ["base"], ["later", "--from=base"]:
+        command = [sys.executable, forwarding_application.__file__, "launch", f"--run-dir={name}"]
+        result = subprocess.run(
+            [*command, *arguments], cwd=tmp_path, capture_output=True, timeout=300
+        )
+        assert result.returncode == 75, result.stderr.decode()
+        checkpoint = seqmail.Checkpoint(tmp_path / name / "checkpoints", forwarding_application.app)
+        cells.append(checkpoint.read_all(forwarding_application.Cell)[0])
+        (tmp_path / "has-room").touch()
+    assert (cells[0].gain_steps, cells[1].gain_steps) == ([], [cells[0].step_count])

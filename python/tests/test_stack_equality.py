@@ -412,6 +412,15 @@ def test_jumped_generator_passes(monkeypatch: pytest.MonkeyPatch) -> None:
     assert run_cells(monkeypatch, draw_jumped) == list(map(draw_number, KEYS))
 
 
+def test_mixed_mask_of_an_output_is_found(monkeypatch: pytest.MonkeyPatch) -> None:
+    def emit_masked(context: StackContext, state: Any, votes: StackedVotes) -> None:
+        for index, key in enumerate(context.keys):
+            context[index].emit("test", np.ma.array([1.0], mask=[key < context.keys.max()]))
+
+    with pytest.raises(Exception, match="depends on the other actors"):
+        run_cells(monkeypatch, emit_masked)
+
+
 def test_any_byte_but_0_marks_an_empty_vote(monkeypatch: pytest.MonkeyPatch) -> None:
     def count_votes(context: StackContext, state: Any, votes: StackedVotes) -> None:
         state.value[:] = votes.counts

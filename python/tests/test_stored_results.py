@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 import seqmail
-from launch_support import Workspace, build_launch_arguments
+from launch_support import Workspace
 from process_support import list_children, wait_until
 from stored_results_application import KEYS, STEP_COUNT, Cell, app
 
@@ -239,22 +239,38 @@ def test_killed_launch_continues_with_a_shorter_snapshot_interval(tmp_path: Path
     assert list_snapshots(tmp_path / "run") == [15, 30]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-def test_snapshot_has_a_component_that_the_hook_starts_later(tmp_path: Path) -> None:
-    workspace = create_workspace(tmp_path)
-    calls = """def train_model(run: Run) -> None:
+def start_two_components(workspace: Workspace, delay_code: str) -> None:
+    calls = f"""def train_model(run: Run) -> None:
     run.start_model(Cell, [(0, 1), (1, 0)])
-    deadline = time.monotonic() + 200
-    while not Path("run/snapshots/step-5.seqmail").exists() and time.monotonic() < deadline:
-        time.sleep(0.05)
+    {delay_code}
     run.start_model(Cell, [(2, 3), (3, 2)])
+    run.run_to_step(STEP_COUNT)
     return
 """
     workspace.edit_model("def train_model(run: Run) -> None:\n", calls)
     # This process cannot import the class from the copy of the model.
     workspace.edit_model("import time\n", "import time\nimport types\n")
     workspace.edit_model("0, Parameters()", "0, types.SimpleNamespace(**vars(Parameters()))")
-    if workspace.run_command(*build_launch_arguments("run"), "--stop-at-step=5")[0] != 0:
-        pytest.fail("the launch has failed")
+
+
+SNAPSHOT_WAIT = """deadline = time.monotonic() + {}
+    while not Path("run/snapshots/step-5.seqmail").exists() and time.monotonic() < deadline:
+        time.sleep(0.05)"""
+
+
+@pytest.mark.parametrize("flag", ["--stop-at-step=5", "--snapshot-every=5"])
+def test_snapshot_has_a_component_that_the_hook_starts_later(tmp_path: Path, flag: str) -> None:
+    workspace = create_workspace(tmp_path)
+    start_two_components(workspace, SNAPSHOT_WAIT.format(10))
+    workspace.launch_run("run", 0, flag)
     checkpoint = seqmail.Checkpoint(tmp_path / "run/snapshots/step-5.seqmail", app)
     assert [cell.score for cell in checkpoint.read_all(Cell).values()] == [5] * 4
+
+
+def test_changed_fork_refuses_a_snapshot_that_precedes_a_start(tmp_path: Path) -> None:
+    workspace = create_workspace(tmp_path)
+    start_two_components(workspace, SNAPSHOT_WAIT.format(200))
+    workspace.launch_run("run", 0, "--stop-at-step=5", "--set=launch.client_timeout=10s")
+    output = workspace.launch_run("fork", 1, "--from=run", "--from-step=5", "--set=rate=2")
+    assert "the snapshot of step 5 precedes" in output
+    workspace.launch_run("equal", 0, "--from=run", "--from-step=5")

@@ -57,6 +57,28 @@ pub fn lend_streams<R>(
     result
 }
 
+/// Runs a call that may be repeated with new streams, so that the actor's own stay unchanged.
+pub fn run_with_scratch_streams<R>(
+    py: Python<'_>,
+    run: impl FnOnce() -> PyResult<R>,
+) -> PyResult<R> {
+    let outer_scope = SCOPE.replace(Scope::Process);
+    // A cached function may keep numbers that depend on the seed and the actor.
+    let build_scope = || match &outer_scope {
+        Scope::Process => Ok(Scope::Unused { seed: 0, actor: ActorId::default() }),
+        &Scope::Unused { seed, actor } => Ok(Scope::Unused { seed, actor }),
+        Scope::Used(streams) => {
+            streams.call_method0(py, intern!(py, "build_unused_copy")).map(Scope::Used)
+        }
+    };
+    let result = build_scope().and_then(|scope| {
+        SCOPE.set(scope);
+        run()
+    });
+    SCOPE.set(outer_scope);
+    result
+}
+
 /// Returns the running actor's `Streams`, or `None` outside of a turn.
 #[pyfunction]
 #[pyo3(signature = (*, should_create = true))]

@@ -12,6 +12,7 @@ mod code_versions;
 mod compatibility;
 mod creations;
 mod cycle_allowances;
+mod discarded_turns;
 mod distant_client;
 mod event_sourced;
 mod export;

@@ -7,5 +7,6 @@
 - **Fix.** It also runs again if an array has changed beside a mutable object, or if an argument can hold a view of the value. As before, the event
   is recorded only if both runs agree.
 - **Cost.** Those calls run twice. That includes a call with a list, a tuple or a dict while any view of the value is alive.
-- **Open.** A stack's function still gets a copy of a view of the stack. It runs row by row, so the original would show it rows that are already changed.
+- **Later.** A stack's function still got a copy of a view of the stack. Now a row whose arguments include a view of that row runs again on their rows, in place.
+  `test_a_view_of_a_stack_as_an_argument_follows_the_call` was the expected failure.
 - **Tests.** `test_a_changed_array_that_another_argument_contains_has_the_result_of_a_plain_call`, `test_a_view_of_the_value_as_an_argument_follows_the_call`.

@@ -8,6 +8,9 @@
 
 **Fix.** A call that has drawn runs again only for reasons that its arguments alone decide.
 
-**What remains.** Such a second run still draws again, in every process alike. Restoring the streams before it would end that.
+**Second fix.** Such a second run still drew again, and a drawing call got a copy of a view inside a tuple. Now a first run that may be repeated draws from scratch streams.
+If it has drawn, the call runs on the originals with the actor's streams, so it equals a plain call. Saving and restoring the streams was rejected: every call with a list would copy each generator's state.
 
-**Test.** `test_view_of_the_value_does_not_repeat_a_draw`.
+**Cost.** A drawing function with such an argument always runs twice.
+
+**Tests.** `test_view_of_the_value_does_not_repeat_a_draw` and `test_function_that_draws_has_the_result_of_a_plain_call`.

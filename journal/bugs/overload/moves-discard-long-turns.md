@@ -7,5 +7,5 @@
   its node drains. A turn may hang, so that wait ends after 60 s, and doubles each time that it is not enough.
 - **Rejected.** Waiting for every long turn. A model that always has one would keep its shards on a slow machine.
 - **Cost.** One move can still discard a turn. A shard with a hung turn returns or is relieved 60 s later, and then ever later.
-- **Open.** A discarded turn runs on without effect. If its shard returns meanwhile, the process runs two turns of one actor.
+- **Open.** A discarded turn [runs on beside the next one](../runtime/discarded-turn-overlaps.md).
 - **Tests.** `long_turn_commits_although_its_home_keeps_failing` and `each_turn_that_outlasts_its_wait_doubles_the_next`.

@@ -6,4 +6,6 @@
 - **Fix.** Prepositions with a position are refused, and a later header is matched by the accepted names. File paths, quantities, and a numbered label under a header with a direction pass. It remains a heuristic for English prose.
 - **Test.** `test_comments_that_move_a_column_are_refused`, `test_comment_that_describes_no_column_is_ignored`.
 
-**Second test.** Another model then loaded `# source_index: -1`, `# dst/src/weight.tsv` and a later `# V U weight` reversed. Small integers are now no quantities, a path with both directions counts, and names match in any case. A later `# v u` after `# u v weight` is still ignored.
+**Second test.** Another model then loaded `# source_index: -1`, `# dst/src/weight.tsv` and a later `# V U weight` reversed. Small integers are now no quantities, a path with both directions counts, and names match in any case.
+
+**Third fix.** A later `# v u` after `# u v weight` was ignored, because only a comment with as many names as the rows counted as a header. Now any comment with the two names of the ids side by side in the other order is refused, and so is `# v u` in a file without a header.

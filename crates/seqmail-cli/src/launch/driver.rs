@@ -279,7 +279,7 @@ impl Driver {
             Run::connect(&self.cluster, &self.app, config.clone(), self.results.path.clone())?;
         record_parameters(directory, config, program.seed, run.has_earlier_input())?;
         write_labels(directory, config, program.seed, &self.results.path)?;
-        self.start_step_schedule(run.has_earlier_input())?;
+        self.start_step_schedule(&run)?;
         run.open_input_log(directory, self.hook_activity.clone())?;
         run.end_initial_freeze(self.repeated_pause.clone())?;
         if needs_step_hold {

@@ -6,6 +6,9 @@ use super::header::Head;
 use super::layout::Layout;
 use super::lines::Line;
 
+const MOVED_COLUMN_ERROR: &str = "the comment may be a header that moves a column; load each part by \
+                                  itself, or set `columns` and `weight` to indexes";
+
 /// Checks the comment that starts at `offset` in `line`.
 pub fn check_comment(
     head: &Head,
@@ -28,6 +31,11 @@ pub fn check_comment(
     }
     // As in `source -> target`.
     names.retain(|name| name.contains(char::is_alphanumeric));
+    if has_swapped_ids(layout, &names)
+        && options.resolve_columns(&names) != Ok(Some(layout.columns))
+    {
+        return Err(MOVED_COLUMN_ERROR.into());
+    }
     let has_same_ids = names.len() == 2 && find_directed_columns(&names) == Some(layout.columns);
     if options.columns.is_none()
         && !has_same_ids
@@ -66,11 +74,22 @@ fn check_header(head: &Head, layout: &Layout, names: &[String]) -> Result<bool, 
         && (has_ids || repeated_columns.is_some() || weight.is_some())
         && weight != layout.weight_index;
     if has_other_weight || columns.is_some_and(|columns| columns != layout.columns) {
-        return Err(
-            "the comment may be a header that moves a column; load each part by itself, or \
-                    set `columns` and `weight` to indexes"
-                .into(),
-        );
+        return Err(MOVED_COLUMN_ERROR.into());
     }
     Ok(has_ids)
+}
+
+/// Whether a comment that is no whole header has the names of the ids in the other order, as `v u` does.
+fn has_swapped_ids(layout: &Layout, names: &[String]) -> bool {
+    let [source, target] = layout.columns;
+    match [source.min(target), source.max(target)].map(|column| layout.names.get(column)) {
+        [Some(first), Some(second)] => names.windows(2).any(|pair| {
+            first != second
+                && pair[0].eq_ignore_ascii_case(second)
+                && pair[1].eq_ignore_ascii_case(first)
+        }),
+        // Two numbers are an edge that is commented out.
+        _ => matches!(names, [first, second] if first.starts_with(char::is_alphabetic)
+            && find_direction([second, first]) == Some(layout.columns)),
+    }
 }

@@ -250,6 +250,32 @@ impl StepHold {
         self.wait_for_goal(WaitGoal::Hold)
     }
 
+    /// Lets the held retries run before the steps, until they end or wait for room again. A cut does
+    /// not show whether one sends votes or forwards a parameter.
+    fn release_retries(&self) -> Result<()> {
+        let start_time = self.lock_start_time();
+        let [own_limits, hook_limits] =
+            self.driver.client.list_run_limits([LimitOwner::Launch, LimitOwner::Hook])?;
+        let has_retries = own_limits.held_senders.is_some_and(|it| !it.retries.is_empty());
+        if start_time.is_none() || !has_retries || hook_limits.held_senders.is_some() {
+            return Ok(());
+        }
+        self.driver.set_run_limits(&RunLimits::FROZEN)?;
+        let timeout = self.driver.launch.config.get_launch_settings().client_timeout.0;
+        let (mut wait, release_time) = (self.start_wait(WaitGoal::Messages), Instant::now());
+        while wait.poll_goal()?.is_none() {
+            if release_time.elapsed() >= timeout {
+                tracing::warn!(
+                    "the steps continue although {} after launch.client_timeout ({timeout:?})",
+                    wait.describe_obstacle()
+                );
+                break;
+            }
+            self.driver.wait_until_running()?;
+        }
+        Ok(())
+    }
+
     fn is_held(&self) -> bool {
         self.lock_start_time().is_some()
     }
@@ -315,6 +341,7 @@ impl StepGate for StepHold {
     }
 
     fn release_steps(&self) -> Result<()> {
+        self.release_retries()?;
         self.set_held(false)
     }
 

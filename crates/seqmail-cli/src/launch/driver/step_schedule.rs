@@ -16,6 +16,7 @@ use crate::launch::origin::read_origin;
 use crate::launch::outage::retry_storage_errors;
 use crate::launch::parameters::find_input_config;
 use crate::launch::records::{Record, Status, StopRequest, StopStep};
+use crate::launch::run::Run;
 use crate::launch::snapshots::{add_snapshot, get_snapshot_path, list_snapshots, remove_snapshot};
 
 impl Driver {
@@ -50,9 +51,11 @@ impl Driver {
     }
 
     /// Call before the input hook.
-    pub(super) fn start_step_schedule(self: &Arc<Self>, has_earlier_input: bool) -> Result<()> {
+    pub(super) fn start_step_schedule(self: &Arc<Self>, run: &Run) -> Result<()> {
+        let has_earlier_input = run.has_earlier_input();
         if let Some(interval) = self.steps.parse_snapshot_interval(&self.app)? {
-            let write_snapshots = move |driver: &Self| driver.write_snapshots(&interval);
+            let run = run.clone();
+            let write_snapshots = move |driver: &Self| driver.write_snapshots(&interval, &run);
             spawn_final_task("seqmail-snapshots", self.clone(), write_snapshots)?;
         }
         if let Some(limits) = self.steps.parse_stop_step(&self.app)? {
@@ -61,6 +64,7 @@ impl Driver {
                 self.repeated_pause.get_or_init(|| has_earlier_input.then(|| limits.clone()));
                 return self.stop_at_step(&limits, None);
             }
+            let run = run.clone();
             spawn_final_task("seqmail-stop", self.clone(), move |driver| {
                 // A fork can start at `limits`. Its configuration is recorded once the hook has
                 // repeated the earlier input, which verifies the parameters.
@@ -68,8 +72,12 @@ impl Driver {
                 poll_until(|| {
                     Ok(!has_earlier_input || find_input_config(run_directory)?.is_some())
                 })?;
-                let obstacle =
-                    driver.wait_for_steps(LimitOwner::Stop, &limits, &[LimitOwner::Hook])?;
+                let obstacle = driver.wait_for_start_and_steps(
+                    &run,
+                    LimitOwner::Stop,
+                    &limits,
+                    &[LimitOwner::Hook],
+                )?;
                 driver.stop_at_step(&limits, obstacle)
             })?;
         }
@@ -96,12 +104,13 @@ impl Driver {
         Ok(())
     }
 
-    fn write_snapshots(&self, interval: &StepCounts) -> Result<()> {
+    fn write_snapshots(&self, interval: &StepCounts, run: &Run) -> Result<()> {
         let control = self.control_steps(LimitOwner::Snapshot);
         let mut limits = control.get_step_limits()?.ok_or(StepError::Replaced)?;
         loop {
             let step = get_highest_step(&limits);
-            match self.wait_for_steps(
+            match self.wait_for_start_and_steps(
+                run,
                 LimitOwner::Snapshot,
                 &limits,
                 &[LimitOwner::Hook, LimitOwner::Stop, LimitOwner::Client],
@@ -165,6 +174,24 @@ impl Driver {
         loop {
             thread::park();
         }
+    }
+
+    /// Like `wait_for_steps`, and includes the actors that the input hook is still starting.
+    fn wait_for_start_and_steps(
+        &self,
+        run: &Run,
+        owner: LimitOwner,
+        limits: &StepCounts,
+        other_owners: &[LimitOwner],
+    ) -> Result<Option<String>> {
+        if !run.has_started_model() {
+            // The timeout counts only while the steps wait.
+            if let Some(obstacle) = self.wait_for_steps(owner, limits, other_owners)? {
+                return Ok(Some(obstacle));
+            }
+            run.wait_for_model_start()?;
+        }
+        self.wait_for_steps(owner, limits, other_owners)
     }
 
     /// Describes the obstacle if some actors are at `limits`, and the others may need later steps to

@@ -54,6 +54,8 @@ pub struct InputLog {
     prefixes: HashMap<ActorId, Prefix>,
     /// The messages so far, and the stored calls that the hook has reached.
     progress_count: u64,
+    /// The highest count of `prefixes`.
+    max_message_count: u64,
     request_counts: HashMap<ActorId, u64>,
     replay: Replay,
     calls: RecordedCalls,
@@ -156,6 +158,7 @@ impl InputLog {
             unsynced: Vec::new(),
             prefixes: HashMap::new(),
             progress_count: 0,
+            max_message_count: 0,
             request_counts: HashMap::new(),
             replay: Replay::new(earlier.recipients, continuation_count),
             calls: earlier.calls,
@@ -182,6 +185,7 @@ impl InputLog {
     ) -> Result<()> {
         self.check_value_bytes()?;
         let prefix = self.extend_prefix(recipient, content.into());
+        self.max_message_count = self.max_message_count.max(prefix.count);
         let is_from_hook_thread = self.replay.is_hook_thread();
         self.progress_count += 1;
         let is_accepted = self.keep_error(|log| {
@@ -446,6 +450,10 @@ impl InputLog {
 
     pub fn check_error(&self) -> Result<()> {
         self.error.as_ref().map_or(Ok(()), |error| Err(anyhow!("{error}")))
+    }
+
+    pub fn get_max_message_count(&self) -> u64 {
+        self.max_message_count
     }
 
     pub fn get_unsynced_bytes(&self) -> usize {

@@ -110,6 +110,11 @@ impl Run {
         }
     }
 
+    /// Returns the step of the latest fork, once `on_fork` has run.
+    pub(super) fn get_fork_step(&self) -> Option<u64> {
+        self.lock_fork_points().last().map(|point| point.step)
+    }
+
     fn lock_fork_points(&self) -> MutexGuard<'_, Vec<ForkPoint>> {
         self.shared.fork_points.lock().unwrap_or_else(PoisonError::into_inner)
     }

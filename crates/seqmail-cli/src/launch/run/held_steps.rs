@@ -76,6 +76,7 @@ impl SendWait {
 impl Run {
     /// Ends the held part, on the hook's thread. Call before each wait, also one that is skipped.
     pub(in crate::launch) fn end_held_part(&self) -> Result<()> {
+        self.shared.recorder.record_wait();
         if self.shared.recorder.is_hook_thread()
             && let Some(HeldSteps { gate, held_hook }) = &mut *self.lock_held_steps()
             && let Some((hook_index, is_own_hook)) = *held_hook

@@ -5,6 +5,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::mem;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -15,6 +16,7 @@ use super::Run;
 use super::deferred::DeferredMessages;
 use super::held_steps::{SendWait, StepGate};
 use super::recorder::Recorder;
+use super::start_phase::MAX_START_MESSAGE_COUNT;
 use crate::launch::input_log::{InputLog, MessageContent};
 use crate::launch::stalls::HookActivity;
 
@@ -32,6 +34,8 @@ pub struct Input {
     pub pending_release: Option<(Arc<dyn StepGate>, usize)>,
     pending_sends: VecDeque<StartedSend>,
     started_count: u64,
+    /// The `started_count` that includes the messages of the start phase, once that has ended.
+    start_end_index: Option<u64>,
     /// When the resolved sends behind an unresolved one were last removed.
     scan_time: Instant,
     pub activity: Arc<HookActivity>,
@@ -102,6 +106,7 @@ impl Input {
             is_deferring: !skip_counts.is_empty(),
             skip_counts,
             started_count: 0,
+            start_end_index: None,
             scan_time: Instant::now(),
             needs_sync: false,
             deferred: DeferredMessages::default(),
@@ -309,7 +314,25 @@ impl Input {
             self.pending_sends.retain(|send| !is_resolved(send));
             self.scan_time = Instant::now();
         }
+        self.update_start_phase();
         self.error.as_ref().map_or(Ok(()), |error| Err(anyhow!("{error}")))
+    }
+
+    fn update_start_phase(&mut self) {
+        let phase = &self.recorder.start_phase;
+        if phase.is_accepted.load(Ordering::Relaxed) {
+            return;
+        }
+        let is_streaming = |log: &InputLog| log.get_max_message_count() > MAX_START_MESSAGE_COUNT;
+        if phase.has_waited.load(Ordering::Relaxed)
+            || self.recorder.lock_log().as_ref().is_some_and(is_streaming)
+        {
+            let end_index = *self
+                .start_end_index
+                .get_or_insert(self.started_count + self.held_messages.len() as u64);
+            let next_index = self.pending_sends.front().map_or(self.started_count, |it| it.index);
+            phase.is_accepted.fetch_or(next_index >= end_index, Ordering::Relaxed);
+        }
     }
 }
 

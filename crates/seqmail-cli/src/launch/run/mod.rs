@@ -8,6 +8,7 @@ mod held_steps;
 mod inbox;
 mod input;
 mod recorder;
+mod start_phase;
 mod step_limits;
 mod step_waits;
 
@@ -115,7 +116,7 @@ impl Run {
         input_client.set_backpressure_timeout(INPUT_TIMEOUT);
         let (input_client, recorder) = (Arc::new(input_client), Arc::<Recorder>::default());
         let mut live_client = client.share_connection();
-        live_client.set_guard(Arc::new(LiveGuard));
+        live_client.set_guard(Arc::new(LiveGuard(recorder.clone())));
         client.set_guard(recorder.clone());
         // A test of the hooks has no run directory.
         let store =
@@ -174,6 +175,7 @@ impl Run {
         build_message: impl Fn(u64, seqmail::Start) -> M,
     ) -> Result<()> {
         plan.prepare_starts(self.get_client())?.try_for_each(|(actor, start)| {
+            self.check_start(actor)?;
             self.send_to::<A::Message>(actor, build_message(actor.key, start).borrow())
         })
     }

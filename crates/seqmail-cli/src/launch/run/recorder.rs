@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use anyhow::{Result, ensure};
 use seqmail::{CallGuard, ClientError};
 
+use super::start_phase::StartPhase;
 use crate::launch::hook_gate::run_call;
 use crate::launch::input_log::{CallKind, InputLog, LiveCall, ValueType};
 use crate::launch::outage::retry_storage_errors;
@@ -16,6 +17,7 @@ pub struct Recorder {
     /// `None` in a test of the hooks. It has its own lock, so that a read never waits for a send.
     log: Mutex<Option<InputLog>>,
     pub is_closed: AtomicBool,
+    pub start_phase: StartPhase,
 }
 
 impl Recorder {
@@ -27,6 +29,13 @@ impl Recorder {
     pub fn is_hook_thread(&self) -> bool {
         !self.is_closed.load(Ordering::Relaxed)
             && self.lock_log().as_ref().is_none_or(InputLog::is_hook_thread)
+    }
+
+    /// Call it before each wait or read, and at the hook's end.
+    pub fn record_wait(&self) {
+        if !self.start_phase.has_waited.load(Ordering::Relaxed) && self.is_hook_thread() {
+            self.start_phase.has_waited.store(true, Ordering::Relaxed);
+        }
     }
 
     pub fn sync_log(&self) -> Result<()> {
@@ -113,12 +122,13 @@ impl CallGuard for Recorder {
     }
 
     fn run_call(&self, call: &mut dyn FnMut()) {
+        self.record_wait();
         run_call(call);
     }
 }
 
 /// Of `Run::get_live_client`, which refuses nothing.
-pub struct LiveGuard;
+pub struct LiveGuard(pub Arc<Recorder>);
 
 impl CallGuard for LiveGuard {
     fn check_read(&self) -> Result<(), ClientError> {
@@ -130,7 +140,7 @@ impl CallGuard for LiveGuard {
     }
 
     fn run_call(&self, call: &mut dyn FnMut()) {
-        run_call(call);
+        self.0.run_call(call);
     }
 }
 

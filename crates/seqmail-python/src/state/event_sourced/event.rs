@@ -6,7 +6,7 @@ use numpy::PyUntypedArrayMethods;
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::intern;
 use pyo3::prelude::*;
-use pyo3::types::{PyBool, PyFloat, PyInt, PyString, PyTuple};
+use pyo3::types::{PyBool, PyFloat, PyInt, PySlice, PyString, PyTuple};
 use seqmail_core::format::append_value;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -166,6 +166,19 @@ pub fn contains_view(arguments: &Bound<'_, PyTuple>, extent: &Range<usize>) -> b
     arguments.iter().any(|argument| {
         cast_plain_array(&argument).is_some_and(|array| extent.contains(&get_address(array)))
     })
+}
+
+/// Returns the `arguments` of a stack's `apply` for the stack of only the row `index`. Its arrays are views.
+pub fn select_row<'py>(
+    arguments: &Bound<'py, PyTuple>,
+    index: usize,
+) -> PyResult<Bound<'py, PyTuple>> {
+    let (py, index) = (arguments.py(), index as isize);
+    let select = |argument: Bound<'py, PyAny>| match cast_plain_array(&argument) {
+        Some(array) if array.ndim() > 0 => argument.get_item(PySlice::new(py, index, index + 1, 1)),
+        _ => Ok(argument),
+    };
+    PyTuple::new(py, arguments.iter().map(select).collect::<PyResult<Vec<_>>>()?)
 }
 
 fn is_immutable(object: &Bound<'_, PyAny>) -> bool {

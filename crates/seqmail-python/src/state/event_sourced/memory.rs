@@ -141,7 +141,7 @@ impl Memory {
 
     /// `T` must be a number type, and no result of `get_bytes` may be in use.
     fn replace_elements<T: Copy>(&self, is_selected: impl Fn(T) -> bool, replacement: T) {
-        assert!(self.is_aligned());
+        assert!(self.get_extent().start.is_multiple_of(align_of::<T>()));
         let count = self.length / size_of::<T>();
         // SAFETY: the extent is aligned and alive, any bits are a `T`, and no Python code runs.
         let elements: &mut [T] =

@@ -20,14 +20,16 @@ use seqmail::{EventLog, SavedValue};
 use serde::ser::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use self::event::{ArgumentChanges, Event, call_function, call_in_place, contains_view, run_event};
+use self::event::{
+    ArgumentChanges, Event, call_function, call_in_place, contains_view, run_event, select_row,
+};
 use self::memory::{ArrayType, Memory};
 pub use self::stack::EventSourcedStack;
 use crate::array::{Array, read_contiguous};
 use crate::errors::StateError;
 use crate::interpreter::import_cached;
 use crate::settings::run_with_script_settings;
-use crate::streams::get_draw_count;
+use crate::streams::{get_draw_count, run_with_scratch_streams};
 
 /// A copy of the numeric array `value`, which only `function(value, *event)` changes, in place. A
 /// commit records each event instead of the changed bytes, and a load applies it again. So
@@ -196,21 +198,26 @@ impl EventSourced {
         let may_repeat = call.has_mutable_object || call.may_alias_value;
         let previous = may_repeat.then(|| memory.get().get_bytes().to_vec());
         let (mut changes, draw_count) = (ArgumentChanges::default(), get_draw_count());
-        let result = run_event(function, memory, &self.array_type, event, Some(&mut changes));
+        let mut run = || run_event(function, memory, &self.array_type, event, Some(&mut changes));
+        let result = if may_repeat { run_with_scratch_streams(memory.py(), run) } else { run() };
         // Only the function can change an arbitrary object, so it runs again on the originals. It also
-        // does if an argument may share memory with the value or a changed array, which no copy does.
-        let has_alias = if get_draw_count() == draw_count {
-            !changes.arrays.is_empty() || call.may_alias_value
-        } else {
-            // A repetition draws again, so it must not depend on which views this process has.
-            contains_view(call.arguments, &self.get_extent())
-        };
-        let should_repeat = changes.has_changed_object || has_alias;
+        // does if an argument may share memory with the value or a changed array, which no copy does,
+        // and if it has drawn from the scratch streams.
+        let should_repeat = changes.has_changed_object
+            || !changes.arrays.is_empty()
+            || call.may_alias_value
+            || get_draw_count() != draw_count;
         if let Some(previous) = previous.filter(|_| should_repeat) {
             let expected = memory.get().get_bytes().to_vec();
             memory.get().assign_bytes(&previous);
             let repeat_call = if call.may_alias_value { call_in_place } else { call_function };
-            repeat_call(function, memory, &self.array_type, call.arguments.iter())?;
+            let (array_type, arguments) = match call.row_index {
+                Some(index) => {
+                    (&self.array_type.stack_rows(1), &select_row(call.arguments, index)?)
+                }
+                None => (&self.array_type, call.arguments),
+            };
+            repeat_call(function, memory, array_type, arguments.iter())?;
             return Ok(result.is_ok() && memory.get().get_bytes() == expected);
         }
         for (index, array) in changes.arrays {

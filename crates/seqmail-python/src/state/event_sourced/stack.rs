@@ -12,7 +12,7 @@ use pyo3::types::PyTuple;
 use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 
-use super::event::Event;
+use super::event::{Event, contains_view, select_row};
 use super::memory::Memory;
 use super::{EventCall, EventSourced};
 use crate::errors::StateError;
@@ -51,6 +51,7 @@ impl EventSourcedStack {
         let (py, stack) = (event.py(), self.memory.bind(event.py()));
         let (arguments, event) = (event, Event::copy_arguments(event, Some(self.values.len()))?);
         let (row_bytes, mut bytes) = (self.values[0].get().get_byte_count(), Vec::new());
+        let has_view = contains_view(arguments, &stack.get().get_extent());
         run_with_script_settings(py, |is_reproducible| {
             let apply_row = |(index, value): (usize, &Py<EventSourced>)| {
                 event.encode_row(index, &mut bytes);
@@ -59,7 +60,8 @@ impl EventSourcedStack {
                     arguments,
                     row_index: Some(index),
                     has_mutable_object: false,
-                    may_alias_value: false,
+                    may_alias_value: has_view
+                        && contains_view(&select_row(arguments, index)?, &row.get().get_extent()),
                 };
                 value.get().apply_event(&row, &bytes, call, is_reproducible)
             };

@@ -1,0 +1,72 @@
+//! Keeps a snapshot from preceding the start of a component that is not connected to the first one.
+//!
+//! The input hook is *starting* the model until its own thread waits, reads or returns, or until it
+//! streams input. No cut shows that another component follows, so a snapshot waits for that point.
+
+use std::sync::TryLockError;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
+
+use anyhow::Result;
+use seqmail::ActorId;
+
+use super::{Run, poll_until};
+use crate::launch::parameters::find_changed_parameter;
+
+/// More messages to one recipient are a stream, and not its start and its parameters.
+pub(super) const MAX_START_MESSAGE_COUNT: u64 = 16;
+
+#[derive(Default)]
+pub struct StartPhase {
+    pub has_waited: AtomicBool,
+    /// It is set once the phase has ended and its messages are accepted.
+    pub is_accepted: AtomicBool,
+}
+
+impl Run {
+    /// Whether the hook has started the model, and those messages are accepted. It never blocks.
+    pub(in crate::launch) fn has_started_model(&self) -> bool {
+        match self.shared.input.try_lock() {
+            // The hook gets the error too.
+            Ok(mut input) => drop(input.poll_sends()),
+            Err(TryLockError::Poisoned(_)) => return true,
+            Err(TryLockError::WouldBlock) => {}
+        }
+        self.shared.recorder.start_phase.is_accepted.load(Ordering::Relaxed)
+    }
+
+    /// The hook may be waiting for steps in a way that it has not told, so this has a timeout.
+    pub(in crate::launch) fn wait_for_model_start(&self) -> Result<()> {
+        let start_time = Instant::now();
+        poll_until(|| {
+            Ok(self.has_started_model() || start_time.elapsed() >= self.get_stall_timeout())
+        })?;
+        if !self.shared.recorder.start_phase.is_accepted.swap(true, Ordering::Relaxed) {
+            tracing::warn!(
+                "the steps have waited for launch.client_timeout, and the input hook has neither \
+                 returned nor called the run; the snapshot lacks any actors that it starts later"
+            );
+        }
+        Ok(())
+    }
+
+    /// For an interpreter: call it before each message of [`Run::start_model`]. Fails in a fork whose
+    /// snapshot has not waited for that start, since the changed parameters would apply from step 0.
+    #[doc(hidden)]
+    pub fn check_start(&self, recipient: ActorId) -> Result<()> {
+        let Some(step) = self.get_fork_step().filter(|step| *step > 0) else { return Ok(()) };
+        let key =
+            self.earlier_configs.last().and_then(|it| find_changed_parameter(it, &self.config));
+        let is_new = || !self.lock_input().skip_counts.contains_key(&recipient);
+        let has_waited = self.shared.recorder.start_phase.has_waited.load(Ordering::Relaxed);
+        let Some(key) = key.filter(|_| !has_waited && is_new()) else {
+            return Ok(());
+        };
+        Err(self.shared.fail_launch(format!(
+            "the snapshot of step {step} precedes the start of actor {}, which would have the new \
+             application.{key} from step 0. Call run.pause_steps before the hook's first message and \
+             run.release_steps after its last start, and run the origin again",
+            self.shared.app.format_address(recipient)
+        )))
+    }
+}

@@ -1,0 +1,19 @@
+# A snapshot preceded the start of a disconnected component
+
+**Found by** a model that tested run control.
+
+**Symptom.** A hook started one component, built another, and started that. The snapshot of step 5 had only the first, so a fork applied its change to the second from step 0.
+
+**Cause.** A snapshot was due once every *existing* actor was at its step.
+
+**No exact rule exists.** A hook that is building its second graph and one that sleeps until the snapshot exists make the same calls. The first needs the driver to wait, and the second needs it not to.
+
+**Fix.** The snapshot waits until the hook's own thread waits, reads or returns, or has sent one recipient over 16 messages, and until those messages are accepted (`run/start_phase.rs`).
+After `launch.client_timeout` it is written with a warning. A fork with a changed parameter then fails at a `start_model` that the snapshot lacks and that no wait precedes, and names `pause_steps`.
+
+**What remains.** A component that is started by plain sends after that timeout, or after a stream of input, gets no such error.
+
+**Cost.** A hook that makes no call after its start and does not return delays the first snapshot by that timeout.
+
+**Tests.** `test_snapshot_has_a_component_that_the_hook_starts_later` and `test_changed_fork_refuses_a_snapshot_that_precedes_a_start`.
+They replace an expected failure whose hook waited 200 s for the snapshot. The first has its assertion and a wait of 10 s. The second has its wait.
