@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use seqmail::testing::{TestCluster, wait_until};
-use seqmail::{Actor, ActorId, Address, App, Context, ReplyTo};
+use seqmail::{Actor, ActorId, Address, App, Client, Context, Limits, ReplyTo};
 use serde::{Deserialize, Serialize};
 
 static IS_BLOCKED: AtomicBool = AtomicBool::new(false);
@@ -45,13 +45,19 @@ impl Actor for Counter {
 #[test]
 #[should_panic(expected = "the node has run two turns of the actor")]
 fn returned_shard_waits_for_its_discarded_turn() {
-    let cluster = TestCluster::start(App::new("discarded-turns", 1).register::<Counter>());
+    let app = App::new("discarded-turns", 1).register::<Counter>();
+    let mut cluster = TestCluster::prepare_nodes(app, Limits::default(), 4);
+    cluster.start_all();
+    Client::create_cluster(&cluster.file, Client::DEFAULT_TIMEOUT).unwrap();
     let (client, counter) = (cluster.connect("driver"), Address::<Counter>::new(0));
     let find_primary = || cluster.find_primary(&client, counter.into());
+    client.wait_until_redundant().unwrap();
     client.send(counter, &None).unwrap();
     wait_until("the turn blocks", || IS_BLOCKED.load(Relaxed).then_some(()));
     let home = find_primary();
-    let node_id = cluster.nodes[home].as_ref().unwrap().get_node_id();
+    let table = client.get_status().unwrap().table.unwrap();
+    let shard = table.shard_map.get_shard(counter.into());
+    let node_id = table.get_assignment(shard).unwrap().primary.unwrap();
     client.drain(node_id).unwrap();
     wait_until("the shard moves", || (find_primary() != home).then_some(()));
     assert_eq!(client.request(counter, Some).unwrap().0, 2);
