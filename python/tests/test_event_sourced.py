@@ -553,7 +553,7 @@ class TermAdder:
         self, context: seqmail.Context, reply_to: seqmail.ReplyTo, kind: str
     ) -> None:
         plain, results = np.zeros(2), []
-        calls = [(self.weights.apply, self.weights.value)]
+        calls: list[tuple[Any, Any]] = [(self.weights.apply, self.weights.value)]
         for apply, value in [*calls, (functools.partial(add_noise_and_terms, plain), plain)]:
             np.random.seed(1)
             random.seed(1)
