@@ -76,3 +76,19 @@ impl CpuWindow {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lasting_loss_shows_after_three_samples_and_one_long_stop_does_not() {
+        let mut window = CpuWindow::default();
+        let percents = [(900, 800), (250, 0), (250, 150), (250, 200), (250, 175)].map(|millis| {
+            let [duration, stop_time] = [millis.0, millis.1].map(Duration::from_millis);
+            window.add_sample(CpuSample { duration, stop_time, ..CpuSample::default() });
+            window.compute_latest_percent(|sample| sample.stop_time)
+        });
+        assert_eq!(percents, [0, 0, 0, 0, 60]);
+    }
+}

@@ -51,3 +51,27 @@ impl WorkWindow {
             .then(|| (last.total_time - first.total_time).div_f64(size))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn work_time_is_the_same_at_any_load_and_omits_the_takeovers() {
+        let (mut window, mut total_time, mut step_count) =
+            (WorkWindow::default(), Duration::ZERO, 0);
+        for (load, step_millis, expected) in
+            [(1.0, 10, Some(10)), (2.0, 17, Some(10)), (0.25, 1, None)]
+        {
+            for period in 0..6 {
+                assert!(period == 0 || window.compute_work_time().is_none());
+                total_time += Duration::from_millis(if period < 2 { 200 } else { 2 * step_millis });
+                step_count += 2;
+                window.add_sample(WorkSample { total_time, step_count, load });
+            }
+            let millis =
+                window.compute_work_time().map(|it| (it.as_secs_f64() * 1e3).round() as u64);
+            assert_eq!(millis, expected, "load {load}");
+        }
+    }
+}

@@ -261,7 +261,7 @@ fn shares_follow_the_speeds_and_only_the_fast_nodes_receive() {
 }
 
 #[test]
-fn with_short_turns_a_machine_runs_all_of_its_shards_or_has_no_role() {
+fn with_short_turns_a_machine_runs_at_least_half_of_its_shards_or_has_no_role() {
     let mut cluster = Cluster::new(20, None);
     let initial_roles = list_roles(&cluster.table);
     cluster.round.turn_time = Duration::from_millis(20);
@@ -638,4 +638,56 @@ fn backups_of_relieved_machines_spread_over_the_others() {
     assert_eq!(cluster.list_relieved().len(), 60);
     let max_count = (0..200).map(|number| cluster.count_roles(number)[1]).max().unwrap();
     assert!(max_count <= 22, "a node has {max_count} backups, and the mean is 11.4");
+}
+
+/// Every machine loses some time, and machine 0 works for `work_millis` where the others need 20 ms.
+fn run_with_measured_work(stop_percent: u8, work_millis: u64) -> Cluster {
+    let mut cluster = Cluster::new(20, None);
+    cluster.round.turn_time = Duration::from_millis(20);
+    let speed = NodeSpeed { cpu_wait_percent: 15, ..NodeSpeed::default() };
+    let report = SpeedReport { speed, baseline: speed, work_time: Some(Duration::from_millis(20)) };
+    cluster.reports = (1..20).map(|number| (number, report)).collect();
+    let (speed, work_time) =
+        (NodeSpeed { stop_percent, ..speed }, Duration::from_millis(work_millis));
+    cluster.reports.insert(0, SpeedReport { speed, work_time: Some(work_time), ..report });
+    cluster.factor_percents.insert(10, 400);
+    cluster.run_for(30);
+    cluster
+}
+
+#[test]
+fn long_work_moves_shards_only_off_a_machine_that_is_also_stopped_at_times() {
+    for (stop_percent, work_millis, expected) in
+        [(13, 20, [10].as_slice()), (13, 40, &[0, 10]), (1, 200, &[10])]
+    {
+        let cluster = run_with_measured_work(stop_percent, work_millis);
+        assert_eq!(cluster.list_relieved(), expected, "{stop_percent}% stops, {work_millis} ms");
+    }
+}
+
+/// Among many machines whose paths vary, one that is a little slower is rarely the last.
+#[test]
+fn mildly_slow_machine_is_worth_a_plan_only_among_steady_ones() {
+    for (other_percent, expected_count) in [(100, 1), (125, 0)] {
+        let mut cluster = Cluster::new(100, None);
+        cluster.factor_percents = (1..100).map(|number| (number, other_percent)).collect();
+        cluster.factor_percents.insert(0, 165);
+        cluster.run_for(30);
+        assert_eq!(cluster.plan_count, expected_count, "the others have {other_percent}%");
+    }
+}
+
+#[test]
+fn fault_just_after_a_plan_is_relieved_as_soon_as_the_first() {
+    let mut cluster = Cluster::new(40, None);
+    cluster.run_for(1);
+    let tick_counts = [(3, 170), (23, 200)].map(|(number, factor_percent)| {
+        cluster.factor_percents.insert(number, factor_percent);
+        let is_waiting = |_: &usize| {
+            cluster.run_ticks(1);
+            !cluster.list_relieved().contains(&number)
+        };
+        (0..100).take_while(is_waiting).count()
+    });
+    assert!(tick_counts[1] <= tick_counts[0], "{tick_counts:?}");
 }
