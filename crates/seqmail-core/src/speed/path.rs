@@ -10,7 +10,7 @@ use crate::format::speed::SpeedReport;
 /// A shorter round counts as this long, so that the noise in short latencies moves nothing.
 const MIN_ROUND_TIME: Duration = Duration::from_millis(100);
 /// The same with a verdict on the network. Probes see only a part of the queue of a round's frames.
-const MIN_CONFIRMED_ROUND_TIME: Duration = Duration::from_millis(30);
+const MIN_CONFIRMED_ROUND_TIME: Duration = Duration::from_millis(15);
 /// A round waits for so many writes, and round trips or wake-ups.
 const ROUND_WRITE_COUNT: u32 = 4;
 const ROUND_HOP_COUNT: u32 = 5;
@@ -78,7 +78,8 @@ impl PathCost {
         .map(|(own, fast, count, resource)| {
             // A write or a probe includes waits for a core, which `cpu_factor` counts already.
             let counted_share = if resource == SlowResource::Cpu { 0.0 } else { cpu_factor - 1.0 };
-            let delay = own.saturating_sub(fast + MAX_LOAD_DELAY) * count;
+            let is_verdict = is_link_slow && resource == SlowResource::Network;
+            let delay = own.saturating_sub(fast + MAX_LOAD_DELAY * u32::from(!is_verdict)) * count;
             (delay.saturating_sub(round_time.mul_f64(counted_share)), resource)
         })
         .into_iter()

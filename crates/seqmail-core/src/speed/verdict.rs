@@ -6,6 +6,10 @@ use super::{NodeSpeed, SlowResource, Slowness};
 
 /// A disk or a network that adds less delays no step noticeably, whatever its factor.
 pub(super) const MIN_ADDED_DELAY: Duration = Duration::from_millis(10);
+/// A full link delays only the probes that meet a round's burst. So a round trip that is this many times longer
+/// than the median counts from a smaller delay on: a mean of 5 ms came with 120 ms more for each step.
+const BURST_FACTOR_PERCENT: u32 = 600;
+const MIN_BURST_DELAY: Duration = Duration::from_micros(2500);
 /// The factors from which a node is slow.
 const MIN_CPU_FACTOR_PERCENT: u32 = 150;
 const MIN_LATENCY_FACTOR_PERCENT: u32 = 300;
@@ -35,8 +39,12 @@ pub(super) fn find_slowness(
         let compare_latency = |own: Duration, median: Duration, explained: Duration| {
             let factor_percent =
                 (100.0 * own.div_duration_f64(median.max(MIN_MEDIAN_LATENCY))) as u32;
+            let is_burst = resource == SlowResource::Network
+                && factor_percent >= scale_factor(BURST_FACTOR_PERCENT);
+            let burst_delay = MIN_ADDED_DELAY.min(MIN_BURST_DELAY + explained);
+            let min_delay = if is_burst { burst_delay } else { MIN_ADDED_DELAY };
             let is_slow = factor_percent >= scale_factor(MIN_LATENCY_FACTOR_PERCENT)
-                && own >= median + explained + MIN_ADDED_DELAY / divisor;
+                && own >= median + explained + min_delay / divisor;
             is_slow.then(|| (factor_percent, own - median))
         };
         let stop_length = added_wake_delay * WAKE_DELAYS_PER_STOP;
@@ -111,8 +119,9 @@ mod tests {
             (build_speed(10, [0, 2, 40]), Some((Network, 4000))),
             (NodeSpeed { retransmission_percent: 3, ..median }, Some((Network, 300))),
             (NodeSpeed { retransmission_percent: 2, ..median }, None),
+            (build_speed(10, [0, 2, 6]), Some((Network, 600))),
             // Too small a delay, and one that the node's stops explain.
-            (build_speed(10, [0, 11, 9]), None),
+            (build_speed(10, [0, 11, 5]), None),
             (build_speed(30, [8, 40, 40]), None),
         ] {
             assert_eq!(find_factor(own, median, None), expected, "{own:?}");

@@ -515,6 +515,17 @@ fn slow_link_is_compared_with_a_short_round() {
 }
 
 #[test]
+fn full_link_with_a_mean_queue_of_four_milliseconds_is_relieved() {
+    let mut cluster = Cluster::new(12, None);
+    cluster.round = RoundTimes { path_time: Duration::from_millis(5), turn_time: Duration::ZERO };
+    let mut report = build_report(SlowResource::Network, 800);
+    report.speed.round_trip = Duration::from_millis(4);
+    cluster.reports.insert(3, report);
+    cluster.run_for(2);
+    assert_eq!(cluster.count_roles(3), [0; 3]);
+}
+
+#[test]
 fn drain_takes_one_phase_and_its_end_takes_three() {
     let mut cluster = Cluster::new(20, None);
     let initial_roles = list_roles(&cluster.table);
