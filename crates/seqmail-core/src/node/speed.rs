@@ -53,7 +53,14 @@ impl Node {
                 },
                 pending_write: self.storage.get_pending_write(),
             };
-            if self.speed.finish_period(*now, table, input) {
+            // A slow link still delivers something. A partition is a matter for the failure detector.
+            let is_silent = |peer| {
+                links
+                    .observe_peer(peer)
+                    .last_progress_at
+                    .is_none_or(|time| *now - time > links.get_failure_timeout())
+            };
+            if self.speed.finish_period(*now, table, input, is_silent) {
                 self.storage.append_sync_marker();
             }
             let (speed, id) = (self.speed.get_own_speed(), Some(self.config.node_id));

@@ -23,7 +23,8 @@ pub(crate) use self::path::{PathCost, compute_fast_work_time, is_worth_reporting
 pub use self::reports::SlowNodes;
 use self::reports::get_report_interval;
 use self::round_trips::RoundTrips;
-use self::verdict::{MIN_ADDED_DELAY, find_slowness};
+use self::verdict::MIN_ADDED_DELAY;
+pub(crate) use self::verdict::find_slowness;
 use self::window::{LatencyWindow, compute_trimmed_mean};
 pub(crate) use self::work_window::WorkSample;
 use self::work_window::WorkWindow;
@@ -220,7 +221,13 @@ impl SpeedMonitor {
 
     /// Updates this node's figures and its verdict. Returns whether the journal must write
     /// something, because a disk that is slow or has no replica is not measured otherwise.
-    pub fn finish_period(&mut self, now: Instant, table: &Table, input: PeriodInput) -> bool {
+    pub fn finish_period(
+        &mut self,
+        now: Instant,
+        table: &Table,
+        input: PeriodInput,
+        is_silent: impl Fn(NodeId) -> bool,
+    ) -> bool {
         self.period_end = now + SPEED_PERIOD;
         let has_run_turn = mem::replace(&mut self.turn_count, input.turn_count) < input.turn_count;
         if has_run_turn || input.has_pending_work {
@@ -243,7 +250,8 @@ impl SpeedMonitor {
         let has_written = self.writes.finish_period(pending_latency);
         let write_latency = compute_trimmed_mean(self.writes.get_periods());
         let is_slow = |peer| self.peer_speeds.get(&peer).is_some_and(|it| it.0.slowness.is_some());
-        let round_trip = self.round_trips.finish_period(now, is_slow);
+        let round_trip =
+            self.round_trips.finish_period(now, |peer| is_slow(peer) || is_silent(peer));
         self.own_speed = NodeSpeed {
             cpu_wait_percent,
             wake_delay,

@@ -25,8 +25,8 @@ const MIN_EXCESS: f64 = 0.1;
 
 /// A node's work also takes longer with busier shards, which would slow down any other node too. So it counts
 /// only up to this power of the slowdown by its stops, and up to this multiple of its predicted slowdown.
-const MAX_STOP_EXPONENT: i32 = 5;
-const MAX_WORK_FACTOR: f64 = 2.0;
+const MAX_STOP_EXPONENT: i32 = 10;
+const MAX_WORK_FACTOR: f64 = 3.0;
 
 /// Returns the work time of a fast node: the lower quartile of `samples`, without their lost CPU time.
 pub(crate) fn compute_fast_work_time<'a>(
@@ -97,13 +97,20 @@ impl PathCost {
         if cost.get_slowdown() < 1.0 + MIN_EXCESS { Self::FAST } else { cost }
     }
 
-    /// Raises the CPU factor to what the node's work has taken, as a multiple of `fast_work_time`.
-    pub fn add_measured_work(self, report: &SpeedReport, fast_work_time: Duration) -> Self {
-        let Some(work_time) = report.work_time else { return self };
+    /// Returns how many times longer the node's work has taken than `fast_work_time` and this cost predict.
+    pub fn compute_work_factor(
+        self,
+        report: &SpeedReport,
+        fast_work_time: Duration,
+    ) -> Option<f64> {
+        let slowdown = report.work_time?.div_duration_f64(fast_work_time) - self.delay;
         let stop_factor = 100.0 / f64::from(100 - report.speed.stop_percent.min(99));
-        let limit = stop_factor.powi(MAX_STOP_EXPONENT).min(MAX_WORK_FACTOR * self.cpu_factor);
-        let factor = (work_time.div_duration_f64(fast_work_time) - self.delay).min(limit);
-        let cost = Self { cpu_factor: self.cpu_factor.max(factor), ..self };
+        let limit = (stop_factor.powi(MAX_STOP_EXPONENT) / self.cpu_factor).min(MAX_WORK_FACTOR);
+        Some((slowdown / self.cpu_factor).min(limit).max(1.0))
+    }
+
+    pub fn apply_work_factor(self, work_factor: f64) -> Self {
+        let cost = Self { cpu_factor: self.cpu_factor * work_factor, ..self };
         if cost.get_slowdown() < 1.0 + MIN_EXCESS { self } else { cost }
     }
 

@@ -26,7 +26,7 @@ const WAKE_DELAYS_PER_STOP: u32 = 4;
 const MIN_MEDIAN_LATENCY: Duration = Duration::from_micros(500);
 
 /// The `previous` resource stays slow down to half of each threshold. The result has no `duration`.
-pub(super) fn find_slowness(
+pub(crate) fn find_slowness(
     own: &NodeSpeed,
     median: &NodeSpeed,
     previous: Option<SlowResource>,

@@ -9,7 +9,7 @@ use super::PERIOD_COUNT;
 /// The share of the work that does not depend on the number of shards.
 const FIXED_SHARE: f64 = 0.3;
 /// With a lower load, the error of `FIXED_SHARE` would exceed the differences between machines.
-const MIN_LOAD: f64 = 0.5;
+const MIN_LOAD: f64 = 0.2;
 
 #[derive(Clone, Copy)]
 pub(crate) struct WorkSample {
@@ -61,7 +61,7 @@ mod tests {
         let (mut window, mut total_time, mut step_count) =
             (WorkWindow::default(), Duration::ZERO, 0);
         for (load, step_millis, expected) in
-            [(1.0, 10, Some(10)), (2.0, 17, Some(10)), (0.25, 1, None)]
+            [(1.0, 10, Some(10)), (2.0, 17, Some(10)), (0.1, 1, None)]
         {
             for period in 0..6 {
                 assert!(period == 0 || window.compute_work_time().is_none());

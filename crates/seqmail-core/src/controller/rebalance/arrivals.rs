@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
-use std::ops::Range;
 use std::time::Duration;
 
 use super::BUDGET_DIVISOR;
@@ -24,7 +23,7 @@ const MIN_REPEAT_DELAY_FACTOR: u32 = 2;
 const RECOVERY_DIVISOR: usize = 10;
 const MIN_RECOVERY_NODE_COUNT: usize = 3;
 const RECOVERY_TIME: Duration = Duration::from_secs(5);
-/// Nodes that keep failing prolong a recovery up to this, and the next begins twice as late at the earliest.
+/// Nodes that keep failing prolong a recovery up to this. The next begins after twice `RECOVERY_TIME` without one.
 const MAX_RECOVERY_TIME: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
@@ -36,7 +35,8 @@ pub(super) struct Arrivals {
     /// The last table that admitted too many nodes for the others to run their shards at the usual rate.
     /// Nothing waits after it.
     mass_return_version: Option<u64>,
-    last_recovery: Option<Range<Instant>>,
+    /// The first and the last change of the last recovery.
+    recovery_times: Option<[Instant; 2]>,
 }
 
 struct Arrival {
@@ -93,7 +93,9 @@ impl Arrivals {
     }
 
     pub fn is_recovering(&self, now: Instant) -> bool {
-        self.last_recovery.as_ref().is_some_and(|span| span.contains(&now))
+        self.recovery_times.is_some_and(|[first, last]| {
+            now - first < MAX_RECOVERY_TIME && now - last < RECOVERY_TIME
+        })
     }
 
     /// Whether a series of changes began less than `delay` ago. A longer one, such as a rolling
@@ -133,9 +135,8 @@ impl Arrivals {
         let change_times = self.members.values().filter_map(|arrival| arrival.changed_at);
         let changed_count = change_times.filter(|time| now - *time < RECOVERY_TIME).count();
         if changed_count >= MIN_RECOVERY_NODE_COUNT.max(self.members.len() / RECOVERY_DIVISOR) {
-            let last_start = self.last_recovery.as_ref().map(|span| span.start);
-            let start = last_start.filter(|it| now - *it < 2 * MAX_RECOVERY_TIME).unwrap_or(now);
-            self.last_recovery = Some(start..(now + RECOVERY_TIME).min(start + MAX_RECOVERY_TIME));
+            let recent = self.recovery_times.filter(|[_, last]| now - *last < 2 * RECOVERY_TIME);
+            self.recovery_times = Some([recent.map_or(now, |[first, _]| first), now]);
         }
     }
 

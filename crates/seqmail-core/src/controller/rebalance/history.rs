@@ -19,6 +19,9 @@ const RELAPSE_PERIOD_COUNT: u32 = 12;
 const DECAY_PERIOD_COUNT: f64 = 0.8;
 /// The same while the node still loses CPU time. Stolen time rises again on the same machines.
 const NOISY_DECAY_PERIOD_COUNT: f64 = 2.0;
+/// The time constants with which the work factor follows its samples, and returns to 1 without any.
+const WORK_PERIOD_COUNT: f64 = 0.4;
+const WORK_MEMORY_PERIOD_COUNT: f64 = 12.0;
 
 pub(super) struct NodeHistory {
     pub latest_cost: PathCost,
@@ -26,6 +29,8 @@ pub(super) struct NodeHistory {
     pub expected_cost: PathCost,
     /// The round trip that `latest_cost` includes.
     pub round_trip: Duration,
+    /// The recent mean of `PathCost::compute_work_factor`.
+    pub work_factor: f64,
     pub changed_at: Option<Instant>,
     pub returned_at: Option<Instant>,
     /// The shards of this home that have a substitute, plus 1 if the node is relieved.
@@ -41,6 +46,7 @@ impl Default for NodeHistory {
             latest_cost: PathCost::FAST,
             expected_cost: PathCost::FAST,
             round_trip: Duration::ZERO,
+            work_factor: 1.0,
             changed_at: None,
             returned_at: None,
             absent_count: 0,
@@ -64,6 +70,14 @@ impl NodeHistory {
     pub fn is_relapse(&self, now: Instant, period: Duration) -> bool {
         let memory = period.saturating_mul(RELAPSE_PERIOD_COUNT);
         self.returned_at.is_some_and(|time| now - time < memory)
+    }
+
+    /// A slow core stays slow, so the factor outlasts the shards with which it was measured.
+    pub fn add_work_factor(&mut self, factor: Option<f64>, elapsed: Duration, period: Duration) {
+        let period_count =
+            if factor.is_some() { WORK_PERIOD_COUNT } else { WORK_MEMORY_PERIOD_COUNT };
+        let weight = (elapsed.div_duration_f64(period) / period_count).min(1.0);
+        self.work_factor += weight * (factor.unwrap_or(1.0) - self.work_factor);
     }
 
     pub fn add_sample(

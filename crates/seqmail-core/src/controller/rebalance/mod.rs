@@ -93,10 +93,8 @@ impl Rebalancer {
         input: SpeedInput,
         timeouts: &Timeouts,
     ) {
-        match self.arrivals.is_recovering(now) {
-            true => self.speed_planner.discard_plan(),
-            false => self.speed_planner.handle_tick(now, table, input, timeouts.overload),
-        }
+        let is_recovering = self.arrivals.is_recovering(now);
+        self.speed_planner.handle_tick(now, table, input, is_recovering, timeouts.overload);
     }
 
     /// Call before each plan.

@@ -9,17 +9,22 @@ use std::time::Duration;
 use super::speed_planner::SpeedInput;
 use crate::format::speed::SpeedReport;
 use crate::id::NodeId;
-use crate::speed::PathCost;
+use crate::metrics::{NodeSpeed, compute_median_speed};
+use crate::speed::{PathCost, find_slowness};
 use crate::time::Instant;
 
 /// A node must be slow for this many steps, or for a period.
 const MIN_STEP_COUNT: u64 = 3;
 /// Under overload it needs a verdict for those steps and for this many periods, or for the most.
 const OVERLOAD_PERIOD_COUNTS: [u32; 2] = [2, 12];
-/// The cluster is overloaded while most nodes' fast partners lose this share of their CPU time,
+/// The cluster is overloaded while most nodes lose this share of their CPU time,
 const OVERLOAD_WAIT_PERCENT: u8 = 50;
 /// or most nodes' latencies add this multiple of a fast node's path.
 const OVERLOAD_DELAY: f64 = 3.0;
+/// When all nodes slow down at once, their figures rise at different times. So none counts while the
+/// median's loss of CPU time has risen by this much within this many samples.
+const ONSET_WAIT_PERCENT: u8 = 25;
+const ONSET_SAMPLE_COUNT: usize = 6;
 
 #[derive(Default)]
 pub(super) struct Persistence {
@@ -28,6 +33,8 @@ pub(super) struct Persistence {
     /// The time and the step count of the last sample, and of the one before.
     samples: [(Instant, u64); 2],
     overloaded_until: Instant,
+    /// Newest first.
+    median_wait_percents: [u8; ONSET_SAMPLE_COUNT],
 }
 
 impl Persistence {
@@ -45,8 +52,7 @@ impl Persistence {
             self.samples = [sample; 2];
         }
         let is_late = |(report, cost): &&(SpeedReport, PathCost)| {
-            report.baseline.cpu_wait_percent >= OVERLOAD_WAIT_PERCENT
-                || cost.delay >= OVERLOAD_DELAY
+            report.speed.cpu_wait_percent >= OVERLOAD_WAIT_PERCENT || cost.delay >= OVERLOAD_DELAY
         };
         // The first reports of an overload are a minority.
         if input.is_starved || reports.values().filter(is_late).count() * 2 > node_count {
@@ -56,9 +62,18 @@ impl Persistence {
             }
             self.overloaded_until = now + period;
         }
+        let mut percents: Vec<_> =
+            reports.values().map(|(it, _)| it.speed.cpu_wait_percent).collect();
+        percents.sort_unstable();
+        self.median_wait_percents.rotate_right(1);
+        self.median_wait_percents[0] = percents.into_iter().nth_back(node_count / 2).unwrap_or(0);
+        // Under overload every node reports, and what one has heard of its partners may be from before.
+        let median = compute_median_speed(reports.values().map(|(report, _)| report.speed));
+        let is_outlier = |speed: &NodeSpeed| {
+            speed.slowness.and_then(|it| find_slowness(speed, &median, Some(it.resource))).is_some()
+        };
         let slow = reports.iter().filter(|(_, (report, cost))| {
-            *cost != PathCost::FAST
-                && (now >= self.overloaded_until || report.speed.slowness.is_some())
+            *cost != PathCost::FAST && (now >= self.overloaded_until || is_outlier(&report.speed))
         });
         self.slow_since = slow
             .map(|(id, _)| (*id, self.slow_since.get(id).copied().unwrap_or(self.samples[1])))
@@ -73,6 +88,14 @@ impl Persistence {
     /// Whether the node's cost in the last sample counts.
     pub fn is_confirmed(&self, node_id: NodeId, has_steps: bool, period: Duration) -> bool {
         let Some(&(since, first_count)) = self.slow_since.get(&node_id) else { return false };
+        let latest_percent = self.median_wait_percents[0];
+        if self
+            .median_wait_percents
+            .iter()
+            .any(|it| latest_percent.saturating_sub(*it) >= ONSET_WAIT_PERCENT)
+        {
+            return false;
+        }
         let (now, step_count) = self.samples[0];
         let has_lasted = |period_count| now - since >= period.saturating_mul(period_count);
         let has_enough_steps = !has_steps || step_count >= first_count + MIN_STEP_COUNT;

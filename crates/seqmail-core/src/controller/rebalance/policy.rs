@@ -8,8 +8,8 @@ pub(super) struct Policy {
     pub has_steps: bool,
     /// The share of a node's path that does not depend on its shards.
     pub fixed_share: f64,
-    /// A node runs none of its shards, or at least this fraction.
-    pub min_share_divisor: usize,
+    /// A node runs none of its shards, or at least this share.
+    pub min_share: f64,
     /// The share of the mean number of primaries that a plan adds to a node. A machine can look fast and have
     /// little capacity to spare. With too low a limit, the slowest nodes have nobody to give their shards to.
     pub max_added_load: f64,
@@ -35,21 +35,26 @@ impl Policy {
     const LONG_TURNS: Self = Self {
         has_steps: true,
         fixed_share: 0.45,
-        min_share_divisor: 4,
+        min_share: 0.25,
         max_added_load: 0.625,
         relief_factor: 1.4,
         return_factor: 1.25,
         min_tolerance: 0.05,
     };
     /// A step is mostly frames and commits, which a slow node delays however few shards it has.
-    const SHORT_TURNS: Self =
-        Self { min_share_divisor: 2, relief_factor: 1.3, return_factor: 1.15, ..Self::LONG_TURNS };
+    const SHORT_TURNS: Self = Self {
+        fixed_share: 0.5,
+        min_share: 0.625,
+        relief_factor: 1.3,
+        return_factor: 1.15,
+        ..Self::LONG_TURNS
+    };
 
     pub fn new(round: RoundTimes) -> Self {
         let mut policy = Self::select(round);
         let get = crate::experiment::get_value;
-        if get(16) == 1 && policy.min_share_divisor == 2 {
-            (policy.min_share_divisor, policy.max_added_load) = (1, 1.0);
+        if get(16) == 1 && policy.min_share > 0.3 {
+            (policy.min_share, policy.max_added_load, policy.fixed_share) = (1.0, 1.0, 0.45);
             (policy.relief_factor, policy.return_factor) = (1.15, 1.05);
         } else if get(16) == 1 && round.path_time.is_zero() {
             (policy.relief_factor, policy.return_factor) = (1.8, 1.5);
@@ -57,9 +62,7 @@ impl Policy {
         policy.fixed_share = get_percent(18, policy.fixed_share);
         policy.relief_factor = get_percent(20, policy.relief_factor);
         policy.max_added_load = get_percent(22, policy.max_added_load);
-        if get(19) > 0 {
-            policy.min_share_divisor = get(19) as usize;
-        }
+        policy.min_share = get_percent(19, policy.min_share);
         policy
     }
 

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 /// A smaller share of the time is within the error of a prediction, and reduces the regret.
 const MIN_GAIN: f64 = 0.08;
-/// A plan needs this multiple of its cost as regret, and at least this fraction of a period,
-/// which neither one stall nor the skew between the reports of equally slow nodes reaches.
-const REPAYMENT_FACTOR: f64 = 1.5;
-const MIN_REGRET_DIVISOR: u32 = 8;
+/// The first plan and a later one need these multiples of their cost as regret, and at least these fractions
+/// of a period. Neither one stall nor the skew between the reports of equally slow nodes reaches the first.
+const REPAYMENT_FACTORS: [f64; 2] = [1.5, 1.0];
+const MIN_REGRET_DIVISORS: [u32; 2] = [8, 20];
 /// Noise rarely explains a plan that would save this share of the time, so it needs half of the regret.
 const LARGE_GAIN: f64 = 0.6;
 /// Each useless plan in a row, from the second on, doubles the regret that the next one needs. One may only
@@ -56,9 +56,8 @@ impl Regret {
         let is_old = super::policy::is_old();
         let doubling_count =
             self.useless_plan_count.saturating_sub((!is_old).into()).min(MAX_DOUBLING_COUNT);
-        let min_seconds = compute_price(plan_cost, period) * f64::from(1 << doubling_count);
+        let min_seconds = self.compute_price(plan_cost, period) * f64::from(1 << doubling_count);
         let factor = if self.gain >= LARGE_GAIN || !has_steps { 0.5 } else { 1.0 };
-        let factor = if !has_steps && self.has_plan && !is_old { 0.2 } else { factor };
         let factor = factor * super::policy::get_percent(21, 1.0);
         self.gain > MIN_GAIN && self.lost_seconds >= factor * min_seconds
     }
@@ -67,13 +66,15 @@ impl Regret {
     pub fn handle_plan(&mut self, plan_cost: Duration, period: Duration) {
         if self.gain > MIN_GAIN {
             self.previous_step_time = Some(self.step_time);
-            self.awaited_seconds = compute_price(plan_cost, period) / 2.0;
+            self.awaited_seconds = self.compute_price(plan_cost, period) / 2.0;
             self.useless_plan_count += 1;
         }
         (self.lost_seconds, self.gain, self.has_plan) = (0.0, 0.0, true);
     }
-}
 
-fn compute_price(plan_cost: Duration, period: Duration) -> f64 {
-    plan_cost.mul_f64(REPAYMENT_FACTOR).max(period / MIN_REGRET_DIVISOR).as_secs_f64()
+    fn compute_price(&self, plan_cost: Duration, period: Duration) -> f64 {
+        let index = usize::from(self.has_plan && !super::policy::is_old());
+        let min_price = period / MIN_REGRET_DIVISORS[index];
+        plan_cost.mul_f64(REPAYMENT_FACTORS[index]).max(min_price).as_secs_f64()
+    }
 }

@@ -14,8 +14,8 @@ pub(super) const RETURN_SLOWDOWN: f64 = 1.25;
 const REPLACEMENT_FACTOR: f64 = 1.4;
 /// A shard has a primary, a backup and two witnesses.
 const MIN_UNRELIEVED_COUNT: usize = 4;
-/// A node on probation runs this fraction of its shards.
-const PROBATION_DIVISOR: usize = 4;
+/// A node on probation runs this share of its shards.
+const PROBATION_SHARE: f64 = 0.25;
 /// A node loses CPU time at random moments, so its path varies. On virtual machines, the chance that it was
 /// the last of a step grew with about this power of its predicted path, and such paths' maximum is their norm.
 const TAIL_EXPONENT: i32 = 10;
@@ -203,11 +203,8 @@ impl Candidates {
 
     fn get_min_count(&self, node: &Candidate) -> usize {
         let is_probation = node.is_load_suspect && node.needs_probation();
-        node.home_count.div_ceil(if is_probation {
-            PROBATION_DIVISOR
-        } else {
-            self.policy.min_share_divisor
-        })
+        let share = if is_probation { PROBATION_SHARE } else { self.policy.min_share };
+        (node.home_count as f64 * share).ceil() as usize
     }
 
     /// A node's own shards count as one load, because those of an overloaded node have changed their home.

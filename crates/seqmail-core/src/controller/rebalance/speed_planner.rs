@@ -17,9 +17,9 @@ use super::shares::{Candidate, Candidates, RETURN_SLOWDOWN, Share};
 use super::substitutes::Substitution;
 use crate::format::speed::SpeedReport;
 use crate::id::NodeId;
-use crate::placement::{FailureDomains, Relief, Table};
+use crate::placement::{Assignment, FailureDomains, Relief, Table};
 use crate::speed::{
-    NodeSpeed, PathCost, RoundTimes, SPEED_PERIOD, SlowNodes, compute_fast_work_time,
+    NodeSpeed, PathCost, RoundTimes, SPEED_PERIOD, SlowNodes, SlowResource, compute_fast_work_time,
 };
 use crate::time::Instant;
 
@@ -55,7 +55,7 @@ pub(super) struct SpeedPlanner {
     placements: Vec<[NodeId; 2]>,
     congestion: Congestion,
     persistence: Persistence,
-    variant: u64,
+    variant: Option<u64>,
     /// The plan for the next table.
     pub plan: Option<SpeedPlan>,
 }
@@ -109,16 +109,13 @@ impl SpeedPlanner {
         self.batch_cost.handle_table(now, table, is_new_plan, period);
     }
 
-    /// Call instead of `handle_tick` while the nodes' figures show a recovery, and not their speed.
-    pub fn discard_plan(&mut self) {
-        (self.plan, self.regret, self.best_shares, self.persistence) = Default::default();
-    }
-
+    /// With `is_recovering`, only the nodes' stops count, and only once every shard runs again.
     pub fn handle_tick(
         &mut self,
         now: Instant,
         table: &Table,
         input: SpeedInput,
+        is_recovering: bool,
         period: Duration,
     ) {
         let interval = SPEED_PERIOD.max(SAMPLE_INTERVAL_PER_NODE * table.members.len() as u32);
@@ -126,11 +123,13 @@ impl SpeedPlanner {
             return;
         }
         let elapsed = (now - mem::replace(&mut self.sampled_at, now)).min(2 * interval);
-        self.record_samples(now, elapsed, table, &input, period);
+        self.record_samples(now, elapsed, table, &input, is_recovering, period);
         (self.plan, self.round_time) = (None, input.round.path_time);
         let has_plan = self.nodes.values().any(NodeHistory::has_lost_roles);
         if !has_plan && input.slow_nodes.iter_reports().next().is_none() {
             return (self.regret, self.best_shares) = Default::default();
+        } else if is_recovering && !table.assignments.iter().all(Assignment::is_active) {
+            return;
         }
         let batch_cost = self.batch_cost.estimate(input.round.path_time);
         let [min_interval, max_interval] = RETURN_PERIOD_COUNTS.map(|it| period.saturating_mul(it));
@@ -148,7 +147,7 @@ impl SpeedPlanner {
         let is_enabled = period != Duration::MAX && candidates.nodes.len() >= MIN_NODE_COUNT;
         let mut latest_costs = vec![PathCost::FAST; candidates.nodes.len()];
         for (node, latest) in candidates.nodes.iter_mut().zip(&mut latest_costs) {
-            node.may_return = node.has_lost_roles();
+            node.may_return = node.has_lost_roles() && self.nodes.contains_key(&node.node_id);
             if let Some(history) = self.nodes.get(&node.node_id).filter(|_| is_enabled) {
                 let held_cost = history.get_held_cost(now, period, return_interval);
                 node.is_load_suspect = history.is_load_suspect();
@@ -169,7 +168,7 @@ impl SpeedPlanner {
         let variant = (16..24).fold(0_u64, |hash, slot| {
             hash.wrapping_mul(1009).wrapping_add(crate::experiment::get_value(slot))
         });
-        let is_switch = mem::replace(&mut self.variant, variant) != variant;
+        let is_switch = self.variant.replace(variant).is_some_and(|it| it != variant);
         for node in &mut candidates.nodes {
             if is_switch {
                 node.may_return = node.has_lost_roles();
@@ -192,6 +191,7 @@ impl SpeedPlanner {
         let is_repaid = self.regret.is_repaid(plan_cost, period, has_steps)
             && (has_plan || input.slow_nodes.iter().next().is_some());
         let is_return_due = is_return_time
+            && !is_recovering
             && candidates.nodes.iter().zip(&shares).any(|(node, share)| is_return(node, *share));
         if is_repaid || is_return_due || (is_switch && has_plan) {
             tracing::info!(
@@ -229,6 +229,7 @@ impl SpeedPlanner {
         elapsed: Duration,
         table: &Table,
         input: &SpeedInput,
+        is_recovering: bool,
         period: Duration,
     ) {
         let running_since = self.batch_cost.get_running_since(now, period);
@@ -237,6 +238,9 @@ impl SpeedPlanner {
         let mut samples = BTreeMap::new();
         for (node_id, history) in &mut self.nodes {
             let mut report = reports.remove(node_id);
+            if is_recovering && !history.has_lost_roles() {
+                report = report.map(keep_stops);
+            }
             // The copies of a batch lengthen the round trips of the nodes that it has not changed.
             if let Some(SpeedReport { speed, .. }) = &mut report
                 && running_since.is_some_and(|time| history.changed_at != Some(time))
@@ -247,13 +251,20 @@ impl SpeedPlanner {
             let sample = report.map(|it| (it, PathCost::from_report(&it, input.round.path_time)));
             samples.extend(sample.map(|sample| (*node_id, sample)));
         }
-        if let Some(fast_time) = compute_fast_work_time(samples.values())
-            && !super::policy::is_old()
-            && crate::experiment::get_value(23) == 0
-        {
-            samples
-                .values_mut()
-                .for_each(|(it, cost)| *cost = cost.add_measured_work(it, fast_time));
+        let fast_time = compute_fast_work_time(samples.values());
+        for (node_id, history) in &mut self.nodes {
+            let Some((report, cost)) = samples.get_mut(node_id) else {
+                history.add_work_factor(None, elapsed, period);
+                continue;
+            };
+            history.add_work_factor(
+                fast_time.and_then(|it| cost.compute_work_factor(report, it)),
+                elapsed,
+                period,
+            );
+            if !super::policy::is_old() && crate::experiment::get_value(23) == 0 {
+                *cost = cost.apply_work_factor(history.work_factor);
+            }
         }
         let up_count = table.members.values().filter(|member| member.is_up).count();
         self.persistence.record_sample(now, &samples, up_count, input, period);
@@ -265,6 +276,9 @@ impl SpeedPlanner {
                 .get(node_id)
                 .map(|(_, cost)| *cost)
                 .filter(|_| is_counted && crate::experiment::get_value(16) != 2);
+            if !is_counted && self.persistence.is_cluster_overloaded() {
+                history.expected_cost = PathCost::FAST;
+            }
             history.add_sample(now, cost.unwrap_or(PathCost::FAST), elapsed, period);
         }
     }
@@ -289,6 +303,14 @@ impl SpeedPlanner {
         };
         self.regret.add_sample(elapsed, step_time, best_step_time);
     }
+}
+
+/// Returns `report` without the figures that a backlog or a healed partition raises.
+fn keep_stops(report: SpeedReport) -> SpeedReport {
+    let NodeSpeed { stop_percent, wake_delay, slowness, .. } = report.speed;
+    let slowness = slowness.filter(|it| it.resource == SlowResource::Cpu);
+    let speed = NodeSpeed { stop_percent, wake_delay, slowness, ..report.baseline };
+    SpeedReport { speed, work_time: None, ..report }
 }
 
 /// Whether `share` gives shards or roles back to a node that seems to have recovered.

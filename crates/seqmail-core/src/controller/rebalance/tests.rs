@@ -261,7 +261,7 @@ fn shares_follow_the_speeds_and_only_the_fast_nodes_receive() {
 }
 
 #[test]
-fn with_short_turns_a_machine_runs_at_least_half_of_its_shards_or_has_no_role() {
+fn with_short_turns_a_machine_runs_most_of_its_shards_or_has_no_role() {
     let mut cluster = Cluster::new(20, None);
     let initial_roles = list_roles(&cluster.table);
     cluster.round.turn_time = Duration::from_millis(20);
@@ -620,11 +620,16 @@ fn node_that_keeps_being_evicted_waits_longer_each_time() {
 }
 
 #[test]
-fn recovery_of_many_nodes_delays_a_plan_but_repeated_ones_do_not_prevent_it() {
-    for (admitted_count, repeat_seconds, expected_seconds) in [(2, 0, 1), (8, 0, 7), (8, 60, 17)] {
+fn recovery_of_many_nodes_hides_latencies_for_a_limited_time_and_stops_never() {
+    use SlowResource::{Cpu, Network};
+    for (resource, admitted_count, repeat_seconds, expected_seconds) in
+        [(Network, 2, 0, 1), (Network, 8, 0, 6), (Network, 8, 60, 16), (Cpu, 8, 0, 1)]
+    {
         let mut cluster = Cluster::new(40, None);
         cluster.run_for(1);
-        cluster.factor_percents.insert(39, 300);
+        let mut report = build_report(resource, 300);
+        report.speed.stop_percent = report.speed.cpu_wait_percent;
+        cluster.reports.insert(39, report);
         let mut seconds = 0;
         while cluster.plan_count == 0 {
             if seconds <= repeat_seconds {
@@ -636,7 +641,10 @@ fn recovery_of_many_nodes_delays_a_plan_but_repeated_ones_do_not_prevent_it() {
             cluster.run_for(1);
             seconds += 1;
         }
-        assert_eq!(seconds, expected_seconds, "{admitted_count} nodes for {repeat_seconds} s");
+        assert_eq!(
+            seconds, expected_seconds,
+            "{resource:?}, {admitted_count} nodes for {repeat_seconds} s"
+        );
     }
 }
 
@@ -701,4 +709,15 @@ fn fault_just_after_a_plan_is_relieved_as_soon_as_the_first() {
         (0..100).take_while(is_waiting).count()
     });
     assert!(tick_counts[1] <= tick_counts[0], "{tick_counts:?}");
+}
+
+#[test]
+fn machine_stays_empty_although_only_its_measured_work_showed_how_slow_it_is() {
+    let mut cluster = run_with_measured_work(30, 70);
+    assert_eq!(cluster.count_roles(0), [0; 3]);
+    cluster.reports.get_mut(&0).unwrap().work_time = None;
+    for second in 0..30 {
+        cluster.run_for(1);
+        assert_eq!(cluster.count_roles(0), [0; 3], "after {second} s");
+    }
 }

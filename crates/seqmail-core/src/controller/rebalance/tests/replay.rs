@@ -19,6 +19,7 @@ fn replay() {
     let round = RoundTimes { path_time, turn_time: path_time / 4 };
     let (mut output, mut random) = (String::new(), fastrand::Rng::with_seed(1));
     let mut pause_end: Option<Instant> = None;
+    let mut ages = vec![(0, 0); node_count];
     for values in &ticks {
         now = now + TICK;
         if let Some(time) = pause_end.take_if(|time| now >= *time) {
@@ -49,6 +50,9 @@ fn replay() {
             counts[entry.primary.unwrap().0 as usize - 1][0] += 1;
             counts[entry.backup.unwrap().0 as usize - 1][1] += 1;
         }
+        for (age, count) in ages.iter_mut().zip(&counts) {
+            *age = (count[0], if age.0 == count[0] { age.1 + 1 } else { 0 });
+        }
         let speeds: Vec<_> = (values.chunks(6).zip(&counts))
             .map(|(it, count)| NodeSpeed {
                 cpu_wait_percent: it[0].max(bias * (f64::from(count[0]) / 8.0).sqrt()) as u8,
@@ -65,12 +69,12 @@ fn replay() {
             let peers: Vec<_> = (0..11).map(|_| speeds[random.usize(..node_count)]).collect();
             let baseline = crate::metrics::compute_quantile_speed(&peers, 4);
             let slowness = build_report(SlowResource::Cpu, 200).speed.slowness;
-            let slowness = slowness.filter(|_| speed.stop_percent > 42);
+            let slowness = slowness.filter(|_| speed.stop_percent > 38);
             let report = SpeedReport {
                 speed: NodeSpeed { slowness, ..*speed },
                 baseline,
                 work_time: Some(Duration::from_micros(values[6 * index + 5] as u64))
-                    .filter(|_| counts[index][0] >= 4),
+                    .filter(|_| counts[index][0] >= 2 && ages[index].1 >= 6),
             };
             if is_worth_reporting(&report) {
                 slow_nodes.record_report(now, get_node_id(index as u64), Some(report));
