@@ -21,6 +21,8 @@ const MAX_SEED_INTERVAL_PER_SEED: Duration = Duration::from_millis(10);
 #[derive(Default)]
 pub(crate) struct Reporter {
     last_report: Option<ControlReport>,
+    /// A search reads every link, and a takeover has a report in each flush.
+    suspects: Option<Vec<(NodeId, u64)>>,
     last_relay: Option<NodeId>,
     next_report_at: Instant,
     next_seed_at: Instant,
@@ -49,6 +51,7 @@ pub(crate) struct ReportInput {
 impl Reporter {
     /// A node that has not joined cannot tell whether all others are joining too.
     pub fn handle_table(&mut self, table: &Table, is_joined: bool) {
+        self.expire_suspects();
         let mut reporter_count = table.members.len();
         if is_joined && !table.has_unconfirmed_replica() {
             let entries = table.assignments.iter();
@@ -72,6 +75,11 @@ impl Reporter {
 
     pub fn has_lost_commit(&self) -> bool {
         self.lost_records.iter().any(|records| records.is_committed)
+    }
+
+    /// Call in each tick, and when a peer has exited or become silent.
+    pub fn expire_suspects(&mut self) {
+        self.suspects = None;
     }
 
     pub fn handle_eviction(&mut self) {
@@ -110,7 +118,8 @@ impl Reporter {
         let ReportInput { is_joined, is_table_durable, has_unrecorded_conflict, shards, floors } =
             input;
         let timeout = detector.get_timeout(now);
-        let mut suspects = detector.find_suspects(now, links, table);
+        let find_suspects = || detector.find_suspects(now, links, table);
+        let mut suspects = self.suspects.get_or_insert_with(find_suspects).clone();
         let is_usable = |id: &NodeId, links: &Links| {
             table.is_up(*id)
                 && !detector.is_unresponsive(now, *id, links.observe_peer(*id))

@@ -122,6 +122,7 @@ impl Node {
         self.schedule.overload_time = overload_time;
         self.links.sender.max_deferred_bytes =
             if self.schedule.is_running_rounds(now) { self.config.limits.part_bytes } else { 0 };
+        self.reporter.expire_suspects();
         self.is_report_due = true;
         let mut pass_cost = 0;
         for local in self.shards.iter_mut() {

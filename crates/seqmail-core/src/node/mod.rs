@@ -546,6 +546,7 @@ impl Node {
                 }
                 LinkEvent::PeerExited(peer) => {
                     self.controller.handle_peer_failure(self.now, peer);
+                    self.reporter.expire_suspects();
                     self.is_report_due = true;
                 }
                 LinkEvent::DialAnswered(address, hello) => {

@@ -22,6 +22,7 @@ impl Node {
                     // If it is the leader, the election then starts with the report.
                     Action::ReportSilence(peer) => {
                         self.controller.handle_peer_failure(self.now, peer);
+                        self.reporter.expire_suspects();
                         self.is_report_due = true;
                     }
                 }
