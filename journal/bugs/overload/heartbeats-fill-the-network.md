@@ -12,3 +12,8 @@
 - **Rejected, untested.** A factor from the number of members: it would also delay the failover of a graph with locality. A budget of heartbeats: it spends its whole rate in every step.
 - **Cost.** A silent machine among those 1,000 nodes is noticed after 3 s in place of 0.5, and a cut link between nodes that are no partners after 14 s in place of 2.4. The last acks of a run wait 5 s.
 - **Tests.** `data_on_many_links_causes_no_heartbeat_within_a_slow_step`, `dials_for_data_are_limited_and_wait_for_no_unreachable_peer` and `heartbeats_are_rarer_only_between_machines_with_thousands_of_links`.
+
+## A crash that this caused
+
+The same change let a large cluster wait longer between two returns of shards. `get_held_cost` subtracted that interval from a constant, and all five controller members of 480 nodes
+panicked. No test had over 250 nodes with a costly batch. It now saturates, and `large_cluster_with_costly_moves_returns_shards_later` has 520.

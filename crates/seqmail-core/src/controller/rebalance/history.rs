@@ -125,8 +125,10 @@ impl NodeHistory {
     ) -> Option<PathCost> {
         let period_count =
             MIN_HOLD_PERIOD_COUNT << self.relapse_count.min(MAX_ABSENCE_PERIOD_COUNT);
-        let max_time =
-            period.saturating_mul(MAX_ABSENCE_PERIOD_COUNT) - return_interval.saturating_mul(2);
+        // In a large cluster, the two plans alone can take longer than that.
+        let max_time = (period.saturating_mul(MAX_ABSENCE_PERIOD_COUNT))
+            .saturating_sub(return_interval.saturating_mul(2))
+            .max(period.saturating_mul(MIN_HOLD_PERIOD_COUNT));
         let hold_time = period.saturating_mul(period_count).min(max_time);
         let is_held = self.changed_at.is_some_and(|time| now - time < hold_time);
         self.held_cost.filter(|_| is_held)

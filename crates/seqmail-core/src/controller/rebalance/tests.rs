@@ -195,6 +195,21 @@ fn slow_machine_loses_every_role_in_one_change_and_returns_through_probation() {
     assert_eq!(list_roles(&cluster.table), initial_roles);
 }
 
+#[test]
+fn large_cluster_with_costly_moves_returns_shards_later() {
+    let mut cluster = Cluster::new(520, None);
+    // A batch costs at least one round.
+    cluster.round.path_time = Duration::from_secs(3);
+    cluster.factor_percents.insert(1, 300);
+    cluster.run_for(10);
+    assert_eq!(cluster.count_roles(1), [0; 3]);
+    cluster.factor_percents.clear();
+    cluster.run_for(30);
+    assert_eq!(cluster.count_roles(1), [0; 3]);
+    cluster.run_for(60);
+    assert_eq!(cluster.count_roles(1)[0], 8);
+}
+
 /// Returns the second in which each try starts, and the number of seconds under load.
 fn run_machine_that_is_slow_only_under_load() -> (Vec<u64>, usize) {
     let mut cluster = Cluster::new(12, None);
