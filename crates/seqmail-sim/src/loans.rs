@@ -39,9 +39,6 @@ impl Loans {
         }
         self.loans.iter_mut().find_map(|(number, (loan, _))| {
             loan.advance_time(node.get_time());
-            if number.is_multiple_of(2) {
-                loan.receive_sections();
-            }
             loan.start_turns(batch).then_some(*number)
         })
     }

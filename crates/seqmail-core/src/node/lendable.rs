@@ -1,7 +1,6 @@
 //! A value that another thread can borrow, and that its owner can take back at any time.
 
 use std::cell::OnceCell;
-use std::mem;
 
 use super::sync::{Arc, Mutex};
 
@@ -11,35 +10,17 @@ pub struct Lendable<T> {
     /// Empty during a loan.
     value: OnceCell<Box<T>>,
     /// Stays after a recall through a shared reference, until the next exclusive access.
-    loan: Option<Loan<T>>,
+    loan: Option<(Loan<T>, Vec<Update<T>>)>,
 }
 
-pub struct Loan<T>(Arc<Slot<T>>);
-
-struct Slot<T> {
-    /// Empty once the owner has recalled the value.
-    value: Mutex<Option<Box<T>>>,
-    /// It has its own lock, so that adding an update waits for no access.
-    updates: Mutex<Vec<Update<T>>>,
-}
+/// Empty once the owner has recalled the value.
+pub struct Loan<T>(Arc<Mutex<Option<Box<T>>>>);
 
 impl<T> Loan<T> {
     /// Returns `None` after a recall. A recall waits for `access`, which must therefore be short.
     #[inline]
     pub fn access<R>(&self, access: impl FnOnce(&mut T) -> R) -> Option<R> {
-        self.0.value.lock().ok()?.as_deref_mut().map(access)
-    }
-
-    /// Applies the owner's updates so far, unless it has recalled the value.
-    pub fn apply_updates(&self) {
-        self.access(|value| self.0.apply_updates(value));
-    }
-}
-
-impl<T> Slot<T> {
-    fn apply_updates(&self, value: &mut T) {
-        let updates = mem::take(&mut *self.updates.lock().expect("no update runs under the lock"));
-        updates.into_iter().for_each(|update| update(value));
+        self.0.lock().ok()?.as_deref_mut().map(access)
     }
 }
 
@@ -63,16 +44,16 @@ impl<T> Lendable<T> {
     #[inline]
     pub fn recall(&self) -> &T {
         self.value.get_or_init(|| {
-            let Loan(slot) = self.loan.as_ref().expect("an absent value is lent");
-            let value = slot.value.lock().expect("a borrower has panicked").take();
+            let (Loan(slot), _) = self.loan.as_ref().expect("an absent value is lent");
+            let value = slot.lock().expect("a borrower has panicked").take();
             value.expect("only the owner empties the slot")
         })
     }
 
     /// Recalls the value, unless that would wait for its borrower.
     pub fn try_recall(&mut self) -> bool {
-        if let Some(Loan(slot)) = self.loan.as_ref().filter(|_| self.is_lent()) {
-            let Some(value) = slot.value.try_lock().ok().and_then(|mut it| it.take()) else {
+        if let Some((Loan(slot), _)) = self.loan.as_ref().filter(|_| self.is_lent()) {
+            let Some(value) = slot.try_lock().ok().and_then(|mut slot| slot.take()) else {
                 return false;
             };
             self.value = value.into();
@@ -89,13 +70,11 @@ impl<T> Lendable<T> {
         self.value.get_mut().expect("the value is not lent")
     }
 
-    /// Applies `update` now, or by the end of the loan.
+    /// Applies `update` now, or at the end of the loan.
     #[inline]
     pub fn update(&mut self, update: impl FnOnce(&mut T) + Send + 'static) {
-        match self.loan.as_ref().filter(|_| self.value.get().is_none()) {
-            Some(Loan(slot)) => {
-                slot.updates.lock().expect("no update runs under the lock").push(Box::new(update))
-            }
+        match self.loan.as_mut().filter(|_| self.value.get().is_none()) {
+            Some((_, updates)) => updates.push(Box::new(update)),
             None => update(self.recall_mut()),
         }
     }
@@ -103,15 +82,14 @@ impl<T> Lendable<T> {
     /// Ends any earlier loan.
     pub fn lend(&mut self) -> Loan<T> {
         self.recall_mut();
-        let slot =
-            Arc::new(Slot { value: Mutex::new(self.value.take()), updates: Mutex::default() });
-        self.loan = Some(Loan(slot.clone()));
+        let slot = Arc::new(Mutex::new(self.value.take()));
+        self.loan = Some((Loan(slot.clone()), Vec::new()));
         Loan(slot)
     }
 
     /// Does nothing if `loan` has ended.
     pub fn end_loan(&mut self, loan: &Loan<T>) {
-        if self.loan.as_ref().is_some_and(|current| Arc::ptr_eq(&current.0, &loan.0)) {
+        if self.loan.as_ref().is_some_and(|(current, _)| Arc::ptr_eq(&current.0, &loan.0)) {
             self.apply_updates();
         }
     }
@@ -120,6 +98,8 @@ impl<T> Lendable<T> {
     fn apply_updates(&mut self) {
         self.recall();
         let value = self.value.get_mut().expect("the value is recalled");
-        self.loan.take().iter().for_each(|Loan(slot)| slot.apply_updates(value));
+        for update in self.loan.take().into_iter().flat_map(|(_, updates)| updates) {
+            update(value);
+        }
     }
 }

@@ -61,11 +61,6 @@ impl ShardLoan {
         self.now.wall += elapsed.as_micros() as u64;
     }
 
-    /// Delivers the sections that have arrived during the loan, which the node would do at its end.
-    pub fn receive_sections(&mut self) {
-        self.slot.apply_updates();
-    }
-
     /// Like [`Node::start_turns`]. It also returns false after a recall.
     #[inline]
     pub fn start_turns(&mut self, batch: &mut TurnBatch) -> bool {

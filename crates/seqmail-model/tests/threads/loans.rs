@@ -51,17 +51,3 @@ fn failed_recall_leaves_the_loan_and_its_updates() {
         assert_eq!(*list.recall_mut(), [vec!['b'; count], vec!['1']].concat());
     });
 }
-
-#[test]
-fn updates_apply_once_and_in_order_on_either_thread() {
-    explore_schedules(|| {
-        let mut list = Lendable::new(Vec::new());
-        let loan = list.lend();
-        let borrower = thread::spawn(move || (0..2).for_each(|_| loan.apply_updates()));
-        (0..2).for_each(|item| list.update(move |list| list.push(item)));
-        list.recall();
-        list.update(|list| list.push(2));
-        borrower.join().unwrap();
-        assert_eq!(*list.recall_mut(), [0, 1, 2]);
-    });
-}

@@ -173,9 +173,6 @@ impl<'a> Worker<'a> {
     fn run_loan(&self, job: &mut LoanJob, batch: &mut TurnBatch) -> Result<(), Stopped> {
         let start_time = Instant::now();
         for _ in 0..MAX_LOAN_SLICE_COUNT {
-            if seqmail_core::experiment::get_value(5) == 0 {
-                job.loan.receive_sections();
-            }
             job.loan.advance_time(self.runtime.clock.get_monotonic());
             self.monitor.begin_loan_slice(job.loan.get_shard());
             let mut source = LoanSource::new(self.runtime, &mut job.loan, &job.slow_actors);
