@@ -80,7 +80,8 @@ describe today's system.
 | [commit-schedule](design/commit-schedule.md) | One commit schedule for timers and cohorts of step actors | partly superseded by [rounds](design/rounds.md) |
 | [rounds](design/rounds.md) | Each stage of a round starts when its input is complete; why noise caused a collapse | partly superseded by [pipelined-steps](design/pipelined-steps.md) and [step-latency](design/step-latency.md) |
 | [pipelined-steps](design/pipelined-steps.md) | A step stays one round under jitter, and a node that is behind merges steps | partly superseded by [vote-delay-schedule](design/vote-delay-schedule.md) |
-| [vote-delay-schedule](design/vote-delay-schedule.md) | Large steps overlap and do not merge; variants of the schedule, compared within one run on 200 machines | current |
+| [vote-delay-schedule](design/vote-delay-schedule.md) | Large steps overlap and do not merge; variants of the schedule, compared within one run on 200 machines | partly superseded by [parallel-rounds](design/parallel-rounds.md) |
+| [parallel-rounds](design/parallel-rounds.md) | A round's shards go to a queue, and the workers wake once | current |
 | [flow-control](design/flow-control.md) | Parking, pauses and holds for slow actors | current |
 | [backlog-cost](design/backlog-cost.md) | Why a backlog multiplied journal writes, and the timer throttle | current |
 | [bursts-and-multicasts](design/bursts-and-multicasts.md) | Output bursts, large multicasts and quadratic costs | partly superseded by [bugs/checkpoints/restore-copies-shared-votes](bugs/checkpoints/restore-copies-shared-votes.md) |
@@ -97,7 +98,7 @@ describe today's system.
 | Entry | Subject | Status |
 |-|-|-|
 | [handler-threads](design/handler-threads.md) | Turns run in the event loop, which moves when one runs long | partly superseded by [shard-loans](design/shard-loans.md) and [bugs/runtime/blocked-turns-delay-healthy-ones](bugs/runtime/blocked-turns-delay-healthy-ones.md) |
-| [shard-loans](design/shard-loans.md) | A saturated node lends shards to workers | current |
+| [shard-loans](design/shard-loans.md) | A saturated node lends shards to workers | partly superseded by [parallel-rounds](design/parallel-rounds.md) |
 | [socket-threads](design/socket-threads.md) | A saturated node lends connections to a thread pool | current |
 | [batch-handlers](design/batch-handlers.md) | Many turns in one handler call | current |
 | [handler-crashes](design/handler-crashes.md) | Finding and suspending an actor that crashes its node | current |

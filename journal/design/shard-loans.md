@@ -1,3 +1,5 @@
+> Partly superseded by [parallel-rounds](parallel-rounds.md).
+
 # One node on all cores
 
 ## Problem

@@ -1,3 +1,5 @@
+> Partly superseded by [parallel-rounds](parallel-rounds.md).
+
 # The schedule of a vote delay, and of a step on 200 machines
 
 Supersedes the merging of large steps in [pipelined-steps](pipelined-steps.md), and the parallel turns of [step-latency](step-latency.md) on nodes with many peers.

@@ -21,9 +21,7 @@ impl Node {
     pub fn flush(&mut self) {
         let now = self.now;
         self.tables.conflicts.expire_discard_request(now);
-        let has_lent_round = self.schedule.has_unfinished_round()
-            && self.shards.has_loan()
-            && crate::experiment::get_value(4) == 0;
+        let has_lent_round = self.schedule.has_unfinished_round() && self.shards.has_loan();
         if self.tick_timer.poll_tick(now, has_lent_round) {
             self.handle_tick();
         }

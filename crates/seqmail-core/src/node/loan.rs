@@ -114,9 +114,9 @@ impl Node {
         self.admission.is_some() && !self.crashes.has_suspects()
     }
 
-    /// False while steps wait for their period, since an earlier end of their turns gains nothing.
-    pub fn is_worth_more_threads(&self) -> bool {
-        self.schedule.is_worth_more_threads(self.now)
+    /// Whether the steps wait for their period, so that an earlier end of their turns gains nothing.
+    pub fn is_step_rate_limited(&self) -> bool {
+        self.schedule.is_step_rate_limited(self.now)
     }
 
     /// Lends a shard that has a ready turn.

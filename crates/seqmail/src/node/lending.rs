@@ -6,7 +6,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use seqmail_core::experiment::get_value;
 use seqmail_core::node::ShardLoan;
 
 use super::loan_queue::LoanQueue;
@@ -35,7 +34,7 @@ pub(super) struct Loans {
 impl Loans {
     #[inline]
     pub fn has_offered_job(&self) -> bool {
-        self.job_count > 0 && get_value(2) == 0 && self.queue.has_offered_item()
+        self.job_count > 0 && self.queue.has_offered_item()
     }
 }
 
@@ -73,34 +72,25 @@ impl State {
     }
 
     fn lend_shards(&mut self, runtime: &Arc<Runtime>) {
-        let may_lend = self.scheduler.may_lend(self.core.is_worth_more_threads())
+        let may_lend = self.scheduler.may_lend(self.core.is_step_rate_limited())
             && self.core.can_lend()
             && !self.unchecked_turns.has_check();
-        let mut worker_count = match may_lend {
-            true => self.scheduler.plan_loan_workers(self.core.count_ready_work()),
-            false => 0,
-        };
-        let mut jobs = Vec::new();
-        // Workers that are running take another shard without a wake-up.
-        let is_joining = may_lend
-            && self.loans.job_count > 0
-            && self.loans.queue.has_offered_item()
-            && self.core.count_ready_work().turn_count > 0;
-        if worker_count > 0 || is_joining {
-            jobs.extend(std::iter::from_fn(|| self.core.lend_shard()).map(|loan| LoanJob {
+        if !may_lend {
+            return;
+        }
+        let work = self.core.count_ready_work();
+        let worker_count = self.scheduler.plan_loan_workers(work);
+        // Behind other jobs, even a few turns need no wake-up.
+        if worker_count == 0 && (work.turn_count == 0 || !self.loans.has_offered_job()) {
+            return;
+        }
+        let jobs =
+            Vec::from_iter(std::iter::from_fn(|| self.core.lend_shard()).map(|loan| LoanJob {
                 loan,
                 slow_actors: self.scheduler.get_slow_actors(),
                 duration: Duration::ZERO,
                 last_slice: None,
             }));
-        } else if get_value(2) == 1
-            && self.loans.job_count > 0
-            && self.loans.queue.has_offered_item()
-        {
-            worker_count = 1;
-        } else {
-            return;
-        }
         self.loans.job_count += jobs.len();
         runtime.wake_watchdog_for_loans(self);
         let sleeping_count = self.loans.queue.offer_items(jobs);

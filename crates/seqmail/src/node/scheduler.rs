@@ -15,7 +15,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use seqmail_core::experiment::get_value;
 use seqmail_core::id::ActorId;
 use seqmail_core::node::ReadyWork;
 use seqmail_core::turn::TurnBatch;
@@ -212,9 +211,8 @@ impl Scheduler {
 
     /// Whether turns may run under loans. Longer turns run in parallel even within one shard.
     #[inline]
-    pub fn may_lend(&self, is_worth_more_threads: bool) -> bool {
-        (self.is_saturated
-            || ((self.has_spare_cores || get_value(3) == 1) && is_worth_more_threads))
+    pub fn may_lend(&self, is_step_rate_limited: bool) -> bool {
+        (self.is_saturated || (self.has_spare_cores && !is_step_rate_limited))
             && self.pending_offload_count == 0
             && !self.has_long_turns
             && !self.has_global_lock
@@ -235,10 +233,7 @@ impl Scheduler {
             return thread_count.min(work.shard_count).min(idle_core_count);
         }
         let thread_count = duration.div_duration_f64(MIN_WORK_PER_THREAD) as usize;
-        let max_count = match get_value(1) {
-            0 => idle_core_count.min(MAX_ROUND_LOAN_COUNT),
-            count => count as usize,
-        };
+        let max_count = idle_core_count.min(MAX_ROUND_LOAN_COUNT);
         thread_count.min(work.shard_count).saturating_sub(1).min(max_count)
     }
 
@@ -560,7 +555,7 @@ mod tests {
     #[test]
     fn saturated_node_lends_shards_to_one_thread_for_each_other_core() {
         let mut scheduler = start_scheduler(4);
-        assert!(!scheduler.may_lend(true));
+        assert!(!scheduler.may_lend(false));
         scheduler.is_saturated = true;
         (0..40).for_each(|_| scheduler.record_slice(&build_slice(SHORT)));
         for (shard_count, turn_count, expected) in [(8, 100, 0), (2, 1000, 2), (8, 1000, 3)] {
@@ -569,7 +564,7 @@ mod tests {
         }
         for (duration, expected) in [(SHORT, true), (MIN_PARALLEL_TURN_DURATION, false)] {
             scheduler.record_slice(&build_slice(duration));
-            assert_eq!(scheduler.may_lend(false), expected);
+            assert_eq!(scheduler.may_lend(true), expected);
         }
     }
 
@@ -588,9 +583,9 @@ mod tests {
     #[test]
     fn ready_turns_get_a_spare_core_for_each_millisecond_and_shard() {
         let mut scheduler = start_scheduler(32);
-        for (is_spare, is_worthwhile) in [(true, false), (false, true), (true, true)] {
+        for (is_spare, is_limited) in [(true, true), (false, false), (true, false)] {
             scheduler.has_spare_cores = is_spare;
-            assert_eq!(scheduler.may_lend(is_worthwhile), is_spare && is_worthwhile);
+            assert_eq!(scheduler.may_lend(is_limited), is_spare && !is_limited);
         }
         (0..40).for_each(|_| scheduler.record_slice(&build_slice(SHORT * 5)));
         // A preemption.

@@ -79,11 +79,6 @@ const ROUND_EXPECTATION_TIME: Duration = Duration::from_millis(250);
 /// For each number of missing frames, how many milliseconds the transport may defer them. Handling them
 /// takes about as long.
 const DEFERRALS: [(usize, u64); 3] = [(64, 4), (32, 2), (16, 1)];
-/// A round of this many deliveries takes several milliseconds, and so repays waking other threads.
-const MIN_PARALLEL_ROUND_SIZE: usize = 16_000;
-/// With fewer deliveries for each peer, turns are a small part of a step, and each of its many passes
-/// would wake those threads.
-const MIN_PARALLEL_SIZE_PER_PEER: usize = 2000;
 /// A round of this many deliveries takes no further step, whose turns overlap its commit instead.
 const MAX_EXTENDED_ROUND_SIZE: usize = 16_000;
 /// Nothing of an older round is remembered.
@@ -176,24 +171,12 @@ impl Schedule {
         now - self.round_started_at < ROUND_EXPECTATION_TIME && !self.get_timer_wait().is_zero()
     }
 
-    pub fn is_worth_more_threads(&self, now: Instant) -> bool {
-        match crate::experiment::get_value(0) {
-            1 => self.is_step_rate_limited_by_turns(now),
-            2 => self.is_step_round && now >= self.rate_limited_until,
-            _ => now >= self.rate_limited_until,
-        }
+    pub fn is_step_rate_limited(&self, now: Instant) -> bool {
+        now < self.rate_limited_until
     }
 
     pub fn has_unfinished_round(&self) -> bool {
         !self.unfinished_shards.is_empty()
-    }
-
-    pub fn is_step_rate_limited_by_turns(&self, now: Instant) -> bool {
-        let min_size =
-            MIN_PARALLEL_ROUND_SIZE.max(MIN_PARALLEL_SIZE_PER_PEER * self.get_peer_count());
-        self.is_step_round
-            && now >= self.rate_limited_until
-            && self.round_sizes[0].max(self.round_sizes[1]) >= min_size
     }
 
     /// Returns the number of peers that have sent data recently.
@@ -453,7 +436,7 @@ impl Schedule {
         received_count: u64,
     ) -> bool {
         let is_due = self.is_step_round
-            && now >= self.rate_limited_until
+            && !self.is_step_rate_limited(now)
             && byte_count >= MIN_EARLY_RECORD_BYTES
             && !self.unfinished_shards.is_empty()
             && !self.unfinished_shards.contains(&shard)

@@ -137,41 +137,26 @@ fn frames_wait_for_every_peer_only_after_a_large_round_of_timers() {
 }
 
 #[test]
-fn only_large_steps_that_wait_for_no_period_are_limited_by_their_turns() {
+fn steps_are_rate_limited_for_two_periods_after_a_wait_for_one() {
     let mut schedule = build_schedule();
     start_step(&mut schedule, 1000, 0);
-    for (sent_count, expected) in [(100, false), (50_000, true)] {
-        record_turn(&mut schedule, sent_count, true);
-        assert_eq!(schedule.is_step_rate_limited_by_turns(to_instant(1000)), expected);
-    }
+    assert!(!schedule.is_step_rate_limited(to_instant(1000)));
     let state = CohortState { deferred_until: 1_100_000, ..COMPLETE };
     poll_cohort_time(&mut schedule, 1050, CohortId { period: 100_000, ..COHORT }, state);
     let times = [1100, 1300].map(to_instant);
-    assert_eq!(times.map(|time| schedule.is_step_rate_limited_by_turns(time)), [false, true]);
+    assert_eq!(times.map(|time| schedule.is_step_rate_limited(time)), [true, false]);
 }
 
 #[test]
-fn step_that_is_complete_when_its_period_starts_is_not_limited_by_its_turns() {
+fn step_that_is_complete_when_its_period_starts_is_rate_limited() {
     for (time, state, expected) in
-        [(1101, COMPLETE, false), (1101, INCOMPLETE, true), (1120, COMPLETE, true)]
+        [(1101, COMPLETE, true), (1101, INCOMPLETE, false), (1120, COMPLETE, false)]
     {
         let mut schedule = build_schedule();
         start_step(&mut schedule, 1000, 0);
-        record_turn(&mut schedule, 50_000, true);
         let state = CohortState { deferred_until: 1_100_000, ..state };
         poll_cohort_time(&mut schedule, time, CohortId { period: 100_000, ..COHORT }, state);
-        assert_eq!(schedule.is_step_rate_limited_by_turns(to_instant(time)), expected, "at {time}");
-    }
-}
-
-#[test]
-fn step_with_few_deliveries_for_each_peer_is_not_limited_by_its_turns() {
-    for (peer_count, expected) in [(20, true), (200, false)] {
-        let mut schedule = build_schedule();
-        receive_frames(&mut schedule, 999, 0..peer_count);
-        start_step(&mut schedule, 1000, 0);
-        record_turn(&mut schedule, 60_000, true);
-        assert_eq!(schedule.is_step_rate_limited_by_turns(to_instant(1000)), expected);
+        assert_eq!(schedule.is_step_rate_limited(to_instant(time)), expected, "at {time}");
     }
 }
 
