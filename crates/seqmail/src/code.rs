@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
@@ -11,6 +12,9 @@ use aws_lc_rs::digest::{Context, SHA256};
 use object::{Object, ObjectSection, ReadCache, SectionKind};
 use seqmail_core::format::code::CodeVersion;
 use seqmail_core::format::encode_value;
+
+/// Reading whole sections would cost more in page faults than their digest does.
+const DIGEST_BUFFER_BYTES: usize = 64 << 10;
 
 use crate::data_directory::PathContext;
 
@@ -84,7 +88,8 @@ fn get_executable_digest() -> io::Result<String> {
 /// Covers the sections that are loaded, except the notes: the build id is a digest of the debug
 /// information too, which names the directory of the build.
 fn compute_executable_digest(path: &Path) -> io::Result<String> {
-    let cache = ReadCache::new(File::open(path)?);
+    let executable = File::open(path)?;
+    let cache = ReadCache::new(&executable);
     let file = object::File::parse(&cache).map_err(io::Error::other)?;
     let mut context = Context::new(&SHA256);
     let mut sections = (file.sections())
@@ -93,8 +98,13 @@ fn compute_executable_digest(path: &Path) -> io::Result<String> {
     if sections.peek().is_none() {
         return Err(io::Error::other("it has no section headers; use App::set_code"));
     }
-    for section in sections {
-        context.update(section.data().map_err(io::Error::other)?);
+    let mut buffer = vec![0; DIGEST_BUFFER_BYTES];
+    for (start, length) in sections.filter_map(|section| section.file_range()) {
+        for offset in (0..length).step_by(buffer.len()) {
+            let part = &mut buffer[..DIGEST_BUFFER_BYTES.min((length - offset) as usize)];
+            executable.read_exact_at(part, start + offset)?;
+            context.update(part);
+        }
     }
     Ok(format_digest(context))
 }
