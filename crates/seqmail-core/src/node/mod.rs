@@ -288,6 +288,9 @@ impl Node {
             outputs: VecDeque::new(),
             config,
         };
+        if node.shards.iter_ids().next().is_some() {
+            node.schedule.handle_restart();
+        }
         node.apply_table();
         Ok(node)
     }

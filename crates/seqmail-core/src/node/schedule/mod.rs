@@ -166,6 +166,11 @@ impl Schedule {
         }
     }
 
+    /// Call if the node has recovered any replica.
+    pub fn handle_restart(&mut self) {
+        self.steps.is_resuming = true;
+    }
+
     /// Whether a large round is about to bring a frame for each link and a journal write.
     pub fn is_running_rounds(&self, now: Instant) -> bool {
         now - self.round_started_at < ROUND_EXPECTATION_TIME && !self.get_timer_wait().is_zero()
@@ -593,7 +598,8 @@ impl Schedule {
         let split_cost = MAX_STEP_TIMEOUT_PER_PEER * self.get_peer_count() as u32;
         let min = self.get_peer_timeout();
         let is_overloaded = !self.overload_time.is_zero() || min >= self.max_timeout;
-        TimeoutRange { min, max: split_cost, is_overloaded }
+        let resumption = split_cost.min(self.max_timeout).max(min);
+        TimeoutRange { min, max: split_cost, resumption, is_overloaded }
     }
 
     /// Like `get_timeout`, for an input that may never come. It is zero after a small round.

@@ -39,6 +39,8 @@ pub(super) struct StepWaits {
     pub step_interval: Duration,
     /// Counts the first round of each cohort's step.
     pub step_count: u64,
+    /// The node has recovered replicas from its disk, and has run no round since.
+    pub is_resuming: bool,
 }
 
 /// The range of a cohort's timeout.
@@ -46,6 +48,8 @@ pub(super) struct StepWaits {
 pub(super) struct TimeoutRange {
     pub min: Duration,
     pub max: Duration,
+    /// For the first round after a restart. No interval is known then, and votes arrive as links open.
+    pub resumption: Duration,
     /// Most peers are late, so a late vote shows no slow actor.
     pub is_overloaded: bool,
 }
@@ -117,7 +121,7 @@ impl StepWaits {
         let is_split = self.histories.get(&id).is_some_and(|it| it.started_at.is_none());
         let (since, held_count) = self.held_since.entry(id).or_insert((now.monotonic, 0));
         if mem::replace(held_count, state.held_count) < state.held_count
-            && (range.is_overloaded || is_split)
+            && (range.is_overloaded || is_split || self.is_resuming)
         {
             *since = now.monotonic;
         }
@@ -128,6 +132,8 @@ impl StepWaits {
         *since = now.monotonic.min(*since);
         if state.is_complete() {
             now.monotonic
+        } else if self.is_resuming {
+            *since + range.resumption
         } else {
             *since
                 + (self.get_expected_wait(id) * TIMEOUT_INTERVAL_COUNT)
@@ -153,6 +159,7 @@ impl StepWaits {
         rank: Rank,
         is_timeout: bool,
     ) -> Rank {
+        self.is_resuming = false;
         let history = self.histories.entry(id).or_insert(History {
             started_at: None,
             step_interval: self.step_interval,

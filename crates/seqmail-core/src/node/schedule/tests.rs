@@ -111,6 +111,15 @@ fn under_overload_a_cohort_times_out_only_once_no_further_actor_becomes_ready() 
 }
 
 #[test]
+fn first_round_after_a_restart_waits_for_the_links_to_open() {
+    let mut schedule = build_schedule();
+    schedule.handle_restart();
+    assert_eq!(poll_cohort_time(&mut schedule, 1000, COHORT, INCOMPLETE), 1400);
+    schedule.record_cohort(to_instant(1400), COHORT, 0, true);
+    assert_eq!(poll_cohort_time(&mut schedule, 1500, get_cohort(2), INCOMPLETE), 1500 + TIMEOUT);
+}
+
+#[test]
 fn small_round_of_timers_waits_at_no_stage_without_pending_commits() {
     let mut schedule = build_schedule();
     run_timers(&mut schedule, 1010, 10);
