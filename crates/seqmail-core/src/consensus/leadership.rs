@@ -125,12 +125,10 @@ impl<S: StateMachine> Consensus<S> {
         let is_isolated = self.now >= leadership.first_response_deadline
             && !self.has_active_quorum(&self.build_quorum(), 0);
         // If the followers cannot commit without this disk, no other leader would do better. Nor would
-        // one whose queue is nearly as long, and its election would wait for two such queues.
-        let (write_delay, timeout) = (self.get_write_delay(), self.timeouts.leader_write);
-        let is_disk_slow = behind_since.is_some_and(|since| {
-            self.get_stall_duration() >= timeout
-                || (write_delay >= timeout && self.now - since >= write_delay * 2 / 3)
-        });
+        // one whose writes take nearly as long, and its election would wait for two of them.
+        let write_delay = self.get_write_delay();
+        let is_disk_slow = write_delay >= self.timeouts.leader_write
+            && behind_since.is_some_and(|since| self.now - since >= write_delay * 2 / 3);
         if is_isolated || is_disk_slow || self.is_disk_stalled() {
             self.resign(None);
         } else {

@@ -92,7 +92,7 @@ impl<S: StateMachine> Consensus<S> {
     }
 
     /// Returns the part of the write delay since the disk last completed any write.
-    pub(super) fn get_stall_duration(&self) -> Duration {
+    fn get_stall_duration(&self) -> Duration {
         self.get_write_delay().min(self.now - self.disk_progress_at)
     }
 

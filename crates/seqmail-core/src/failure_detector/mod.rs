@@ -73,6 +73,7 @@ pub(crate) struct FailureDetector {
     joined_at: Option<Instant>,
     startup_timeout: Duration,
     next_check_at: Instant,
+    next_disk_test_at: Instant,
 }
 
 #[derive(Default)]
@@ -110,6 +111,7 @@ impl FailureDetector {
             joined_at: None,
             startup_timeout: Duration::ZERO,
             next_check_at: Instant::NEVER,
+            next_disk_test_at: Instant(0),
         }
     }
 
@@ -142,6 +144,17 @@ impl FailureDetector {
     /// Whether a write that has been pending since `write_started_at` is reported as stalled.
     pub fn is_disk_stalled(&self, now: Instant, write_started_at: Option<Instant>) -> bool {
         write_started_at.is_some_and(|since| now - since > self.failure_timeout / STALL_DIVISOR)
+    }
+
+    /// Returns whether to write to the journal, because a partner's disk is stalled. An idle node would
+    /// not notice that its own disk is as slow, and would report that partner.
+    pub fn poll_disk_test(&mut self, now: Instant, links: &Links) -> bool {
+        let is_stalled = |peer: &NodeId| links.observe_peer(*peer).disk_stalled_since.is_some();
+        let is_due = now >= self.next_disk_test_at && self.partners.keys().any(is_stalled);
+        if is_due {
+            self.next_disk_test_at = now + self.failure_timeout / STALL_DIVISOR;
+        }
+        is_due
     }
 
     /// The tick is `delay` late.

@@ -95,6 +95,11 @@ impl Node {
             }
         }
         self.storage.append_sync_marker_if_idle();
+        if self.storage.get_write_started_at().is_none()
+            && self.detector.poll_disk_test(now, &self.links)
+        {
+            self.storage.append_sync_marker();
+        }
         if let Some(table) = self.tables.table.as_ref().filter(|_| self.is_joined) {
             self.evidence.handle_tick(now, table, &mut self.storage, &mut self.links.sender);
         }

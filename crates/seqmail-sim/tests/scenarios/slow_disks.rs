@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use seqmail_sim::{DiskCondition, Fault, Reaction, WorldConfig, assert_scenario};
+use seqmail_sim::{DiskCondition, Fault, Reaction, Slowdown, WorldConfig, assert_scenario};
 
 use super::support::*;
 
@@ -116,6 +116,39 @@ fn leader_stays_while_the_journals_of_its_quorum_have_a_backlog() {
             !is_up(world, subject.standby)
         })?;
         assert!(world.get_time() - start > seconds(5), "the eviction did not wait for a backlog");
+        world.check_convergence()
+    });
+}
+
+const SLOW_SYNC: Slowdown = Slowdown::Disk(Duration::from_millis(1500));
+
+#[test]
+fn idle_nodes_report_no_partner_whose_disk_is_as_slow_as_theirs() {
+    assert_scenario(build_five_machines, |world| {
+        world.create_cluster()?;
+        let subject = world.add_subject(|_| true);
+        world.run_for(seconds(3))?;
+        world.inject_all((0..5).map(|machine| Fault::SlowMachine(machine, SLOW_SYNC)))?;
+        world.send(0, &[subject.actor]);
+        world.run_for(seconds(10))?;
+        assert!((0..5).all(|node| is_up(world, node) && get_join_version(world, node) == 1));
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn leader_stays_while_all_disks_are_equally_slow() {
+    assert_scenario(build_five_machines, |world| {
+        world.create_cluster()?;
+        world.run_load(seconds(1))?;
+        let leader = world.find_leader().unwrap();
+        for machine in 0..5 {
+            world.inject(Fault::SlowMachine(machine, SLOW_SYNC))?;
+            world.run_for(millis(50))?;
+        }
+        world.run_for(seconds(3))?;
+        world.inject(Fault::Kill((leader + 1) % 5))?;
+        assert!(!world.run_for_at_most(seconds(15), |it| it.find_leader() != Some(leader))?);
         world.check_convergence()
     });
 }
