@@ -93,13 +93,19 @@ fn restart_of_all_machines_takes_few_table_changes() {
 }
 
 #[test]
-fn healed_partition_is_admitted_in_one_change_and_gets_its_shards_without_a_delay() {
+fn healed_partition_is_admitted_together_and_gets_its_shards_without_a_delay() {
     let mut config = build_large_config();
     // TCP repeats a SYN at this interval.
     config.network.max_backoff = Duration::from_secs(1);
     let report = run_scenario(config, |world| {
         world.create_cluster()?;
         world.wait_until_redundant()?;
+        // A recent admission must not make the partition count as repeated.
+        world.inject_all((0..MEMBER_COUNT).map(Fault::PowerLoss))?;
+        world.lift_all()?;
+        wait_until_active(world, &[])?;
+        world.wait_until_redundant()?;
+        let restart_version = world.get_table().members.values().next().unwrap().join_version;
         let hosts: Vec<_> = (0..MEMBER_COUNT).map(|node| world.get_node_host(node)).collect();
         let (left, right) = hosts.split_at(MEMBER_COUNT * 2 / 5);
         let build_block = |(sources, destinations): (&[_], &[_])| Fault::Block {
@@ -117,11 +123,14 @@ fn healed_partition_is_admitted_in_one_change_and_gets_its_shards_without_a_dela
         world.run_for(world.get_config().timeouts.rebalance_delay)?;
         assert!(count_displaced(world) < displaced_count / 2, "{}", count_displaced(world));
         world.wait_until_redundant()?;
-        let members = world.get_table().members.values();
-        let join_versions: BTreeSet<_> = members.map(|member| member.join_version).collect();
-        assert_eq!(join_versions, [1, version + 1].into());
+        let count_admissions = |version| {
+            world.get_table().members.values().filter(|it| it.join_version == version).count()
+        };
+        assert_eq!(count_admissions(restart_version), right.len());
+        // A node whose only open link to the others is in TCP's backoff can be late.
+        assert!(count_admissions(version + 1) >= left.len() * 9 / 10);
         let change_count = world.get_table().version - version;
-        assert!(change_count <= 30, "{change_count} table changes");
+        assert!(change_count <= 15, "{change_count} table changes");
         Ok(())
     });
     assert!(report.result.is_ok(), "{report}");

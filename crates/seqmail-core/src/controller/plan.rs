@@ -88,9 +88,10 @@ pub(super) fn plan_table(
         }
     }
     let is_urgent = moves.may_move && ring.is_controller_unseparated(&next.controllers);
-    let may_replace =
-        (may_rebalance || is_urgent) && has_same_members && voters == table.controllers;
-    // A new leader would lengthen the pauses of a batch, so slow members are replaced after it.
+    // A new leader would lengthen the pauses of a batch, so members are replaced after it.
+    let may_replace = ((may_rebalance && moved_shards.is_empty()) || is_urgent)
+        && has_same_members
+        && voters == table.controllers;
     let is_postponed = !(is_urgent || moves.may_move && moved_shards.is_empty())
         && next.controllers.iter().any(|node_id| ring.is_slow(*node_id))
         && next.controllers.iter().all(|node_id| ring.is_eligible(*node_id));

@@ -19,11 +19,14 @@ const MAX_PAUSED_COUNT: usize = 2000;
 const MIN_TAKEOVER_TIMEOUT: Duration = Duration::from_millis(10);
 const TAKEOVER_TIMEOUT_PER_MEMBER: Duration = Duration::from_micros(500);
 const TAKEOVER_TIMEOUT_PER_PAUSED_SHARD: Duration = Duration::from_micros(250);
-/// How long a filled standby or a released witness waits for the others. Its shard commits meanwhile.
-const REPAIR_TIMEOUT_PER_MEMBER: Duration = Duration::from_millis(5);
+/// How long a filled standby or a released witness waits for the others. Its shard commits meanwhile,
+/// but no move starts.
+const REPAIR_TIMEOUT_PER_MEMBER: Duration = Duration::from_micros(2500);
 /// How long the latest join waits for another evicted node. Admitted without its peer, a replica of a
 /// stopped shard would get a new backup, and each admission replaces the witnesses of many shards.
-const JOIN_TIMEOUT_PER_MEMBER: Duration = Duration::from_millis(1);
+const JOIN_TIMEOUT_PER_MEMBER: Duration = Duration::from_millis(2);
+/// The links of a healed partition return within a few ticks.
+const MAX_JOIN_TIMEOUT: Duration = Duration::from_millis(200);
 /// The first join waits at most this many of those timeouts.
 const MAX_JOIN_TIMEOUT_FACTOR: u32 = 5;
 
@@ -76,7 +79,8 @@ impl ReportWindow {
         let first_join_at = update_start(&mut self.first_join_at, now, !joins.is_empty())?;
         let has_absent_member = (table.members.iter())
             .any(|(node_id, member)| !member.is_up && !member.is_lost && !joins.contains(node_id));
-        let timeout = JOIN_TIMEOUT_PER_MEMBER * count_members(table) * has_absent_member.into();
+        let timeout = (JOIN_TIMEOUT_PER_MEMBER * count_members(table)).min(MAX_JOIN_TIMEOUT)
+            * has_absent_member.into();
         Some((self.last_join_at + timeout).min(first_join_at + timeout * MAX_JOIN_TIMEOUT_FACTOR))
     }
 

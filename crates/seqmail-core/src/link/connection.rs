@@ -443,7 +443,7 @@ impl Links {
 
     fn remove_connection(&mut self, connection: ConnectionId) -> Option<Connection> {
         let state = self.connections.remove(&connection)?;
-        self.unaccepted_dials.remove(&connection);
+        let was_unaccepted = self.unaccepted_dials.remove(&connection);
         self.dial_queue.remove_dial(connection);
         self.sender.remove_connection(connection);
         match state {
@@ -455,6 +455,7 @@ impl Links {
                 let was_link =
                     link.established.take_if(|link| link.connection == connection).is_some();
                 if was_link || (was_dial && link.established.is_none()) {
+                    link.has_unanswered_handshake &= !was_unaccepted;
                     self.sender.reset_queue(index);
                     self.events.push_back(LinkEvent::Reset(peer));
                     // An immediate dial tells a dead process from a broken connection.

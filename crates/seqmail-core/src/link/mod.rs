@@ -84,7 +84,7 @@ pub(crate) struct Link {
     /// Since when the peer has owed an echo, which is in the future during `Links::bulk_delay`.
     /// It survives reconnects.
     unanswered_since: Option<Instant>,
-    /// A handshake has restarted that time, which only the first after an echo does.
+    /// A handshake has restarted that time, which only the first after an echo or an unaccepted dial does.
     has_unanswered_handshake: bool,
     /// The time of the handshake, or the send time of a later frame that the peer has confirmed.
     /// Arrival times are not used, since a frame can wait in the socket while this node is paused.

@@ -8,29 +8,30 @@ use super::connection::Connection;
 use crate::id::{ConnectionId, NodeId};
 use crate::time::Instant;
 
-/// A dial is stalled once no host has accepted it for this fraction of the failure timeout.
+/// A dial is stalled once no host has accepted it for this fraction of the failure timeout,
 const STALL_DIVISOR: u32 = 4;
+/// or for this fraction if an unreachable peer has answered since its start.
+const RECONNECT_DIVISOR: u32 = 32;
 /// This many dials always keep their whole timeout, so that some succeed at any round-trip time.
 const MIN_RETAINED_COUNT: usize = 8;
 
 impl Links {
     pub fn has_stalled_dial(&self, now: Instant, peer: NodeId) -> bool {
         let dial = self.get_link(peer).filter(|it| it.established.is_none()).and_then(|it| it.dial);
-        dial.and_then(|dial| self.find_stalled_dial(now, dial)).is_some()
+        let dial = dial.and_then(|dial| self.find_unaccepted_dial(dial));
+        dial.is_some_and(|(start, ..)| now - start > self.failure_timeout / STALL_DIVISOR)
     }
 
     /// Restarts those that began before an unreachable peer answered. While many peers are unreachable,
     /// it also restarts the oldest, so that each tick sends one SYN.
     pub(super) fn restart_stalled_dials(&mut self, now: Instant) {
-        let dials = self.unaccepted_dials.iter();
-        let mut dials = Vec::from_iter(dials.filter_map(|it| self.find_stalled_dial(now, *it)));
+        let dials = self.unaccepted_dials.iter().filter_map(|it| self.find_unaccepted_dial(*it));
+        let mut dials = Vec::from_iter(dials);
         dials.sort_unstable();
-        let count_before = |time| dials.partition_point(|(start, ..)| *start < time);
-        let overdue_count =
-            dials.partition_point(|(start, ..)| now - *start > self.failure_timeout);
-        let count =
-            count_before(self.last_reconnect_at).max((overdue_count > MIN_RETAINED_COUNT).into());
-        for &(_, dial, peer) in &dials[..count] {
+        let count_older = |age| dials.partition_point(|(start, ..)| now - *start > age);
+        let min_age = (now - self.last_reconnect_at).max(self.failure_timeout / RECONNECT_DIVISOR);
+        let probe_count = usize::from(count_older(self.failure_timeout) > MIN_RETAINED_COUNT);
+        for &(_, dial, peer) in &dials[..count_older(min_age).max(probe_count)] {
             self.close_connection(dial);
             self.get_link_mut(peer).next_dial_at = Instant(0);
             self.request_frame(peer);
@@ -54,16 +55,10 @@ impl Links {
         }
     }
 
-    /// Returns the start of `dial`, itself and its peer, if it is stalled.
-    fn find_stalled_dial(
-        &self,
-        now: Instant,
-        dial: ConnectionId,
-    ) -> Option<(Instant, ConnectionId, NodeId)> {
+    /// Returns the start of `dial`, itself and its peer.
+    fn find_unaccepted_dial(&self, dial: ConnectionId) -> Option<(Instant, ConnectionId, NodeId)> {
         match *self.connections.get(&dial).filter(|_| self.unaccepted_dials.contains(&dial))? {
-            Connection::Handshaking { since, peer: Some(peer), .. } => {
-                (now - since > self.failure_timeout / STALL_DIVISOR).then_some((since, dial, peer))
-            }
+            Connection::Handshaking { since, peer: Some(peer), .. } => Some((since, dial, peer)),
             _ => None,
         }
     }

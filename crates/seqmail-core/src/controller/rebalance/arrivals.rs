@@ -51,6 +51,13 @@ struct Arrival {
     repeat_count: u32,
 }
 
+impl Arrival {
+    /// Whether table `version` has admitted the node, after at most one recent eviction.
+    fn is_return_in(&self, version: u64) -> bool {
+        self.join_version == version && self.repeat_count <= 1
+    }
+}
+
 impl Arrivals {
     pub fn handle_table(&mut self, now: Instant, table: &Table, delay: Duration) {
         let time = (!self.members.is_empty()).then_some(now);
@@ -114,18 +121,17 @@ impl Arrivals {
                 0 => timeouts.rebalance_delay,
                 count => repeat_delay.saturating_mul(1 << count.min(MAX_DELAY_DOUBLINGS)),
             };
-            arrival.is_up && arrival.admitted_at.is_some_and(|time| now - time < delay)
+            arrival.is_up
+                && arrival.admitted_at.is_some_and(|time| now - time < delay)
+                && !self.mass_return_version.is_some_and(|version| arrival.is_return_in(version))
         };
-        let is_single = |it: &Arrival| Some(it.join_version) != self.mass_return_version;
-        let mut delayed =
-            self.list_latest_nodes(BUDGET_DIVISOR, |it| is_single(it) && is_delayed(it));
+        let mut delayed = self.list_latest_nodes(BUDGET_DIVISOR, is_delayed);
         delayed.extend(self.list_latest_nodes(2, |it| it.repeat_count > 0 && is_delayed(it)));
         delayed
     }
 
     fn detect_mass_return(&mut self, table: &Table) {
-        let is_admitted = |it: &&Arrival| it.join_version == table.version && it.repeat_count == 0;
-        let count = self.members.values().filter(is_admitted).count();
+        let count = self.members.values().filter(|it| it.is_return_in(table.version)).count();
         if count > MIN_MASS_RETURN_COUNT.max(self.members.len() / BUDGET_DIVISOR) {
             (self.mass_return_version, self.change_times) = (Some(table.version), None);
         }
