@@ -10,11 +10,6 @@ use std::time::{Duration, UNIX_EPOCH};
 const SLOT_COUNT: usize = 64;
 static VALUES: [AtomicU64; SLOT_COUNT] = [const { AtomicU64::new(0) }; SLOT_COUNT];
 
-pub fn is_enabled() -> bool {
-    static IS_ENABLED: std::sync::OnceLock<bool> = std::sync::OnceLock::new();
-    *IS_ENABLED.get_or_init(|| std::env::var_os("SEQMAIL_EXPERIMENT").is_some())
-}
-
 pub fn get_value(slot: usize) -> u64 {
     static START: Once = Once::new();
     START.call_once(|| {
@@ -42,51 +37,4 @@ fn load_variant(path: &str) -> Duration {
         VALUES.iter().zip(values).for_each(|(slot, value)| slot.store(value, Relaxed));
     }
     Duration::from_millis(1001 - millis as u64 % 1000)
-}
-
-static EVENTS: std::sync::Mutex<String> = std::sync::Mutex::new(String::new());
-
-/// Notes a commit's or a round's message, with the wall clock's microseconds.
-pub(crate) fn trace_message(
-    direction: char,
-    peer: crate::id::NodeId,
-    message: &crate::format::peer::PeerMessage,
-) {
-    use std::fmt::Write;
-
-    use crate::format::peer::{
-        EvidenceMessage as E, LaneMessage, PeerMessage as M, ReplicationMessage as R,
-    };
-    if get_value(15) == 0 {
-        return;
-    }
-    let (kind, shard, index) = match message {
-        M::Replication { shard, message: R::Update(header, _), .. } if header.is_last => {
-            ('u', shard.0, header.end.index)
-        }
-        M::Replication { shard, message: R::Durable { position }, .. } => {
-            ('d', shard.0, position.index)
-        }
-        M::Evidence(E::StoreFloors(floors)) if !floors.is_empty() => {
-            ('q', floors[0].0.0, floors[0].1.index)
-        }
-        M::Evidence(E::FloorsStored(floors)) if !floors.is_empty() => {
-            ('a', floors[0].0.0, floors[0].1.index)
-        }
-        M::Lane(LaneMessage::Data { .. }) if get_value(15) > 1 => ('v', 0, 0),
-        _ => return,
-    };
-    let time = UNIX_EPOCH.elapsed().unwrap().as_micros() / 100 % 10_000_000;
-    let _ = write!(
-        EVENTS.lock().unwrap(),
-        " {direction}{kind},{:x},{shard},{index},{time}",
-        peer.0 & 0xffffff
-    );
-}
-
-pub(crate) fn flush_trace() {
-    let events = std::mem::take(&mut *EVENTS.lock().unwrap());
-    if !events.is_empty() {
-        tracing::info!("hops{events}");
-    }
 }

@@ -220,7 +220,6 @@ impl Sender {
     /// Returns a frame for `message` that leaves at the next flush, unless `peer` is this node.
     fn open_due_frame(&mut self, peer: NodeId, message: &PeerMessage) -> Option<&mut FrameBuilder> {
         let index = (peer != self.node_id).then(|| self.add_peer(peer))?;
-        crate::experiment::trace_message('>', peer, message);
         if message.is_control() && (self.control.is_in_use(peer) || self.is_congested(index)) {
             return Some(self.control.open_frame(peer));
         }

@@ -84,14 +84,6 @@ impl Node {
     /// Call once for each tick, since it reads every lane of a node with a backlog.
     pub(super) fn measure_backlog(&mut self) {
         let now = self.now;
-        crate::experiment::flush_trace();
-        if crate::experiment::is_enabled()
-            && self.schedule.is_long_after_round(now)
-            && let unsent_bytes @ 1.. = self.outbox.get_unsent_bytes(now)
-        {
-            let can_transmit = self.outbox.can_transmit(|_| 0);
-            tracing::info!(unsent_bytes, can_transmit, "stalled outbox");
-        }
         let primaries = self.shards.iter_present().filter(|local| local.host.is_some());
         let replicas = primaries.map(|local| &local.replica);
         self.schedule.timer_credit.update_backlog(
@@ -193,9 +185,7 @@ impl Node {
         let Some((priority, since)) = self.storage.poll_priority(now) else { return };
         let write_at = self.schedule.get_write_deadline(now, priority, since);
         let is_large = priority == Priority::Record
-            && self.schedule.is_write_large(
-                self.storage.get_queued_bytes() << (crate::experiment::get_value(14) & 8),
-            );
+            && self.schedule.is_write_large(self.storage.get_queued_bytes());
         if now < write_at && !is_large {
             self.write_deadline = write_at;
         } else {

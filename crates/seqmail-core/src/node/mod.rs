@@ -459,10 +459,6 @@ impl Node {
         self.schedule.get_deferral_time(self.now, self.received_count)
     }
 
-    pub fn get_sweep_rate(&self) -> Option<u64> {
-        self.schedule.get_sweep_rate()
-    }
-
     /// Returns the last monotonic time that the node was given.
     pub fn get_time(&self) -> Instant {
         self.now

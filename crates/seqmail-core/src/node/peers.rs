@@ -127,7 +127,6 @@ impl Node {
         body: FrameBytes<'_>,
     ) -> Result<(), DecodeError> {
         self.meter.count_message(&message);
-        crate::experiment::trace_message('<', peer, &message);
         self.pending_inputs.add_message(&message);
         match message {
             PeerMessage::Lane(LaneMessage::Data { table_version }) => {

@@ -45,23 +45,6 @@ fn every_job_runs_once_and_wakes_the_owner() {
 }
 
 #[test]
-fn every_job_of_a_batch_runs_or_is_taken_back_once() {
-    explore_schedules(|| {
-        let (mut pool, wakeups) = start_pool(2);
-        for _ in 0..2 {
-            pool.submit_all((0..4).map(|id| Call(id, Some(Box::new(|| {})))), 2);
-            let taken_calls = [2, 3].map(|id| pool.take_waiting(|call| call.0 == id));
-            assert!(taken_calls.iter().flatten().all(|call| call.1.is_some()));
-            let mut ids = Vec::from_iter(taken_calls.into_iter().flatten().map(|call| call.0));
-            ids.extend(wait_for_jobs(&mut pool, &wakeups, 4 - ids.len()));
-            ids.sort_unstable();
-            assert_eq!(ids, [0, 1, 2, 3]);
-            assert!(!pool.has_waiting_job() && !pool.has_outstanding_job());
-        }
-    });
-}
-
-#[test]
 fn a_slow_job_does_not_delay_another_below_the_thread_limit() {
     explore_schedules(|| {
         let (mut pool, wakeups) = start_pool(2);

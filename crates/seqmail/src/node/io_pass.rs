@@ -195,8 +195,6 @@ impl Io {
         self.table_feed.publish_table(&state.core);
         self.creation_feed.publish_creation(&state.core);
         self.outputs.extend(std::iter::from_fn(|| state.core.poll_output()));
-        self.transport.set_spare_cores(state.scheduler.has_spare_cores);
-        self.transport.sweep_rate = state.core.get_sweep_rate();
         self.transport.set_deferral_time(state.core.get_deferral_time());
         let cleared_crashes = state.core.take_cleared_crashes();
         drop(state);

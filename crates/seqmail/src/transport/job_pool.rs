@@ -31,78 +31,45 @@ struct Shared<J> {
 struct Queues<J> {
     waiting: VecDeque<J>,
     finished: Vec<std::thread::Result<J>>,
-    /// The sleeping threads that no wake-up is on its way to, and the wake-ups that are.
-    idle_count: usize,
-    wake_count: usize,
+    running_count: usize,
     is_closed: bool,
 }
 
 impl<J: Job> JobPool<J> {
-    /// Like `new`, and starts the first thread, so that every job runs even if no other can start.
+    /// A thread calls `wake_owner` when `take_finished` gets something to return.
     pub fn start(
         max_thread_count: usize,
         wake_owner: impl Fn() + Send + Sync + 'static,
     ) -> io::Result<Self> {
-        let mut pool = Self::new(max_thread_count, wake_owner);
-        pool.add_thread()?;
-        Ok(pool)
-    }
-
-    /// A thread calls `wake_owner` when `take_finished` gets something to return.
-    pub fn new(max_thread_count: usize, wake_owner: impl Fn() + Send + Sync + 'static) -> Self {
         let (waiting, finished) = Default::default();
-        let queues = Mutex::new(Queues {
-            waiting,
-            finished,
-            idle_count: 0,
-            wake_count: 0,
-            is_closed: false,
-        });
+        let queues = Mutex::new(Queues { waiting, finished, running_count: 0, is_closed: false });
         let shared = Shared { queues, has_job: Condvar::new(), wake_owner: Box::new(wake_owner) };
-        Self {
+        let mut pool = Self {
             shared: Arc::new(shared),
             threads: Vec::new(),
             max_thread_count,
             outstanding_count: 0,
-        }
+        };
+        pool.add_thread()?;
+        Ok(pool)
     }
 
     pub fn has_outstanding_job(&self) -> bool {
         self.outstanding_count > 0
     }
 
-    pub fn has_waiting_job(&self) -> bool {
-        self.has_outstanding_job() && !self.shared.lock_queues().waiting.is_empty()
-    }
-
     pub fn submit(&mut self, job: J) {
-        self.submit_all([job], 1);
-    }
-
-    /// Wakes or starts up to `thread_count` threads, which is at least 1.
-    pub fn submit_all(&mut self, jobs: impl IntoIterator<Item = J>, thread_count: usize) {
+        self.outstanding_count += 1;
         let mut queues = self.shared.lock_queues();
-        let earlier_count = queues.waiting.len();
-        queues.waiting.extend(jobs);
-        self.outstanding_count += queues.waiting.len() - earlier_count;
-        let wake_count = thread_count.min(queues.waiting.len());
-        let idle_count = queues.idle_count.min(wake_count);
-        (queues.idle_count, queues.wake_count) =
-            (queues.idle_count - idle_count, queues.wake_count + idle_count);
+        queues.waiting.push_back(job);
+        let unfinished_count = queues.waiting.len() + queues.running_count;
         drop(queues);
-        (0..idle_count).for_each(|_| self.shared.has_job.notify_one());
-        for _ in 0..(wake_count - idle_count).min(self.max_thread_count - self.threads.len()) {
-            // Without it, the jobs wait for a running thread.
+        if unfinished_count <= self.threads.len() {
+            self.shared.has_job.notify_one();
+        } else if self.threads.len() < self.max_thread_count {
+            // Without it, the job waits for a running thread.
             let _ = self.add_thread();
         }
-    }
-
-    /// Returns the first job that has not started and that `is_match` accepts.
-    pub fn take_waiting(&mut self, is_match: impl Fn(&J) -> bool) -> Option<J> {
-        let waiting = &mut self.shared.lock_queues().waiting;
-        let job = waiting.remove(waiting.iter().position(is_match)?);
-        self.outstanding_count -= 1;
-        job
     }
 
     /// A job's panic continues here.
@@ -138,16 +105,14 @@ impl<J: Job> Shared<J> {
         let mut queues = self.lock_queues();
         while !queues.is_closed {
             let Some(mut job) = queues.waiting.pop_front() else {
-                queues.idle_count += 1;
-                while queues.wake_count == 0 && !queues.is_closed {
-                    queues = self.has_job.wait(queues).expect("no job runs under the lock");
-                }
-                queues.wake_count = queues.wake_count.saturating_sub(1);
+                queues = self.has_job.wait(queues).expect("no job runs under the lock");
                 continue;
             };
+            queues.running_count += 1;
             drop(queues);
             let result = catch_unwind(AssertUnwindSafe(|| job.run(&mut scratch))).map(|()| job);
             queues = self.lock_queues();
+            queues.running_count -= 1;
             queues.finished.push(result);
             if queues.finished.len() == 1 {
                 drop(queues);

@@ -7,7 +7,6 @@
 mod admission;
 #[cfg(any(test, feature = "fuzzing"))]
 pub(crate) mod buffered_session;
-mod bursts;
 mod close_on_fork;
 mod dialer;
 mod event_sink;
@@ -25,7 +24,6 @@ mod saturation;
 mod session;
 mod setup;
 mod socket_options;
-mod stall_trace;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -101,10 +99,6 @@ pub struct Transport {
     write_queue: WorkQueue,
     bulk_waiting_since: Instant,
     bulk_write_count: usize,
-    next_trace_at: Instant,
-    /// In bytes for each microsecond.
-    pub sweep_rate: Option<u64>,
-    next_bulk_write_at: Instant,
     /// The deadlines of the dialed connections that have not finished their handshake.
     outbound_deadlines: BTreeSet<(Instant, usize)>,
     /// The same for accepted connections, which also orders them by age.
@@ -114,8 +108,6 @@ pub struct Transport {
     scratch: Scratch,
     bytes_sent: u64,
     saturation: Saturation,
-    has_spare_cores: bool,
-    lent_bulk_write_count: usize,
     /// Exists while connections may be lent, or are.
     pool: Option<JobPool<Exchange>>,
 }
@@ -150,17 +142,12 @@ impl Transport {
             write_queue: WorkQueue::default(),
             bulk_waiting_since: Instant::now(),
             bulk_write_count: 0,
-            next_trace_at: Instant::now(),
-            sweep_rate: None,
-            next_bulk_write_at: Instant::now(),
             outbound_deadlines: BTreeSet::new(),
             inbound_deadlines: BTreeSet::new(),
             unadopted: Vec::new(),
             scratch: Scratch::default(),
             bytes_sent: 0,
             saturation: Saturation::new(core_count, Instant::now(), read_cpu_time()),
-            has_spare_cores: false,
-            lent_bulk_write_count: 0,
             pool: None,
         })
     }
@@ -180,14 +167,6 @@ impl Transport {
         self.poller.deferral_time = duration;
     }
 
-    /// Says whether other threads would find idle cores for a burst of reads or writes.
-    pub fn set_spare_cores(&mut self, has_spare_cores: bool) {
-        self.has_spare_cores = match seqmail_core::experiment::get_value(8) {
-            0 => has_spare_cores,
-            value => value == 2,
-        };
-    }
-
     /// `Close` takes effect at once. Other commands are queued for the next `flush` or `poll`.
     pub fn execute(&mut self, command: NetworkCommand) {
         match command {
@@ -196,12 +175,7 @@ impl Transport {
             }
             NetworkCommand::Send { connection, frame } => {
                 if let Some(&index) = self.indexes.get(&connection) {
-                    let connection = &mut self.connections[index];
-                    let is_urgent = !frame.is_bulk;
-                    connection.outgoing.push_frame(frame);
-                    if is_urgent && matches!(connection.state, State::Lent { .. }) {
-                        self.try_recall_connection(Some(index));
-                    }
+                    self.connections[index].outgoing.push_frame(frame);
                     self.schedule_connection(index);
                 }
             }
@@ -254,32 +228,23 @@ impl Transport {
         }
         let has_urgent_input = is_woken || self.read_queue.get_length(Priority::Urgent) > 0;
         let mut now = self.run_urgent_work(start, events);
-        self.lend_burst();
         let bulk_wait = now - self.bulk_waiting_since;
         if !has_urgent_input || bulk_wait >= BULK_SLICE {
             now = self.run_bulk_work(now, bulk_wait.clamp(BULK_SLICE, TIME_SLICE), events);
             self.bulk_waiting_since = now;
         }
         self.handle_timeouts(now, events);
-        self.trace_stalls(now);
         Ok(())
     }
 
     /// Whether the next `poll` has something to read or write.
     pub fn has_queued_work(&self) -> bool {
-        !self.read_queue.is_empty()
-            || self.write_queue.get_length(Priority::Urgent) > 0
-            || (!self.write_queue.is_empty() && self.may_write_bulk())
-            || self.can_recall_connection()
-    }
-
-    fn may_write_bulk(&self) -> bool {
-        self.sweep_rate.is_none() || self.next_bulk_write_at <= Instant::now()
+        !self.read_queue.is_empty() || !self.write_queue.is_empty()
     }
 
     /// Whether a socket has room for a queued bulk frame.
     pub fn has_bulk_write(&self) -> bool {
-        self.write_queue.get_length(Priority::Bulk) + self.lent_bulk_write_count > 0
+        self.write_queue.get_length(Priority::Bulk) > 0
     }
 
     /// Calls `allocate_id` for each inbound connection that has finished its handshake. Call it
@@ -324,20 +289,11 @@ impl Transport {
     ) -> Instant {
         let mut now = start;
         while now < start + duration {
-            let earlier_bytes = self.bytes_sent;
-            let has_written = self.may_write_bulk() && self.write_next(Priority::Bulk, events);
-            if let Some(rate) = self.sweep_rate.filter(|_| has_written) {
-                self.next_bulk_write_at =
-                    self.next_bulk_write_at.max(now - Duration::from_millis(2))
-                        + Duration::from_micros((self.bytes_sent - earlier_bytes) / rate);
-            }
+            let has_written = self.write_next(Priority::Bulk, events);
             self.bulk_write_count += usize::from(has_written);
             let may_read =
                 !has_written || self.bulk_write_count.is_multiple_of(BULK_WRITES_PER_READ);
-            if !((may_read && self.read_next(Priority::Bulk, now, events))
-                || has_written
-                || self.try_recall_connection(None))
-            {
+            if !((may_read && self.read_next(Priority::Bulk, now, events)) || has_written) {
                 break;
             }
             now = Instant::now();
@@ -348,9 +304,6 @@ impl Transport {
     fn get_max_wait(&self) -> Option<Duration> {
         if self.has_queued_work() {
             return Some(Duration::ZERO);
-        }
-        if !self.write_queue.is_empty() {
-            return Some(self.next_bulk_write_at.saturating_duration_since(Instant::now()));
         }
         let handshake_deadline = self.get_first_deadline().map(|(deadline, _)| deadline);
         let deadline = handshake_deadline.into_iter().chain(self.get_accept_deadline()).min()?;
@@ -372,12 +325,7 @@ impl Transport {
                         stream.add_readiness(new_readiness);
                         self.schedule_connection(index);
                     }
-                    State::Lent { readiness, is_closed } => {
-                        readiness.merge(new_readiness);
-                        if !connection.is_deferrable && !*is_closed {
-                            self.try_recall_connection(Some(index));
-                        }
-                    }
+                    State::Lent { readiness, .. } => readiness.merge(new_readiness),
                     State::Resolving { .. } | State::Dialing(_) => self.schedule_write(index),
                 }
             }
@@ -539,7 +487,6 @@ struct Connection {
     incoming: Vec<Bytes>,
     /// Applied before the next write.
     is_deferrable: bool,
-    stall_trace: stall_trace::StallTrace,
 }
 
 impl Connection {
@@ -552,12 +499,7 @@ impl Connection {
             outgoing: FrameQueue::default(),
             incoming: Vec::new(),
             is_deferrable: false,
-            stall_trace: Default::default(),
         }
-    }
-
-    fn is_lendable(&self) -> bool {
-        self.id.is_some() && self.deadline.is_none() && matches!(self.state, State::Connected(_))
     }
 
     fn report_drained(&mut self, events: &mut impl EventSink) {

@@ -71,8 +71,7 @@ pub struct Stream {
     /// Ciphertext that the socket has not accepted.
     backlog: Bytes,
     is_deferrable: bool,
-    /// Zero until the peer has sent something.
-    last_read_bytes: usize,
+    has_received: bool,
     is_readable: bool,
     is_writable: bool,
     /// The end of the stream, or an error, waits behind the data and causes no further event.
@@ -93,7 +92,7 @@ impl Stream {
             remainder: Vec::new(),
             backlog: client_hello.into(),
             is_deferrable: false,
-            last_read_bytes: 0,
+            has_received: false,
             is_readable: true,
             is_writable: true,
             is_end_pending: false,
@@ -107,7 +106,7 @@ impl Stream {
 
     /// Whether the peer has sent nothing so far.
     pub fn is_silent(&self) -> bool {
-        self.last_read_bytes == 0 && !self.is_readable
+        !self.has_received && !self.is_readable
     }
 
     pub fn can_read(&self) -> bool {
@@ -122,14 +121,6 @@ impl Stream {
 
     pub fn get_unsent_bytes(&self, queue: &FrameQueue) -> usize {
         self.backlog.len() + queue.get_length()
-    }
-
-    pub fn get_socket(&self) -> &TcpStream {
-        &self.socket
-    }
-
-    pub fn get_last_read_bytes(&self) -> usize {
-        self.last_read_bytes
     }
 
     /// Returns the bytes that wait in the kernel.
@@ -169,7 +160,7 @@ impl Stream {
             }
             Err(error) => return Err(describe_error(error)),
         };
-        self.last_read_bytes = length;
+        self.has_received = true;
         // A short read has emptied the socket (epoll(7)), so more data causes a new event. A FIN
         // that arrived before the last event does not, but that event reported it.
         self.is_readable = start + length == scratch.ciphertext.len() || self.is_end_pending;

@@ -27,10 +27,6 @@ impl WorkQueue {
         self.queues.iter().all(VecDeque::is_empty)
     }
 
-    pub fn iter_indexes(&self, priority: Priority) -> impl Iterator<Item = usize> {
-        self.queues[priority as usize].iter().copied()
-    }
-
     /// Does nothing if connection `index` is queued with at least `priority`.
     pub fn push(&mut self, index: usize, priority: Priority) {
         if self.priorities.len() <= index {

@@ -35,19 +35,6 @@ impl<K: Eq + Hash> Barrier<K> {
         self.sources.len()
     }
 
-    /// Temporary: the three newest and two oldest inputs within a second, with their ages in milliseconds.
-    pub fn list_latest_sources(&self, now: Instant) -> Vec<(u128, &K)> {
-        let ages = self.sources.iter().map(|(key, it)| ((now - it.input_at).as_millis(), key));
-        let mut ages = Vec::from_iter(ages.filter(|it| it.0 < 1000));
-        ages.sort_by_key(|it| it.0);
-        ages.drain(3.min(ages.len())..ages.len().saturating_sub(2).max(3.min(ages.len())));
-        ages
-    }
-
-    pub fn count_sources_after(&self, time: Instant) -> usize {
-        self.sources.values().filter(|source| source.input_at > time).count()
-    }
-
     /// The round has the inputs from `start`, which may be in the past, until `end`.
     pub fn start_round(&mut self, start: Instant, end: Instant) {
         (self.missing_count, self.end) = (0, end);

@@ -258,23 +258,6 @@ impl Schedule {
         self.steps.are_votes_missing(received_count + (frame_size * frame_count) as u64)
     }
 
-    pub fn is_long_after_round(&self, now: Instant) -> bool {
-        (150..400).contains(&(now - self.round_started_at).as_millis())
-            && self.uncommitted_rounds.is_empty()
-    }
-
-    /// In bytes for each microsecond.
-    pub fn get_sweep_rate(&self) -> Option<u64> {
-        let (rate, percent) =
-            (crate::experiment::get_value(10), crate::experiment::get_value(13) as usize);
-        let is_late = || {
-            percent > 0
-                && self.frames.count_sources_after(self.round_opened_at) * 100
-                    >= self.get_peer_count() * percent
-        };
-        (rate > 0 && self.is_step_round && !is_late()).then_some(rate)
-    }
-
     pub fn handle_arrivals_released(&mut self) {
         self.counts[Work::ArrivalPass] += 1;
         self.arrival_pending_since = None;
@@ -354,12 +337,6 @@ impl Schedule {
         shards: &[ShardId],
     ) {
         self.counts[Work::StepRound] += u64::from(self.round_shards.is_empty());
-        if crate::experiment::is_enabled()
-            && now - self.round_started_at > Duration::from_millis(200)
-        {
-            let ages = self.frames.list_latest_sources(now);
-            tracing::info!(step = id.step.0, ?ages, "slow round");
-        }
         tracing::trace!(target: STEP_TRACE, now = now.0, step = id.step.0, "round");
         self.steps.add_threshold(now, id.get_next(), next_rank, threshold);
         self.is_step_round = true;

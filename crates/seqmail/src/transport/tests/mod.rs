@@ -1,7 +1,6 @@
 //! Transports on loopback, driven from the test's thread.
 
 mod authentication;
-mod bursts;
 mod delivery;
 mod node;
 mod offload;
