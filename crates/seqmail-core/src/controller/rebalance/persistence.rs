@@ -17,6 +17,10 @@ use crate::time::Instant;
 const MIN_STEP_COUNT: u64 = 3;
 /// Under overload it needs a verdict for those steps and for this many periods, or for the most.
 const OVERLOAD_PERIOD_COUNTS: [u32; 2] = [2, 12];
+/// Figures that cover many steps do not follow their phase, so a verdict for this many is enough too,
+/// if it has lasted for this fraction of a period.
+const OVERLOAD_STEP_COUNT: u64 = 16;
+const OVERLOAD_PERIOD_DIVISOR: u32 = 5;
 /// The cluster is overloaded while most nodes lose this share of their CPU time,
 const OVERLOAD_WAIT_PERCENT: u8 = 50;
 /// or most nodes' latencies add this multiple of a fast node's path.
@@ -101,6 +105,9 @@ impl Persistence {
         let has_enough_steps = !has_steps || step_count >= first_count + MIN_STEP_COUNT;
         let [min_count, max_count] =
             if self.is_cluster_overloaded() { OVERLOAD_PERIOD_COUNTS } else { [0, 1] };
-        (has_enough_steps && has_lasted(min_count)) || has_lasted(max_count)
+        (has_enough_steps && has_lasted(min_count))
+            || has_lasted(max_count)
+            || (step_count >= first_count + OVERLOAD_STEP_COUNT
+                && now - since >= period / OVERLOAD_PERIOD_DIVISOR)
     }
 }

@@ -736,3 +736,35 @@ fn machine_stays_empty_although_only_its_measured_work_showed_how_slow_it_is() {
         assert_eq!(cluster.count_roles(0), [0; 3], "after {second} s");
     }
 }
+
+#[test]
+fn slow_machine_among_nodes_that_share_their_cores_waits_for_many_steps_or_two_periods() {
+    for (step_millis, expected_seconds) in [(50, 2), (1000, 11)] {
+        let mut cluster = Cluster::new(12, None);
+        cluster.step_time = Duration::from_millis(step_millis);
+        let baseline = NodeSpeed { cpu_wait_percent: 65, ..NodeSpeed::default() };
+        let report = SpeedReport { speed: baseline, baseline, work_time: None };
+        cluster.reports = (0..12).map(|number| (number, report)).collect();
+        cluster.run_for(5);
+        let speed = build_report(SlowResource::Cpu, 400).speed;
+        let speed = NodeSpeed { stop_percent: speed.cpu_wait_percent, ..speed };
+        cluster.reports.insert(7, SpeedReport { speed, ..report });
+        let is_relieved = |_: &u64| {
+            cluster.run_for(1);
+            cluster.list_relieved() == [7]
+        };
+        assert_eq!((1..30).find(is_relieved), Some(expected_seconds), "{step_millis} ms a step");
+    }
+}
+
+#[test]
+fn no_node_counts_while_the_median_is_slowing_down() {
+    let mut cluster = Cluster::new(12, None);
+    cluster.run_for(1);
+    cluster.factor_percents =
+        (0..12).map(|number| (number, if number < 3 { 2000 } else { 150 })).collect();
+    cluster.run_ticks(5);
+    cluster.factor_percents = (0..12).map(|number| (number, 2000)).collect();
+    cluster.run_for(20);
+    assert_eq!(cluster.plan_count, 0);
+}
