@@ -267,6 +267,18 @@ def test_forked_process_replaces_the_inherited_client(cluster: LocalCluster) -> 
         assert [client.receive().value for _ in range(2)] == [0, 1]
 
 
+@pytest.mark.filterwarnings("ignore:.*use of fork:DeprecationWarning")
+def test_forked_process_drops_an_inherited_run(cluster: LocalCluster, tmp_path: Path) -> None:
+    run = seqmail.Run(cluster.cluster_file, app, tmp_path)
+    if (process_id := os.fork()) == 0:
+        try:
+            del run
+            os._exit(0)
+        finally:
+            os._exit(1)
+    assert os.waitpid(process_id, 0)[1] == 0
+
+
 @pytest.mark.parametrize("convert", [list, np.array, pd.Series, lambda mask: list(np.array(mask))])
 def test_boolean_mask_is_rejected_as_keys(client: Client, convert: Callable[[Any], Any]) -> None:
     with pytest.raises(ValueError, match="a key must be an integer"):

@@ -22,6 +22,7 @@ use crate::format::Format;
 use crate::interpreter::{check_call_result, import_cached, run_blocking};
 use crate::message::Header;
 use crate::pending::{Received, check_signals};
+use crate::process_local::ProcessLocal;
 use crate::simulation::retain_exception;
 use crate::start::{ModelStart, build_start_message};
 use crate::state::ActorState;
@@ -37,6 +38,8 @@ pub fn expand_path(path: PathBuf) -> PyResult<PathBuf> {
 #[pyclass(module = "seqmail", frozen)]
 pub struct Run {
     run: seqmail_cli::Run,
+    /// A clone, which keeps a forked process from closing the clients and joining their threads.
+    _owner: ProcessLocal<seqmail_cli::Run>,
     registry: Arc<Registry>,
     /// The output that a signal handler's exception has kept `receive` from returning.
     interrupted_output: Mutex<Option<seqmail::Received>>,
@@ -44,7 +47,12 @@ pub struct Run {
 
 impl Run {
     fn new(run: seqmail_cli::Run, registry: Arc<Registry>) -> Self {
-        Self { run, registry, interrupted_output: Mutex::default() }
+        Self {
+            _owner: ProcessLocal::new(run.clone()),
+            run,
+            registry,
+            interrupted_output: Mutex::default(),
+        }
     }
 
     fn start_call(&self, key: Option<CallKey>) -> RecordedCall<'_> {
