@@ -83,7 +83,9 @@ impl StallMonitor {
         let is_running =
             nodes.clone().flat_map(|node| &node.metrics.slow_turns).any(|turn| turn.is_running);
         let mut timer_holders = status.table.iter().flat_map(|table| &table.limits.timer_holders);
-        let is_paused = timer_holders.any(|owner| *owner != LimitOwner::Launch);
+        // A large run's final checkpoint and export outlast the timeout.
+        let is_paused = timer_holders.any(|owner| *owner != LimitOwner::Launch)
+            || status.table.as_ref().is_some_and(|table| !table.run.is_running());
         let votes = nodes.flat_map(|node| &node.metrics.missing_votes);
         if self.turn_count.detect_stall(turn_count, timeout)
             && !is_running

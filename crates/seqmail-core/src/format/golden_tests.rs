@@ -252,8 +252,9 @@ impl Listing {
             LaneMessage::Rewind { shard, lane_id, holds: vec![hold], min_table_version: 2 },
             LaneMessage::Release { shard, hold },
             LaneMessage::Pause { shard, primary_epoch, sender, recipient, is_paused: true },
-            LaneMessage::AckRequest { shard, lane_id },
+            LaneMessage::AckRequest { shard, lane_id, extension_bytes: 6 },
             LaneMessage::Wait(Box::new(growth)),
+            LaneMessage::Extend { shard, lane_id, extension_bytes: 5 },
         ]);
         let fragment =
             FragmentHeader { base: Some(BASE), end: END, is_first: true, is_last: false };

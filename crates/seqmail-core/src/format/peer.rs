@@ -149,12 +149,20 @@ pub enum LaneMessage {
         recipient: ActorId,
         is_paused: bool,
     },
-    /// The sender has no room until the lane's sections so far are acknowledged.
+    /// The sender has no room until the lane's sections so far are acknowledged. It asks again after an
+    /// `Extend`, so a request with another `extension_bytes` than the lane's is ignored.
     AckRequest {
         shard: ShardId,
         lane_id: LaneId,
+        extension_bytes: u64,
     },
     Wait(Box<super::waits::WaitMessage>),
+    /// The lane may exceed its window, and the sender's `Limits::lane_queue_bytes`, by `extension_bytes`.
+    Extend {
+        shard: ShardId,
+        lane_id: LaneId,
+        extension_bytes: u64,
+    },
 }
 
 /// The lane's sections up to the data message with `message_number` are committed. Their costs add up to

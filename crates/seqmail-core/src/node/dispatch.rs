@@ -169,7 +169,7 @@ impl Node {
         if !full_shards.is_empty() {
             self.outbox.measure_few_held_bytes();
         }
-        if has_transmitted || self.outbox.is_admission_changed() || full_shards != self.full_shards
+        if has_transmitted || self.outbox.may_need_ack_request() || full_shards != self.full_shards
         {
             for (peer, request) in self.outbox.take_ack_requests(&full_shards) {
                 links.sender.send_paced(peer, PeerMessage::Lane(request));

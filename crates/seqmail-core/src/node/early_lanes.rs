@@ -87,7 +87,7 @@ impl EarlyLanes {
                 host.receive_section(origin, section, &body, log);
             }
             if has_ack_request {
-                host.handle_ack_request(peer, opening.lane_id);
+                host.handle_ack_request(peer, opening.lane_id, 0);
             }
         }
         host.release_arrivals();

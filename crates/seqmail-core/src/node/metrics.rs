@@ -1,5 +1,6 @@
 //! Takes the node's measurements: a few additions for each turn, and nothing for each message.
 
+use std::cell::RefCell;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::mem;
@@ -9,11 +10,12 @@ use std::time::Duration;
 use super::Node;
 use super::turn_summary::TurnSummary;
 use crate::format::peer::{LaneMessage, PeerMessage};
-use crate::id::{ActorId, NodeId, ShardId};
+use crate::id::{ActorId, GroupId, NodeId, ShardId};
 use crate::metrics::{Activity, Phase, PhaseClock, RefusalCounts, Work, WorkCounts};
 use crate::metrics::{Counters, MAX_LISTED_ACTORS, MissingVote, NodeMetrics, SlowTurn};
+use crate::metrics::{Delay, DelayCondition, GroupSummary};
 use crate::replication::CommitTimes;
-use crate::shard::summarize_groups;
+use crate::shard::{VoteWaiter, summarize_groups};
 use crate::speed::RoundTimes;
 use crate::time::Instant;
 use crate::turn::TurnContext;
@@ -27,6 +29,20 @@ const MIN_SLOW_TURN_DURATION: Duration = Duration::from_micros(100);
 const SAMPLING_PERIOD: Duration = Duration::from_millis(250);
 const STRIDE_GROWTH_COUNT: u64 = 16;
 const MAX_STRIDE: u64 = 509;
+/// A survey takes up to a microsecond for each actor, during which no turn starts.
+const SURVEY_LIFETIME_PER_ACTOR: Duration = Duration::from_micros(50);
+/// A cheaper survey is never reused.
+const MIN_SURVEY_LIFETIME: Duration = Duration::from_secs(1);
+
+/// The metrics for which the node visits every actor.
+#[derive(Clone)]
+struct ActorSurvey {
+    running_turns: Vec<SlowTurn>,
+    missing_votes: Vec<MissingVote>,
+    delays: Vec<Delay>,
+    conditional_delays: Vec<(DelayCondition, Delay)>,
+    groups: BTreeMap<GroupId, GroupSummary>,
+}
 
 #[derive(Default)]
 pub(super) struct Meter {
@@ -46,6 +62,8 @@ pub(super) struct Meter {
     previous_slow_turns: Vec<SlowTurn>,
     /// For each shard with a replica here, its last primary and that node's `join_version`.
     primaries: BTreeMap<ShardId, (NodeId, u64)>,
+    /// With the time in which it is reused.
+    last_survey: RefCell<Option<(ActorSurvey, Range<Instant>)>>,
 }
 
 impl Node {
@@ -111,19 +129,13 @@ impl Node {
         work_counts
     }
 
-    /// Visits every actor.
     pub(super) fn get_metrics(&self) -> NodeMetrics {
         let (meter, now) = (&self.meter, self.now);
-        let mut slow_turns = meter.list_slow_turns(now);
-        let hosts = || self.shards.iter().filter_map(|local| Some((local.host.as_ref()?, local)));
-        slow_turns.extend(hosts().flat_map(|(host, _)| host.iter_running_turns(self.wall_time)));
+        let ActorSurvey { running_turns, missing_votes, delays, conditional_delays, groups } =
+            self.get_actor_survey();
+        let mut slow_turns = [meter.list_slow_turns(now), running_turns].concat();
         keep_slowest_turns(&mut slow_turns);
-        let missing_votes = select_missing_votes(|| {
-            hosts().flat_map(|(host, local)| host.iter_missing_votes(now, &local.replica.copy.log))
-        });
-        let counters = meter.counters.clone();
-        let (uptime, (delays, conditional_delays)) = (now - meter.started_at, self.list_delays());
-        let shards = hosts().map(|(host, local)| (&**host, &local.replica.copy.log));
+        let (counters, uptime) = (meter.counters.clone(), now - meter.started_at);
         let work_counts = self.get_work_counts();
         NodeMetrics {
             uptime,
@@ -137,8 +149,42 @@ impl Node {
             missing_votes,
             delays,
             conditional_delays,
-            groups: summarize_groups(shards, &self.application),
+            groups,
         }
+    }
+
+    /// Visits every actor, unless the node has many and has just done that.
+    fn get_actor_survey(&self) -> ActorSurvey {
+        let now = self.now;
+        let mut last_survey = self.meter.last_survey.borrow_mut();
+        if let Some((survey, lifetime)) = &*last_survey
+            && lifetime.contains(&now)
+            && lifetime.start > self.run_changed_at
+        {
+            return survey.clone();
+        }
+        let hosts =
+            self.shards.iter().filter_map(|it| Some((it.host.as_deref()?, &it.replica.copy.log)));
+        let hosts = Vec::from_iter(hosts);
+        let hosts = hosts.iter().copied();
+        let (delays, conditional_delays) = self.list_delays();
+        let survey = ActorSurvey {
+            running_turns: (hosts
+                .clone()
+                .flat_map(|(host, _)| host.iter_running_turns(self.wall_time)))
+            .collect(),
+            missing_votes: select_missing_votes(|| {
+                hosts.clone().flat_map(|(host, log)| host.iter_vote_waiters(now, log))
+            }),
+            delays,
+            conditional_delays,
+            groups: summarize_groups(hosts.clone(), &self.application),
+        };
+        let actor_count: usize = hosts.map(|(_, log)| log.image.get_actor_count()).sum();
+        let lifetime = SURVEY_LIFETIME_PER_ACTOR * actor_count as u32;
+        *last_survey =
+            (lifetime >= MIN_SURVEY_LIFETIME).then(|| (survey.clone(), now..now + lifetime));
+        survey
     }
 }
 
@@ -264,28 +310,35 @@ fn keep_slowest_turns(turns: &mut Vec<SlowTurn>) {
 }
 
 /// Returns the first voters by rank, each with all its waiters. In a stall every pair is missing a
-/// vote, and two passes over them cost far less than a map of all voters.
-fn select_missing_votes<I: Iterator<Item = MissingVote>>(
-    iter_votes: impl Fn() -> I,
+/// vote, so two passes over the waiters read the pairs of only a few.
+fn select_missing_votes<I: Iterator<Item: VoteWaiter>>(
+    iter_waiters: impl Fn() -> I,
 ) -> Vec<MissingVote> {
     let mut selected = Vec::<MissingVote>::new();
-    iter_votes().for_each(|vote| {
-        let last = selected.get(MAX_LISTED_ACTORS - 1);
-        if last.is_none_or(|last| vote.get_rank() < last.get_rank()) {
-            match selected.iter_mut().find(|other| other.voter == vote.voter) {
-                Some(other) => other.merge(&vote),
-                None => selected.push(vote),
+    let is_listed = |selected: &[MissingVote], vote: &MissingVote| {
+        selected.get(MAX_LISTED_ACTORS - 1).is_none_or(|last| vote.get_rank() < last.get_rank())
+    };
+    for waiter in iter_waiters() {
+        if !is_listed(&selected, &waiter.get_rank_bound()) {
+            continue;
+        }
+        for vote in waiter.iter_missing_votes() {
+            if is_listed(&selected, &vote) {
+                match selected.iter_mut().find(|other| other.voter == vote.voter) {
+                    Some(other) => other.merge(&vote),
+                    None => selected.push(vote),
+                }
+                selected.sort_unstable_by_key(MissingVote::get_rank);
+                selected.truncate(MAX_LISTED_ACTORS);
             }
-            selected.sort_unstable_by_key(MissingVote::get_rank);
-            selected.truncate(MAX_LISTED_ACTORS);
         }
-    });
+    }
     selected.iter_mut().for_each(|vote| vote.waiter_count = 0);
-    iter_votes().for_each(|vote| {
-        if let Some(sum) = selected.iter_mut().find(|sum| sum.voter == vote.voter) {
-            sum.merge(&vote);
+    for waiter in iter_waiters() {
+        for sum in &mut selected {
+            waiter.find_missing_vote(sum.voter).iter().for_each(|vote| sum.merge(vote));
         }
-    });
+    }
     selected.sort_unstable_by_key(MissingVote::get_rank);
     selected
 }
@@ -293,6 +346,20 @@ fn select_missing_votes<I: Iterator<Item = MissingVote>>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    impl VoteWaiter for MissingVote {
+        fn get_rank_bound(&self) -> MissingVote {
+            MissingVote { voter: ActorId::default(), ..*self }
+        }
+
+        fn iter_missing_votes(&self) -> impl Iterator<Item = MissingVote> {
+            [*self].into_iter()
+        }
+
+        fn find_missing_vote(&self, voter: ActorId) -> Option<MissingVote> {
+            Some(*self).filter(|vote| vote.voter == voter)
+        }
+    }
 
     fn build_actor(key: u64) -> ActorId {
         ActorId { group: 1, key }

@@ -146,10 +146,10 @@ impl Node {
                     }
                 }
             }
-            PeerMessage::Lane(LaneMessage::AckRequest { shard, lane_id }) => {
+            PeerMessage::Lane(LaneMessage::AckRequest { shard, lane_id, extension_bytes }) => {
                 self.early_lanes.handle_ack_request(shard, peer, lane_id);
                 if let Some((host, _)) = self.shards.get_host(shard)
-                    && host.handle_ack_request(peer, lane_id)
+                    && host.handle_ack_request(peer, lane_id, extension_bytes)
                 {
                     // An earlier acknowledgement may be waiting for a frame.
                     self.outbox.get_pending_acks().mark_urgent(peer);

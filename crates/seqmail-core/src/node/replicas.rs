@@ -99,10 +99,13 @@ impl Node {
     /// Copies the oldest live data forward when the journal is too long.
     pub(super) fn truncate_journal(&mut self) {
         if self.storage.poll_estimate_due(self.now) {
+            let mut actor_count = 0;
             for local in self.shards.iter() {
-                let byte_count = local.replica.copy.log.image.estimate_copy_bytes();
-                self.storage.limit_live_bytes(local.id, byte_count);
+                let image = &local.replica.copy.log.image;
+                self.storage.limit_live_bytes(local.id, image.estimate_copy_bytes());
+                actor_count += image.get_actor_count();
             }
+            self.storage.defer_next_estimate(self.now, actor_count);
         }
         if let Some(shard) = self.storage.poll_stalled_copy() {
             tracing::info!(%shard, "discarding a stalled full copy, which blocks the journal's truncation");

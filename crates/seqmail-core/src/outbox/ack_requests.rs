@@ -8,10 +8,16 @@ use crate::format::peer::LaneMessage;
 use crate::id::{NodeId, ShardId};
 
 impl Outbox {
+    /// Whether `take_ack_requests` may have a result although no lane has a new section.
+    pub fn may_need_ack_request(&self) -> bool {
+        self.is_admission_changed || self.has_dropped_request
+    }
+
     /// Returns requests for the acknowledgements of the backlogged lanes, and of those that keep the outbox of
     /// one of `full_sources` full. Each section is asked for once.
     pub fn take_ack_requests(&mut self, full_sources: &[ShardId]) -> Vec<(NodeId, LaneMessage)> {
         let mut requests = Vec::new();
+        self.has_dropped_request = false;
         if full_sources.is_empty() && self.backlogged_shards.is_empty() {
             return requests;
         }

@@ -1,6 +1,6 @@
 //! The outbox chunks that lanes refer to. A chunk is released when its last delivery is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hint::select_unpredictable;
 use std::time::Duration;
 
@@ -82,6 +82,12 @@ struct Chunk {
     written_at: Instant,
 }
 
+impl Chunk {
+    fn is_sparse(&self) -> bool {
+        self.unacked_count * 4 <= self.delivery_count
+    }
+}
+
 impl ChunkSet {
     pub fn get_source(&self, key: ChunkKey) -> ShardId {
         self.chunks[key as usize].source
@@ -131,19 +137,35 @@ impl ChunkSet {
 
     /// Returns the length of the chunks of the source that has most.
     pub fn get_max_source_bytes(&self) -> usize {
+        self.sum_source_bytes().into_values().max().unwrap_or(0)
+    }
+
+    fn sum_source_bytes(&self) -> BTreeMap<ShardId, usize> {
         let mut totals = BTreeMap::<ShardId, usize>::new();
         for (_, chunk) in &self.chunks {
             *totals.entry(chunk.source).or_default() += chunk.bytes.len();
         }
-        totals.into_values().max().unwrap_or(0)
+        totals
+    }
+
+    /// Returns the chunks of `min_age` that are worth an expansion for `compact`. A part counts as unacknowledged
+    /// until all its lanes are, so any may be sparse. That matters only once its source has `min_source_bytes`.
+    pub fn select_old_chunks(
+        &self,
+        now: Instant,
+        min_age: Duration,
+        min_source_bytes: usize,
+    ) -> BTreeSet<ChunkKey> {
+        let source_bytes = self.sum_source_bytes();
+        let chunks = self.chunks.iter().filter(|(_, chunk)| {
+            now - chunk.written_at >= min_age
+                && (chunk.is_sparse() || source_bytes[&chunk.source] >= min_source_bytes)
+        });
+        chunks.map(|(key, _)| key as ChunkKey).collect()
     }
 
     pub fn get_written_at(&self, key: ChunkKey) -> Instant {
         self.chunks[key as usize].written_at
-    }
-
-    pub fn get_max_age(&self, now: Instant) -> Duration {
-        self.chunks.iter().map(|(_, chunk)| now - chunk.written_at).max().unwrap_or_default()
     }
 
     /// Returns the key of the next `insert`.
@@ -186,19 +208,16 @@ impl ChunkSet {
         self.changes.retain(|change| change.shard != source);
     }
 
-    /// Rewrites each old chunk of which at least three quarters are acknowledged, which bounds the
-    /// rewritten deliveries by a third of the chunk's. The old chunks must be expanded.
+    /// Rewrites each chunk among `keys` of which at least three quarters are acknowledged, which bounds the
+    /// rewritten deliveries by a third of the chunk's. Those chunks must be expanded.
     pub fn compact<'a>(
         &mut self,
         now: Instant,
-        min_age: Duration,
+        keys: &BTreeSet<ChunkKey>,
         unacked: impl Iterator<Item = &'a mut Delivery>,
     ) {
-        let is_sparse = |chunk: &Chunk| {
-            now - chunk.written_at >= min_age && chunk.unacked_count * 4 <= chunk.delivery_count
-        };
         let mut remaining: BTreeMap<u32, Vec<&mut Delivery>> = (self.chunks.iter())
-            .filter(|(_, chunk)| is_sparse(chunk))
+            .filter(|(key, chunk)| chunk.is_sparse() && keys.contains(&(*key as ChunkKey)))
             .map(|(key, _)| (key as u32, Vec::new()))
             .collect();
         if remaining.is_empty() {

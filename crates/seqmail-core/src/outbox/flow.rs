@@ -93,6 +93,12 @@ impl Outbox {
                 self.close_lane(shard);
                 self.hold_deliveries(shard, &holds);
             }
+            LaneMessage::Extend { shard, lane_id, extension_bytes } => {
+                let Some(key) = self.find_open_lane(peer, shard, lane_id) else { return };
+                self.get_lane_mut(key).set_extension(extension_bytes);
+                self.has_dropped_request = true;
+                self.update_shrunk_lane(key);
+            }
             LaneMessage::Release { shard, hold } if self.find_lane(peer, shard).is_some() => {
                 self.release_deliveries(shard, hold)
             }
@@ -129,7 +135,7 @@ impl Outbox {
     #[inline(always)]
     pub(super) fn update_grown_lane(&mut self, key: LaneKey) {
         let lane = &self.peers[key.get_peer() as usize].lanes[key.get_lane()];
-        if lane.get_queued_bytes() > self.limits.lane_queue_bytes {
+        if lane.get_backlog_bytes() > self.limits.lane_queue_bytes {
             self.is_admission_changed |= self.backlogged_shards.insert(lane.shard);
         }
         self.schedule_lane(key);
@@ -140,7 +146,7 @@ impl Outbox {
     pub(super) fn update_shrunk_lane(&mut self, key: LaneKey) {
         let lane = &self.peers[key.get_peer() as usize].lanes[key.get_lane()];
         if !self.backlogged_shards.is_empty()
-            && lane.get_queued_bytes() <= self.limits.lane_queue_bytes / 4 * 3
+            && lane.get_backlog_bytes() <= self.limits.lane_queue_bytes / 4 * 3
         {
             self.is_admission_changed |= self.backlogged_shards.remove(&lane.shard);
         }

@@ -32,6 +32,8 @@ struct LaneCounters {
     sent_bytes: u64,
     acked_bytes: u64,
     window_bytes: u64,
+    /// Like that of `LaneMessage::Extend`.
+    extension_bytes: u64,
     /// Numbers of the peer's data messages: the last with a section, the last before the unacknowledged
     /// sections, and the last that an `AckRequest` has covered.
     sent_message: u64,
@@ -74,7 +76,8 @@ impl Lane {
 
     pub fn build_ack_request(&mut self) -> LaneMessage {
         self.counters.requested_message = self.counters.sent_message;
-        LaneMessage::AckRequest { shard: self.shard, lane_id: self.counters.id }
+        let LaneCounters { id: lane_id, extension_bytes, .. } = self.counters;
+        LaneMessage::AckRequest { shard: self.shard, lane_id, extension_bytes }
     }
 
     #[inline(always)]
@@ -100,6 +103,18 @@ impl Lane {
         (self.counters.sent_bytes - self.counters.acked_bytes) as usize + self.get_unsent_bytes()
     }
 
+    /// Returns the bytes that count against `Limits::lane_queue_bytes`.
+    #[inline(always)]
+    pub fn get_backlog_bytes(&self) -> usize {
+        self.get_queued_bytes().saturating_sub(self.counters.extension_bytes as usize)
+    }
+
+    /// The receiver has dropped every request so far.
+    pub fn set_extension(&mut self, extension_bytes: u64) {
+        self.counters.requested_message = 0;
+        self.counters.extension_bytes = extension_bytes;
+    }
+
     /// Whether `write_section` would write anything, once the lane is open.
     #[inline(always)]
     pub fn can_send(&self) -> bool {
@@ -116,6 +131,7 @@ impl Lane {
     #[inline(always)]
     pub fn get_room_bytes(&self, initial_window_bytes: usize) -> usize {
         let LaneCounters { id, sent_bytes, acked_bytes, window_bytes, .. } = self.counters;
+        let window_bytes = window_bytes.saturating_add(self.counters.extension_bytes);
         let room_bytes = window_bytes.saturating_sub(sent_bytes - acked_bytes);
         if id == 0 { initial_window_bytes } else { room_bytes.min(i32::MAX as u64) as usize }
     }

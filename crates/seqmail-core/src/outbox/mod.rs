@@ -89,6 +89,8 @@ pub(crate) struct Outbox {
     holds: Holds,
     pending_acks: PendingAcks,
     is_admission_changed: bool,
+    /// A lane has been extended since `take_ack_requests`.
+    has_dropped_request: bool,
     retransmitted_count: u64,
 }
 
@@ -114,6 +116,7 @@ impl Outbox {
             holds: Holds::default(),
             pending_acks: PendingAcks::default(),
             is_admission_changed: false,
+            has_dropped_request: false,
             retransmitted_count: 0,
         }
     }
@@ -219,13 +222,14 @@ impl Outbox {
             return;
         }
         self.next_compaction_at = now + min_age / 2;
-        if self.chunks.get_max_age(now) < min_age {
+        let keys = self.chunks.select_old_chunks(now, min_age, self.limits.shard_outbox_bytes / 2);
+        if keys.is_empty() {
             return;
         }
-        self.expand_chunks(|chunks, chunk| now - chunks.get_written_at(chunk) >= min_age);
+        self.expand_chunks(|_, chunk| keys.contains(&chunk));
         let lanes = self.peers.iter_mut().flat_map(|peer| &mut peer.lanes);
         let queued = lanes.flat_map(Lane::iter_deliveries_mut);
-        self.chunks.compact(now, min_age, queued.chain(self.holds.queues.values_mut().flatten()));
+        self.chunks.compact(now, &keys, queued.chain(self.holds.queues.values_mut().flatten()));
     }
 
     /// Returns whether the set of refused destinations has changed since `clear_admission_change`.

@@ -22,6 +22,8 @@ use crate::time::Instant;
 const MAX_PAIR_COUNT: usize = 1 << 20;
 /// A new route lists each pair twice. It replaces one whose differences have cost twice as much.
 const MAX_DIFFERENCE_FACTOR: usize = 4;
+/// A large shard's step outlasts the usual period, and must not learn its route again.
+const MIN_PERIOD_PER_PAIR: Duration = Duration::from_micros(50);
 
 pub(super) struct SourceRoute {
     pub source: ShardId,
@@ -176,7 +178,8 @@ impl SourceRoute {
     /// Whether a new route would serve the source better. Under half of this one's pairs may have
     /// been used in a whole `period`, or too many deliveries have differed from it.
     pub fn poll_obsolescence(&mut self, now: Instant, period: Duration) -> bool {
-        if now - self.period_started_at > period {
+        if now - self.period_started_at > period.max(MIN_PERIOD_PER_PAIR * self.pairs.len() as u32)
+        {
             let used = self.sends.iter().filter(|send| send.is_used);
             if 2 * used.map(|send| send.pairs.len()).sum::<usize>() <= self.pairs.len() {
                 return true;

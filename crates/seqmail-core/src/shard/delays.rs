@@ -167,6 +167,10 @@ impl ShardHost {
         let get_voter = |index: u32| actor.inbound.get_peer(index as usize);
         let is_current =
             |index: u32| inputs.count_pending(actor, index as usize) <= step.get_pair_allowance();
+        // Reading a pair is far cheaper than reading the arrival of each vote.
+        if (0..actor.inbound.get_length() as u32).all(is_current) {
+            return;
+        }
         let mut voter_groups = BTreeSet::new();
         for oldest in inputs.iter_arrivals(first_index, &self.inbox).take_while(is_overdue) {
             let voter_group = get_voter(oldest.pair_index).group;

@@ -65,6 +65,10 @@ impl FlowControl {
         self.rejected.push(peer);
     }
 
+    pub fn queue_message(&mut self, peer: NodeId, message: LaneMessage) {
+        self.messages.push((peer, message));
+    }
+
     /// Iterates over the peers for which `send_messages` has a message.
     pub fn iter_recipients(&self) -> impl Iterator<Item = NodeId> {
         self.messages.iter().map(|(peer, _)| *peer)

@@ -26,11 +26,9 @@ pub(crate) fn summarize_groups<'a>(
             summaries.entry(group).or_default().has_step_rate |= actor.get_step_period() > 0;
             let voters = actor.voters.iter().map(|index| actor.inbound.get_peer(*index as usize));
             // They are sorted by group.
-            let mut ends = voters.clone().take(1).chain(voters.clone().next_back());
-            if application.get_voter_groups(group).iter().any(|other| *other != group)
-                && ends.any(|voter| voter.group != group)
-            {
-                for voter in voters.filter(|voter| voter.group != group) {
+            if application.get_voter_groups(group).iter().any(|other| *other != group) {
+                let lower = voters.clone().take_while(|voter| voter.group < group);
+                for voter in lower.chain(voters.rev().take_while(|voter| voter.group > group)) {
                     voter_keys.entry((group, voter.group)).or_default().push(voter.key);
                 }
             }

@@ -29,6 +29,8 @@ pub(crate) struct InboundLane {
     requested_bytes: u64,
     /// The window that the sender was last given.
     window_bytes: u64,
+    /// What `vote_windows.rs` has added to it.
+    pub(super) extension_bytes: u64,
     acked_at: Instant,
     pressure: LanePressure,
     is_ack_due: bool,
@@ -76,6 +78,7 @@ impl InboundLane {
             flushed_bytes: 0,
             requested_bytes: 0,
             window_bytes: window_bytes as u64,
+            extension_bytes: 0,
             acked_at: Instant(0),
             pressure: LanePressure::default(),
             is_ack_due: true,
@@ -105,11 +108,33 @@ impl InboundLane {
 
     #[inline(always)]
     pub fn is_window_full(&self) -> bool {
-        self.received_bytes - self.acked_bytes >= self.window_bytes
+        self.get_unacked_bytes() >= self.window_bytes + self.extension_bytes
     }
 
-    pub fn record_ack_request(&mut self) {
-        self.requested_bytes = self.received_bytes;
+    #[inline(always)]
+    pub(super) fn get_unacked_bytes(&self) -> u64 {
+        self.received_bytes - self.acked_bytes
+    }
+
+    /// Returns the extension with which the lane uses less than half of its window.
+    pub(super) fn get_needed_extension(&self) -> u64 {
+        (3 * self.get_unacked_bytes()).saturating_sub(self.window_bytes)
+    }
+
+    pub(super) fn is_congested(&self) -> bool {
+        self.pressure.congested
+    }
+
+    /// The sender may have room with it, and otherwise repeats its request.
+    pub(super) fn set_extension(&mut self, extension_bytes: u64) {
+        (self.extension_bytes, self.requested_bytes) = (extension_bytes, 0);
+    }
+
+    /// `extension_bytes` is the extension that the sender has had.
+    pub fn record_ack_request(&mut self, extension_bytes: u64) {
+        if extension_bytes == self.extension_bytes {
+            self.requested_bytes = self.received_bytes;
+        }
     }
 
     /// Returns whether the lane is congested.
@@ -117,7 +142,7 @@ impl InboundLane {
     pub(super) fn update_pressure(&mut self, totals: &mut LanePressure<usize>) -> bool {
         let blocked = self.is_window_full() || self.acked_bytes < self.requested_bytes;
         let congested =
-            blocked || (self.received_bytes - self.acked_bytes) * 2 >= self.window_bytes;
+            blocked || self.get_unacked_bytes() * 2 >= self.window_bytes + self.extension_bytes;
         self.remove_pressure(totals);
         totals.congested += usize::from(congested);
         totals.blocked += usize::from(blocked);

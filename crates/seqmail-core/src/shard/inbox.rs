@@ -87,6 +87,32 @@ impl Inbox {
         mem::take(&mut self.has_blocked_sender)
     }
 
+    pub fn get_unacked_bytes(&self) -> usize {
+        self.lanes.iter().map(|(_, lane)| lane.get_unacked_bytes() as usize).sum()
+    }
+
+    /// Extends the congested lanes' windows. If all extensions would then exceed `max_bytes`, the lanes
+    /// share those by their present needs. Calls `send` for each lane that has a new extension.
+    pub fn extend_windows(&mut self, max_bytes: usize, mut send: impl FnMut(NodeId, LaneId, u64)) {
+        let get_grown_bytes = |lane: &InboundLane| match lane.is_congested() {
+            true => lane.get_needed_extension().max(lane.extension_bytes),
+            false => lane.extension_bytes,
+        };
+        let lanes = || self.lanes.iter().map(|(_, lane)| lane);
+        let has_room = lanes().map(get_grown_bytes).sum::<u64>() <= max_bytes as u64;
+        let needed_bytes: u64 = lanes().map(InboundLane::get_needed_extension).sum();
+        for (_, lane) in &mut self.lanes {
+            let share = || lane.get_needed_extension() as f64 / needed_bytes.max(1) as f64;
+            let extension_bytes =
+                if has_room { get_grown_bytes(lane) } else { (share() * max_bytes as f64) as u64 };
+            if lane.extension_bytes != extension_bytes {
+                lane.set_extension(extension_bytes);
+                lane.update_pressure(&mut self.pressure);
+                send(lane.peer, lane.id, extension_bytes);
+            }
+        }
+    }
+
     /// Whether a section of a lane has waited for `min_age`. It reads them only if one may have, and
     /// only up to the first that has.
     pub fn has_overdue_section(&mut self, now: Instant, min_age: Duration) -> bool {
@@ -225,10 +251,10 @@ impl ShardHost {
 
     /// Treats the lane as congested until what it has carried so far is acknowledged. Returns
     /// whether the lane is open.
-    pub fn handle_ack_request(&mut self, peer: NodeId, id: LaneId) -> bool {
+    pub fn handle_ack_request(&mut self, peer: NodeId, id: LaneId, extension_bytes: u64) -> bool {
         let Some(key) = self.inbox.find_open_lane(peer, id) else { return false };
         let Inbox { lanes, pressure, has_blocked_sender, .. } = &mut self.inbox;
-        lanes[key as usize].record_ack_request();
+        lanes[key as usize].record_ack_request(extension_bytes);
         *has_blocked_sender |= lanes[key as usize].update_pressure(pressure);
         true
     }

@@ -100,10 +100,13 @@ impl ActorInputs {
     /// Iterates over the pairs of the voters that have no pending vote.
     pub fn iter_missing_pairs(&self, actor: &ActorImage) -> impl Iterator<Item = usize> {
         let indexes = actor.voters.iter().map(|index| *index as usize);
-        indexes.filter(|index| {
-            self.planes.find_front_vote(*index as u32).is_none()
-                && actor.inbound.get_pending_count(*index) == 0
-        })
+        indexes.filter(|index| self.is_vote_missing(actor, *index))
+    }
+
+    /// Whether the pair has no pending vote.
+    pub fn is_vote_missing(&self, actor: &ActorImage, pair_index: usize) -> bool {
+        self.planes.find_front_vote(pair_index as u32).is_none()
+            && actor.inbound.get_pending_count(pair_index) == 0
     }
 
     /// Adds a message that its pair counts as pending. That pair has no position.
@@ -212,6 +215,18 @@ impl ActorInputs {
         let arrivals =
             [self.find_arrival(first_index, inbox), self.find_oldest_plane_arrival(inbox)];
         arrivals.into_iter().flatten().min_by_key(|arrival| arrival.received_at)
+    }
+
+    /// Returns when the last message arrived.
+    pub fn find_newest_arrival(&self, inbox: &Inbox) -> Option<Instant> {
+        let envelopes = self.mailbox.iter_envelopes(..).copied().chain(self.planes.iter_votes());
+        envelopes.map(|envelope| get_arrival(envelope, inbox).received_at).max()
+    }
+
+    /// Returns the cost of one of the messages.
+    pub fn get_sample_cost(&self, inbox: &Inbox) -> Option<usize> {
+        let last = self.mailbox.iter_envelopes(..).next_back().copied();
+        Some(self.planes.iter_votes().next().or(last)?.read_message(inbox).get_cost())
     }
 
     /// Iterates over the arrivals of the messages from `first_index` of the mailbox onward, in about

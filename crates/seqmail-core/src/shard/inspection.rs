@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::inputs::ActorInputs;
 use super::scheduler::TurnState;
 use super::steps::StepState;
 use super::{ActorRuntime, ShardHost};
@@ -18,6 +19,49 @@ use crate::time::{Instant, Now, WallTime};
 const MIN_VOTE_WAIT: Duration = Duration::from_millis(250);
 const MIN_RUNNING_TIME: Duration = Duration::from_millis(250);
 const WHOLE_ERROR_COUNT: usize = 4;
+
+/// A step actor that may lack votes.
+pub(crate) trait VoteWaiter {
+    /// Returns a vote that ranks no later than any missing one.
+    fn get_rank_bound(&self) -> MissingVote;
+    fn iter_missing_votes(&self) -> impl Iterator<Item = MissingVote>;
+    fn find_missing_vote(&self, voter: ActorId) -> Option<MissingVote>;
+}
+
+struct WaitingActor<'a> {
+    inputs: &'a ActorInputs,
+    actor: &'a ActorImage,
+    wait_time: Duration,
+}
+
+impl WaitingActor<'_> {
+    fn build_vote(&self, voter: ActorId, sequence: u64) -> MissingVote {
+        let (waiter, wait_time) = (self.actor.id, self.wait_time);
+        MissingVote { voter, sequence, waiter_count: 1, waiter, wait_time }
+    }
+}
+
+impl VoteWaiter for WaitingActor<'_> {
+    fn get_rank_bound(&self) -> MissingVote {
+        self.build_vote(
+            ActorId::default(),
+            self.actor.get_next_step().map_or(0, |it| it.0.saturating_add(1)),
+        )
+    }
+
+    fn iter_missing_votes(&self) -> impl Iterator<Item = MissingVote> {
+        self.inputs.iter_missing_pairs(self.actor).map(|index| {
+            self.build_vote(self.actor.inbound.get_peer(index), self.actor.get_awaited_vote(index))
+        })
+    }
+
+    fn find_missing_vote(&self, voter: ActorId) -> Option<MissingVote> {
+        let index = self.actor.inbound.find_index(voter)?;
+        let is_missing = self.inputs.is_vote_missing(self.actor, index)
+            && self.actor.find_voter_rank(index).is_some();
+        is_missing.then(|| self.build_vote(voter, self.actor.get_awaited_vote(index)))
+    }
+}
 
 impl ShardHost {
     /// Returns `None` for an actor that has never received a message.
@@ -115,26 +159,16 @@ impl ShardHost {
         })
     }
 
-    /// Iterates over each pair on which a step actor waits.
-    pub fn iter_missing_votes(
-        &self,
+    /// Iterates over the step actors that have waited for their next step for a while.
+    pub fn iter_vote_waiters<'a>(
+        &'a self,
         now: Instant,
-        log: &ShardLog,
-    ) -> impl Iterator<Item = MissingVote> {
-        let waiters = self.runtimes.iter().zip(log.image.iter_actors()).filter_map(
-            move |(runtime, actor)| {
-                let wait_time = self.get_wait_time(now, runtime.step.as_deref()?);
-                (wait_time >= MIN_VOTE_WAIT).then_some((&runtime.inputs, actor, wait_time))
-            },
-        );
-        waiters.flat_map(|(inputs, actor, wait_time)| {
-            inputs.iter_missing_pairs(actor).map(move |index| MissingVote {
-                voter: actor.inbound.get_peer(index),
-                sequence: actor.get_awaited_vote(index),
-                waiter_count: 1,
-                waiter: actor.id,
-                wait_time,
-            })
+        log: &'a ShardLog,
+    ) -> impl Iterator<Item = impl VoteWaiter> {
+        self.runtimes.iter().zip(log.image.iter_actors()).filter_map(move |(runtime, actor)| {
+            let wait_time = self.get_wait_time(now, runtime.step.as_deref()?);
+            let waiter = WaitingActor { inputs: &runtime.inputs, actor, wait_time };
+            (wait_time >= MIN_VOTE_WAIT).then_some(waiter)
         })
     }
 

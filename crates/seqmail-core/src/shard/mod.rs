@@ -45,6 +45,7 @@ mod turns;
 mod unused_votes;
 mod vote_link;
 mod vote_source;
+mod vote_windows;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -57,6 +58,7 @@ use self::blockers::Blockers;
 pub(crate) use self::cohorts::{CohortId, CohortState, Rank};
 pub(crate) use self::delays::DelayContext;
 pub(crate) use self::group_summaries::{may_have_consumer, summarize_groups};
+pub(crate) use self::inspection::VoteWaiter;
 pub(crate) use self::pacing::SendCredit;
 #[cfg(feature = "fuzzing")]
 pub(crate) use self::routes::{DeliverySink, InstalledRoutes, TargetIndex};
@@ -142,7 +144,7 @@ pub(crate) struct ShardHost {
     /// When votes were last parked for their age alone.
     votes_parked_at: Option<Instant>,
     /// Bounds the share of the time that goes to the search for overdue messages.
-    next_parking_scan_at: Instant,
+    parking_scanned_at: Instant,
     room_waiters: RoomWaiters,
     outbox_excess: OutboxExcess,
     reclamation: Reclamation,
@@ -230,7 +232,7 @@ impl ShardHost {
             sender_blocked_at: None,
             overload_time: Duration::ZERO,
             votes_parked_at: None,
-            next_parking_scan_at: Instant(0),
+            parking_scanned_at: Instant(0),
             long_turns: LongTurns::default(),
             room_waiters: RoomWaiters::default(),
             outbox_excess: OutboxExcess::default(),
@@ -372,16 +374,18 @@ impl ShardHost {
         commit_index: CommitIndex,
         standby_lag: Duration,
     ) -> ShardStatus {
+        let (mut groups, mut step_actor_count, mut pair_count) = (BTreeSet::new(), 0, 0);
+        for actor in log.image.iter_actors() {
+            groups.insert(actor.id.group);
+            step_actor_count += u64::from(!actor.voters.is_empty());
+            pair_count += (actor.inbound.get_length() + actor.outbound.get_length()) as u64;
+        }
         ShardStatus {
             shard: self.shard,
             actor_count: self.runtimes.len() as u64,
-            groups: log.image.iter_actors().map(|actor| actor.id.group).collect(),
-            step_actor_count: (log.image.iter_actors())
-                .filter(|actor| !actor.voters.is_empty())
-                .count() as u64,
-            pair_count: (log.image.iter_actors())
-                .map(|actor| (actor.inbound.get_length() + actor.outbound.get_length()) as u64)
-                .sum(),
+            groups,
+            step_actor_count,
+            pair_count,
             mailbox_count: self.count_arrivals() as u64
                 + self
                     .runtimes

@@ -12,6 +12,7 @@ use super::ShardHost;
 use super::inbox::Origin;
 use super::mailbox::Envelope;
 use super::scheduler::TurnState;
+use crate::config::NodeConfig;
 use crate::id::Slot;
 use crate::image::ShardLog;
 use crate::time::Instant;
@@ -41,10 +42,16 @@ impl ShardHost {
         self.cohorts.has_members() && !self.inbox.sections.is_empty()
     }
 
-    /// Whether a sender has had to stop within `park_delay`.
-    pub(super) fn has_blocked_sender_recently(&self, now: Instant, park_delay: Duration) -> bool {
-        self.has_blocked_sender()
-            || self.sender_blocked_at.is_some_and(|time| now - time < park_delay)
+    /// Returns whether a sender has had to stop within `park_delay`, and a larger window is no remedy.
+    pub(super) fn poll_blocked_sender(
+        &mut self,
+        now: Instant,
+        config: &NodeConfig,
+        log: &ShardLog,
+    ) -> bool {
+        let is_recent = |time| now - time < config.timeouts.park_delay;
+        (self.has_blocked_sender() || self.sender_blocked_at.is_some_and(is_recent))
+            && !self.extend_vote_windows(&config.limits, log)
     }
 
     /// Whether the actor has only the votes of its next steps, and those steps have not stopped. Such
@@ -63,8 +70,15 @@ impl ShardHost {
             let is_active =
                 now - self.inbox.last_received_at < delay || self.scheduler.has_ready_actor();
             let timeout = delay.saturating_mul(if is_active { ACTIVE_DELAY_FACTOR } else { 1 });
+            // A large model's first step is longer than any timeout, and its votes keep arriving.
+            let has_recent_vote = || {
+                let arrival = runtime.inputs.find_newest_arrival(&self.inbox);
+                is_active && arrival.is_some_and(|time| now - time < timeout)
+            };
             step.has_only_regular_votes(message_count, log.image.get_actor(slot))
-                && self.get_wait_time(now, step) < timeout.max(step.interval * STEP_INTERVAL_FACTOR)
+                && (self.get_wait_time(now, step)
+                    < timeout.max(step.interval * STEP_INTERVAL_FACTOR)
+                    || has_recent_vote())
         })
     }
 

@@ -22,10 +22,10 @@ use crate::format::chunk::{ChunkView, ChunkWriter};
 use crate::format::message::Message;
 use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::format::{decode_value, encode_value};
-use crate::id::{ActorId, CLIENT_GROUP, SequenceNumber, Slot};
+use crate::id::{ActorId, CLIENT_GROUP, GroupId, SequenceNumber, Slot};
 use crate::image::{ActorImage, ChunkId, EdgeChange, ShardLog};
 use crate::time::Instant;
-use crate::turn::Admission;
+use crate::turn::{Admission, Application};
 
 /// The longest mailbox that is searched for a single close.
 const MAX_SEARCHED_LENGTH: usize = 64;
@@ -48,7 +48,10 @@ pub(super) struct Reclamation {
     /// The descending indexes of idle outbound pairs that wait for a later tick.
     postponed: BTreeMap<Slot, Vec<usize>>,
     /// The idle (sender, recipient) pairs that had a delivery in the outbox when this sweep started.
-    unacknowledged_pairs: FxHashSet<(ActorId, ActorId)>,
+    /// Without them, the sweep closes no pair.
+    unacknowledged_pairs: Option<FxHashSet<(ActorId, ActorId)>>,
+    /// Whether the next sweep needs those. Most pairs that carry votes are never closed.
+    may_have_reclaimable_pair: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -82,6 +85,32 @@ impl PairMoves {
     }
 }
 
+/// Tells which outbound pairs may be closed. Most have the groups of the one before.
+struct VoteGroups<'a> {
+    application: &'a Application,
+    /// The last argument and result of `may_carry_votes`.
+    last_answer: Option<((GroupId, GroupId), bool)>,
+}
+
+impl VoteGroups<'_> {
+    fn is_reclaimable(&mut self, sender: &ActorImage, recipient: ActorId) -> bool {
+        let groups = (sender.id.group, recipient.group);
+        self.last_answer.take_if(|(last_groups, _)| *last_groups != groups);
+        let (_, may_carry_votes) = *self
+            .last_answer
+            .get_or_insert_with(|| (groups, may_carry_votes(self.application, groups)));
+        !may_carry_votes
+            || sender
+                .get_edge_history()
+                .is_some_and(|it| it.reclaimable_recipients.contains(&recipient))
+    }
+}
+
+/// A type's voter groups never change, but this code may lack the recipient's type.
+fn may_carry_votes(application: &Application, (sender, recipient): (GroupId, GroupId)) -> bool {
+    application.groups.get(&recipient).is_none_or(|group| group.voter_groups.contains(&sender))
+}
+
 impl PairClose {
     pub fn new(
         slot: Slot,
@@ -105,7 +134,8 @@ impl Reclamation {
             deferred: BTreeMap::new(),
             shifts: BTreeMap::new(),
             postponed: BTreeMap::new(),
-            unacknowledged_pairs: FxHashSet::default(),
+            unacknowledged_pairs: None,
+            may_have_reclaimable_pair: true,
         }
     }
 
@@ -130,6 +160,8 @@ impl ShardHost {
         let progress =
             (now - self.reclamation.sweep_started_at).div_duration_f64(config.timeouts.idle_pair);
         let end_slot = (self.runtimes.len() as f64 * progress.min(1.0)) as usize;
+        let application = self.application.clone();
+        let mut vote_groups = VoteGroups { application: &application, last_answer: None };
         for slot in Slot::iter_range(self.reclamation.next_slot..end_slot) {
             let mut actor = log.image.get_actor_mut(slot);
             let sender = actor.id;
@@ -144,9 +176,13 @@ impl ShardHost {
             // A paused pair stays, because a paced timer waits only for the pairs that exist.
             let is_closable = |index: &usize| {
                 let recipient = actor.outbound.get_peer(*index);
-                actor.get_outbound_mut().set_idle_flag(*index)
-                    && !self.reclamation.unacknowledged_pairs.contains(&(sender, recipient))
-                    && self.is_reclaimable(&actor, recipient)
+                let was_idle = actor.get_outbound_mut().set_idle_flag(*index);
+                let is_reclaimable = vote_groups.is_reclaimable(&actor, recipient);
+                self.reclamation.may_have_reclaimable_pair |= is_reclaimable;
+                let unacknowledged_pairs = self.reclamation.unacknowledged_pairs.as_ref();
+                was_idle
+                    && is_reclaimable
+                    && unacknowledged_pairs.is_some_and(|it| !it.contains(&(sender, recipient)))
                     && admission.check_room(sender, recipient).is_ok()
             };
             let idle: Vec<_> = (0..pair_count).rev().filter(is_closable).collect();
@@ -170,19 +206,6 @@ impl ShardHost {
         if progress >= 1.0 {
             self.start_sweep(now, log);
         }
-    }
-
-    fn is_reclaimable(&self, sender: &ActorImage, recipient: ActorId) -> bool {
-        !self.may_carry_votes(sender.id, recipient)
-            || sender
-                .get_edge_history()
-                .is_some_and(|it| it.reclaimable_recipients.contains(&recipient))
-    }
-
-    /// A type's voter groups never change, but this code may lack the recipient's type.
-    fn may_carry_votes(&self, sender: ActorId, recipient: ActorId) -> bool {
-        let group = self.application.groups.get(&recipient.group);
-        group.is_none_or(|group| group.voter_groups.contains(&sender.group))
     }
 
     /// Closes those of the actor's first `max_count` postponed pairs that are still idle. Returns how
@@ -211,7 +234,10 @@ impl ShardHost {
         log: &mut ShardLog,
     ) {
         if base >= SequenceNumber::FIRST
-            && self.may_carry_votes(sender, log.image.get_actor(slot).id)
+            && may_carry_votes(
+                &self.application,
+                (sender.group, log.image.get_actor(slot).id.group),
+            )
         {
             self.runtimes[slot].step.iter_mut().for_each(|it| it.scan.has_base_counts = true);
             log.record_edge_change(slot, EdgeChange::SetSenderBase(sender, base.0));
@@ -225,8 +251,12 @@ impl ShardHost {
             inbound.get_last_received(*index) < SequenceNumber::FIRST
                 && inbound.get_peer(*index).group != CLIENT_GROUP
         };
-        let mut indexes: BTreeSet<_> = (0..inbound.get_length()).filter(is_unused).collect();
-        voters.iter().for_each(|index| _ = indexes.remove(&(*index as usize)));
+        let mut indexes: Vec<_> = (0..inbound.get_length()).filter(is_unused).collect();
+        if !indexes.is_empty() {
+            let mut is_voter = vec![false; inbound.get_length()];
+            voters.iter().for_each(|index| is_voter[*index as usize] = true);
+            indexes.retain(|index| !is_voter[*index]);
+        }
         let mut moves = PairMoves::default();
         for index in indexes.into_iter().rev() {
             self.remove_pair(slot, index, Some(&mut moves), log);
@@ -357,9 +387,7 @@ impl ShardHost {
 
     /// A pair with a delivery in the outbox must stay, but becomes dormant, so that it paces no turn.
     /// Any later send marks its pair as used.
-    fn start_sweep(&mut self, now: Instant, log: &mut ShardLog) {
-        (self.reclamation.sweep_started_at, self.reclamation.next_slot) = (now, 0);
-        self.inbox.remove_unused_routes();
+    fn find_unacknowledged_pairs(&self, log: &mut ShardLog) -> FxHashSet<(ActorId, ActorId)> {
         let (mut next_index, mut unacknowledged_pairs) = (0, FxHashSet::default());
         let find_slot = |sender| self.slots.get(&sender).copied();
         log.visit_outbox(find_slot, |sender, recipient| {
@@ -375,7 +403,15 @@ impl ShardHost {
                 }
             }
         });
-        self.reclamation.unacknowledged_pairs = unacknowledged_pairs;
+        unacknowledged_pairs
+    }
+
+    fn start_sweep(&mut self, now: Instant, log: &mut ShardLog) {
+        (self.reclamation.sweep_started_at, self.reclamation.next_slot) = (now, 0);
+        self.inbox.remove_unused_routes();
+        let may_close_pairs = mem::take(&mut self.reclamation.may_have_reclaimable_pair);
+        self.reclamation.unacknowledged_pairs =
+            may_close_pairs.then(|| self.find_unacknowledged_pairs(log));
         let deferred: Vec<_> = mem::take(&mut self.reclamation.deferred).into_values().collect();
         for closes in deferred.chunk_by(|(left, _), (right, _)| left.slot == right.slot) {
             let (slot, mut moves) = (closes[0].0.slot, PairMoves::default());

@@ -145,9 +145,15 @@ impl StepState {
         PAIR_ALLOWANCE + u32::from(self.max_vote_delay) - 1
     }
 
-    /// Whether the actor's `message_count` messages are only the votes of its next few steps.
+    /// Whether the actor's `message_count` messages are only the votes of its next few steps. Before it has
+    /// voters, any sender may be one, and one other message may be its start.
     pub fn has_only_regular_votes(&self, message_count: usize, actor: &ActorImage) -> bool {
-        self.ordinary_count == 0 && message_count <= self.get_max_plane_count() * actor.voters.len()
+        let (voter_count, max_ordinary_count) = match actor.voters.len() {
+            0 => (actor.inbound.get_length(), 1),
+            count => (count, 0),
+        };
+        self.ordinary_count <= max_ordinary_count
+            && message_count <= self.get_max_plane_count() * voter_count
     }
 
     fn get_max_plane_count(&self) -> usize {

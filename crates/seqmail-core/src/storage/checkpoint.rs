@@ -17,6 +17,8 @@ use crate::time::Instant;
 
 /// How often a journal over its target has the sizes of its shards estimated.
 const ESTIMATE_INTERVAL: Duration = Duration::from_secs(1);
+/// An estimate reads every actor, so a large one is rarer.
+const ESTIMATE_INTERVAL_PER_ACTOR: Duration = Duration::from_micros(20);
 /// A chunk is released after the journal has grown by about the node's outbox bytes, on average.
 /// A checkpoint is prepared this many times as long before it is due.
 const LEAD_FACTOR: usize = 3;
@@ -46,6 +48,12 @@ impl Storage {
             self.limit_pin(Owner::Consensus, table_bytes);
         }
         is_due
+    }
+
+    /// Call after an estimate that has read `actor_count` actors.
+    pub fn defer_next_estimate(&mut self, now: Instant, actor_count: usize) {
+        let interval = ESTIMATE_INTERVAL_PER_ACTOR * actor_count as u32;
+        self.next_estimate_at = self.next_estimate_at.max(now + interval);
     }
 
     /// Without this, a backlog in a checkpoint would count as live long after it has drained.

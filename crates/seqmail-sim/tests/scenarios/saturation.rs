@@ -1,15 +1,17 @@
-//! Overload raises no step's work, and the cluster recovers when it ends. All settings are the defaults.
+//! Overload raises no step's work, and the cluster recovers when it ends. Settings are the defaults, or scaled to the model.
 
 use std::time::Duration;
 
 use seqmail_core::metrics::Work;
-use seqmail_sim::{Fault, Slowdown, StepGraph, Vertex, World, WorldConfig, run_scenario};
+use seqmail_core::status::NodeStatus;
+use seqmail_sim::{Fault, Reaction, Slowdown, StepGraph, Vertex, World, WorldConfig, run_scenario};
 
 use super::steps::get_vertex;
 use super::support::*;
 
 const MACHINE_COUNT: usize = 12;
 const VERTEX_COUNT: usize = 240;
+const DENSE_VERTEX_COUNT: usize = 960;
 const STEP_COUNT: usize = 40;
 
 /// The totals of all nodes in some steps.
@@ -35,12 +37,33 @@ fn build_mesh(seed: u64) -> WorldConfig {
     config
 }
 
+/// Each lane has about 160 votes in a step, and each vertex's voters are spread over all indexes.
+fn build_dense_mesh(seed: u64, step_count: usize) -> WorldConfig {
+    let mut config = WorldConfig::new(seed, 3);
+    let build_vertex = |index: usize| Vertex {
+        voters: (1..=12).map(|rank| (index + 79 * rank) % DENSE_VERTEX_COUNT).collect(),
+        step_time: Duration::ZERO,
+    };
+    let vertices = (0..DENSE_VERTEX_COUNT).map(build_vertex).collect();
+    config.workload.step_graph = StepGraph { vertices, step_count, ..StepGraph::default() };
+    config
+}
+
 fn count_steps(world: &World) -> usize {
-    world.get_pair_totals(get_vertex(world, 1), get_vertex(world, 0)).handled_count
+    let voter = world.get_config().workload.step_graph.vertices[0].voters[0];
+    world.get_pair_totals(get_vertex(world, voter), get_vertex(world, 0)).handled_count
+}
+
+fn iter_statuses(world: &World) -> impl Iterator<Item = NodeStatus> {
+    (0..world.get_config().node_counts.len()).filter_map(|node| world.get_status(node))
+}
+
+fn sum_parked_bytes(world: &World) -> u64 {
+    iter_statuses(world).flat_map(|it| it.shards).map(|shard| shard.parked_bytes).sum()
 }
 
 fn sum_work(world: &World) -> [u64; 3] {
-    let statuses: Vec<_> = (0..MACHINE_COUNT).filter_map(|node| world.get_status(node)).collect();
+    let statuses: Vec<_> = iter_statuses(world).collect();
     [Work::Record, Work::StepRound, Work::SentDataFrame]
         .map(|kind| statuses.iter().map(|status| status.metrics.work_counts[kind]).sum())
 }
@@ -53,9 +76,7 @@ fn measure_steps(world: &mut World, step_count: usize) -> Outcome<StepCosts> {
     world.take_traffic();
     while !world.run_for_at_most(millis(250), |world| count_steps(world) >= end_count)? {
         assert!(world.get_time() < deadline, "step {} does not end", count_steps(world));
-        let statuses = (0..MACHINE_COUNT).filter_map(|node| world.get_status(node));
-        let parked_bytes = statuses.flat_map(|it| it.shards).map(|shard| shard.parked_bytes).sum();
-        max_parked_bytes = max_parked_bytes.max(parked_bytes);
+        max_parked_bytes = max_parked_bytes.max(sum_parked_bytes(world));
     }
     let end_work = sum_work(world);
     let [record_count, round_count, data_frame_count] =
@@ -124,4 +145,47 @@ fn steps_that_outlast_the_park_delay_park_no_vote() {
         let actors = (0..VERTEX_COUNT).map(|index| get_vertex(world, index));
         actors.map(|actor| Fault::SlowActor(actor, millis(2500))).collect()
     });
+}
+
+#[test]
+fn votes_that_exceed_the_windows_and_the_lanes_queues_are_not_parked() {
+    let measure_costs = |seed: u64, limit_bytes: Option<usize>| {
+        let mut config = build_dense_mesh(seed, 24);
+        if let Some(limit_bytes) = limit_bytes {
+            (config.limits.receive_window_bytes, config.limits.lane_queue_bytes) =
+                (16 * limit_bytes, limit_bytes);
+        }
+        let mut costs = StepCosts::default();
+        let report = run_scenario(config, |world| {
+            world.create_cluster()?;
+            world.wait_until_redundant()?;
+            world.start_steps();
+            measure_steps(world, 10)?;
+            costs = measure_steps(world, 10)?;
+            world.check_convergence()
+        });
+        assert!(report.result.is_ok(), "{report}");
+        costs
+    };
+    for seed in 0..2 {
+        let (baseline, costs) = (measure_costs(seed, None), measure_costs(seed, Some(1024)));
+        let description = format!("{costs:#?} against {baseline:#?}");
+        assert_eq!(costs.max_parked_bytes, 0, "{description}");
+        assert!(costs.record_count <= baseline.record_count * 5 / 4, "{description}");
+    }
+}
+
+#[test]
+fn start_that_outlasts_every_timeout_parks_no_vote() {
+    let report = run_scenario(build_dense_mesh(0, 2), |world| {
+        world.create_cluster()?;
+        world.wait_until_redundant()?;
+        for index in 0..DENSE_VERTEX_COUNT {
+            world.submit_command(get_vertex(world, index), Reaction::StartVertex);
+            world.run_for(millis(50))?;
+            assert_eq!(sum_parked_bytes(world), 0, "after the start of vertex {index}");
+        }
+        world.check_convergence()
+    });
+    assert!(report.result.is_ok(), "{report}");
 }

@@ -190,7 +190,10 @@ impl ShardHost {
     /// Call once for each tick of the node.
     pub(in crate::shard) fn measure_raised_queues(&mut self, limits: &Limits, log: &ShardLog) {
         let allowances = &self.flow.allowances;
-        let slots = self.flow.drain_rates.keys().copied().filter(|slot| {
+        // Every actor of a large model can have parked votes.
+        let has_raised_queue = !allowances.groups.is_empty() || !allowances.pairs.is_empty();
+        let slots = self.flow.drain_rates.keys().copied().take_while(|_| has_raised_queue);
+        let slots = slots.filter(|slot| {
             let actor = self.runtimes[*slot].schedule.id;
             allowances.is_raised(actor) && !allowances.voterless_queues.has_actor(actor)
         });

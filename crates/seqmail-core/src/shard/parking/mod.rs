@@ -33,8 +33,12 @@ use crate::time::Instant;
 const SHORT_PARK_DELAY: Duration = Duration::from_millis(20);
 /// Bounds the cost of looking at every actor.
 const MIN_DELAY_PER_ACTOR: Duration = Duration::from_micros(1);
+/// The same in the ticks, in which all of a node's shards do that: while a sender waits for it, and otherwise.
+const URGENT_SCAN_INTERVAL_PER_ACTOR: Duration = Duration::from_micros(8);
+const SCAN_INTERVAL_PER_ACTOR: Duration = Duration::from_micros(64);
 /// Bounds a pass, during which the node sends no heartbeat. The oldest messages are parked first.
 const MAX_PASS_MAILBOX_COUNT: usize = 2048;
+const MAX_PASS_MESSAGE_COUNT: usize = 1 << 14;
 
 impl ShardHost {
     /// Parks the mailboxes that have held a message for too long.
@@ -46,9 +50,12 @@ impl ShardHost {
     ) {
         self.update_idle_clients(now);
         self.measure_raised_queues(&config.limits, log);
-        if now >= self.next_parking_scan_at {
-            self.next_parking_scan_at = now + MIN_DELAY_PER_ACTOR * self.runtimes.len() as u32;
-            self.park_overdue_mailboxes(now, SHORT_PARK_DELAY, config, log);
+        let is_blocking = self.poll_blocked_sender(now, config, log);
+        let interval =
+            if is_blocking { URGENT_SCAN_INTERVAL_PER_ACTOR } else { SCAN_INTERVAL_PER_ACTOR };
+        if now - self.parking_scanned_at >= interval * self.runtimes.len() as u32 {
+            self.parking_scanned_at = now;
+            self.park_overdue_mailboxes(now, SHORT_PARK_DELAY, is_blocking, config, log);
         }
     }
 
@@ -63,10 +70,13 @@ impl ShardHost {
     ) -> Instant {
         let delay = (commit_latency * 2).max(MIN_DELAY_PER_ACTOR * self.runtimes.len() as u32);
         if self.vote_parking_at.take_if(|parking_at| *parking_at <= now).is_some() {
-            self.park_overdue_mailboxes(now, delay, config, log);
+            let is_blocking = self.poll_blocked_sender(now, config, log);
+            self.park_overdue_mailboxes(now, delay, is_blocking, config, log);
         }
         if self.vote_parking_at.is_none() && self.inbox.take_blocked_flag() {
             self.sender_blocked_at = Some(now);
+            // A blocked sender would otherwise start the round without its votes.
+            self.extend_vote_windows(&config.limits, log);
             let is_useful = delay < SHORT_PARK_DELAY && self.cohorts.has_members();
             self.vote_parking_at = is_useful.then_some(now + delay);
         }
@@ -78,6 +88,7 @@ impl ShardHost {
         &mut self,
         now: Instant,
         min_vote_delay: Duration,
+        is_blocking: bool,
         config: &NodeConfig,
         log: &mut ShardLog,
     ) {
@@ -93,7 +104,6 @@ impl ShardHost {
         if !self.inbox.has_overdue_section(now, min_delay) {
             return;
         }
-        let is_blocking = self.has_blocked_sender_recently(now, long_delay);
         let may_park_votes = is_blocking
             || is_congested
             || self.votes_parked_at.is_none_or(|time| now - time >= long_delay);
@@ -126,18 +136,30 @@ impl ShardHost {
                 overdue.push((Reverse(age), slot, urgent_delay));
             }
         }
-        if overdue.len() > MAX_PASS_MAILBOX_COUNT {
+        if self.count_pass_mailboxes(&overdue) < overdue.len() {
             // A held actor keeps one unparked message, and would stay among the oldest for good.
             overdue.retain(|(_, slot, _)| self.is_delaying_ack(*slot));
         }
-        if overdue.len() > MAX_PASS_MAILBOX_COUNT {
-            overdue.select_nth_unstable(MAX_PASS_MAILBOX_COUNT);
-            overdue.truncate(MAX_PASS_MAILBOX_COUNT);
+        if self.count_pass_mailboxes(&overdue) < overdue.len() {
+            overdue.sort_unstable();
+            overdue.truncate(self.count_pass_mailboxes(&overdue));
         } else if overdue.iter().any(|(_, slot, _)| self.runtimes[*slot].step.is_some()) {
             self.votes_parked_at = Some(now);
         }
         let slots = overdue.into_iter().map(|(_, slot, min_age)| (slot, min_age));
         self.park_or_return(now, slots, config, log);
+    }
+
+    /// Returns how many of the first mailboxes one pass takes, which is at least one.
+    fn count_pass_mailboxes(&self, overdue: &[(Reverse<Duration>, Slot, Duration)]) -> usize {
+        let mut message_count = 0;
+        let has_room = |(_, slot, _): &&(_, Slot, _)| {
+            let counts = self.runtimes[*slot].inputs.get_counts();
+            let has_room = message_count < MAX_PASS_MESSAGE_COUNT;
+            message_count += counts.message_count - counts.parked_count;
+            has_room
+        };
+        overdue.iter().take(MAX_PASS_MAILBOX_COUNT).take_while(has_room).count()
     }
 
     /// Whether an open lane may be waiting for the actor to park or return a message.
