@@ -384,10 +384,8 @@ impl Assignment {
     /// Returns the primary once it takes lanes. That includes a first takeover that
     /// needs no confirmation, since it is about to be recorded.
     pub fn get_receiving_primary(&self) -> Option<NodeId> {
-        let is_prompt = self.is_next_epoch()
-            && !self.is_halted
-            && self.unconfirmed_position.is_none()
-            && crate::experiment::get_value(25) == 0;
+        let is_prompt =
+            self.is_next_epoch() && !self.is_halted && self.unconfirmed_position.is_none();
         if is_prompt { self.primary } else { self.get_serving_primary() }
     }
 

@@ -78,19 +78,31 @@ fn portable_shard_leaves_a_node_that_never_answers() {
     }
 }
 
-#[test]
-fn portable_shard_moves_away_and_back_while_any_node_is_late_or_returns_with_an_old_disk() {
-    for (substitute_index, is_backup_slow) in [(BACKUP, false), (STANDBY, false), (SPARE, true)] {
-        let model = HandoverModel {
-            is_backup_slow,
-            has_return: true,
-            ..build_portable_model(substitute_index)
-        };
-        for index in [PRIMARY, BACKUP, STANDBY, SPARE] {
-            assert_correct(&HandoverModel { delayed_indexes: vec![index], ..model.clone() });
-            assert_correct(&HandoverModel { faulty_indexes: vec![index], ..model.clone() });
-        }
+/// Any one node may be late, or return with an old disk.
+fn assert_correct_with_return(model: HandoverModel) {
+    let model = HandoverModel { has_return: true, ..model };
+    for index in [PRIMARY, BACKUP, STANDBY, SPARE] {
+        assert_correct(&HandoverModel { delayed_indexes: vec![index], ..model.clone() });
+        assert_correct(&HandoverModel { faulty_indexes: vec![index], ..model.clone() });
     }
+}
+
+#[test]
+fn portable_shard_moves_to_its_backup_and_back() {
+    assert_correct_with_return(build_portable_model(BACKUP));
+}
+
+#[test]
+fn portable_shard_moves_to_its_standby_and_back() {
+    assert_correct_with_return(build_portable_model(STANDBY));
+}
+
+#[test]
+fn portable_shard_moves_to_two_new_nodes_and_back() {
+    assert_correct_with_return(HandoverModel {
+        is_backup_slow: true,
+        ..build_portable_model(SPARE)
+    });
 }
 
 #[test]

@@ -35,7 +35,7 @@ use self::long_turns::LongTurns;
 use self::primaries::choose_primaries;
 pub(crate) use self::speed_planner::SpeedInput;
 use self::speed_planner::{SpeedPlan, SpeedPlanner};
-use self::steps::{Step, are_backups_sufficient, choose_step};
+use self::steps::{choose_step, keep_sufficient_replicas};
 use crate::config::Timeouts;
 use crate::format::peer::ControlReport;
 use crate::id::{NodeId, ShardId};
@@ -177,17 +177,18 @@ pub(super) fn move_replicas(
     if !decision.may_move && decision.paused_shards.is_empty() {
         return Vec::new();
     }
-    let mut steps = list_steps(assignments, ring, decision);
-    // Among slow nodes plans keep coming, so a backup that is only not the default one waits for the next.
-    if ring.has_slow_node() && steps.iter().all(|step| step.is_optional || step.next.is_active()) {
-        steps.retain(|step| step.next.is_active());
-    }
-    let moved_shards = steps.iter().map(|step| step.shard).filter(|_| decision.may_move).collect();
-    steps.into_iter().for_each(|step| assignments[step.shard.to_index()] = step.next);
+    let steps = list_steps(assignments, ring, decision);
+    let moved_shards =
+        steps.iter().map(|(shard, _)| *shard).filter(|_| decision.may_move).collect();
+    steps.into_iter().for_each(|(shard, next)| assignments[shard.to_index()] = next);
     moved_shards
 }
 
-fn list_steps(assignments: &[Assignment], ring: &Ring, decision: &MoveDecision) -> Vec<Step> {
+fn list_steps(
+    assignments: &[Assignment],
+    ring: &Ring,
+    decision: &MoveDecision,
+) -> Vec<(ShardId, Assignment)> {
     let is_filling =
         |it: &Assignment| it.is_active() && it.standby.is_some() && !it.is_standby_ready;
     let batch_limit = MIN_BATCH_LIMIT.max(assignments.len() / BATCH_DIVISOR);
@@ -211,15 +212,8 @@ fn list_steps(assignments: &[Assignment], ring: &Ring, decision: &MoveDecision) 
             assignment.primary.filter(|id| has_long_turn && ring.is_eligible(*id)).or(primary);
         let mut planned = ring.choose_replicas(shard, assignment.home, primary, may_take_role);
         // Among slow nodes the default replicas change with each plan, and following them gains nothing.
-        if has_slow_node
-            && planned[0] == current[0]
-            && crate::experiment::get_value(26) == 0
-            && are_backups_sufficient(assignment, planned, ring)
-        {
-            let standby = assignment.standby.filter(|id| ring.is_preferred(*id));
-            let standby =
-                standby.or_else(|| ring.choose_node(shard, assignment.home, &current[..3]));
-            planned = [current[0], current[1], current[2], standby];
+        if has_slow_node {
+            planned = keep_sufficient_replicas(shard, assignment, planned, ring);
         }
         if planned == current {
             continue;
@@ -227,8 +221,7 @@ fn list_steps(assignments: &[Assignment], ring: &Ring, decision: &MoveDecision) 
         let is_urgent = current.into_iter().flatten().any(|node_id| ring.is_slow(node_id));
         let is_draining = current.into_iter().flatten().any(|node_id| !ring.is_eligible(node_id));
         let has_new_primary = planned[0] != current[0];
-        let is_direct = assignment.is_portable() && crate::experiment::get_value(24) == 0;
-        let needs_room = !(is_urgent || is_direct || is_filling(assignment));
+        let needs_room = !(is_urgent || assignment.is_portable() || is_filling(assignment));
         if (decision.is_membership_stable
             || is_urgent
             || is_draining
@@ -238,17 +231,9 @@ fn list_steps(assignments: &[Assignment], ring: &Ring, decision: &MoveDecision) 
             && let Some(next) = choose_step(shard, assignment, planned, ring)
             && !(assignment.is_pinned() && next.primary != assignment.primary)
         {
-            let is_optional = !has_new_primary && are_backups_sufficient(assignment, planned, ring);
-            steps.push(Step { shard, next, is_optional, needs_room });
+            room -= usize::from(needs_room);
+            steps.push((shard, next));
         }
     }
-    // Optional steps may wait indefinitely among slow nodes, so they get room last.
-    steps.sort_by_key(|step| (step.is_optional, step.is_optional && !step.next.is_active()));
-    steps.retain(|step| {
-        let has_room = room > 0 || !step.needs_room;
-        room = room.saturating_sub(step.needs_room.into());
-        has_room
-    });
-    steps.sort_by_key(|step| step.shard);
     steps
 }

@@ -14,21 +14,32 @@ use crate::placement::{Assignment, CopyCount, ReplicaSet, Separation};
 /// A primary and its backups.
 type Replicas = SmallVec<[NodeId; 3]>;
 
-pub(super) struct Step {
-    pub shard: ShardId,
-    pub next: Assignment,
-    /// The shard has its planned primary, and backups that are as good as the planned ones.
-    pub is_optional: bool,
-    /// The step counts against the limit of a batch.
-    pub needs_room: bool,
-}
-
-/// `planned` is in the order of `Assignment::list_roles`.
-pub(super) fn are_backups_sufficient(
+/// Returns `planned`, which is in the order of `Assignment::list_roles`, or the current replicas if they
+/// have its primary and are as good.
+pub(super) fn keep_sufficient_replicas(
+    shard: ShardId,
     current: &Assignment,
     planned: [Option<NodeId>; 4],
     ring: &Ring,
-) -> bool {
+) -> [Option<NodeId>; 4] {
+    if planned[0] != current.primary || !are_backups_sufficient(current, planned, ring) {
+        return planned;
+    }
+    let mut roles = current.list_roles();
+    let best_standby = ring.choose_node(shard, current.home, &roles[..3]);
+    let get_rank = |standby: Option<NodeId>| {
+        let replicas = current.iter_synchronous_replicas();
+        let eligible = standby.filter(|id| ring.is_eligible(*id));
+        eligible.map(|id| (ring.is_preferred(id), ring.get_domains().get_separation(id, replicas)))
+    };
+    let ranks = get_rank(current.standby).zip(get_rank(best_standby));
+    if !ranks.is_some_and(|(own, best)| own.0 >= best.0 && own.1 >= best.1) {
+        roles[3] = best_standby;
+    }
+    roles
+}
+
+fn are_backups_sufficient(current: &Assignment, planned: [Option<NodeId>; 4], ring: &Ring) -> bool {
     let get_separation = |[_, backup, second_backup, _]: [Option<NodeId>; 4]| {
         let get = |id, others: [_; 2]| {
             ring.get_domains().get_separation(id, others.into_iter().flatten())
@@ -54,10 +65,7 @@ pub(super) fn choose_step(
     // With fewer eligible machines than copies, a draining node keeps its copy.
     let planned = ReplicaSet::new(current.get_copy_count(), [primary, backup, second_backup])?;
     let previous = current.get_current_replicas()?;
-    if current.is_portable()
-        && crate::experiment::get_value(24) == 0
-        && keeps_tolerance(previous, &planned, ring)
-    {
+    if current.is_portable() && keeps_tolerance(previous, &planned, ring) {
         return build_step(current, previous, &planned, planned_standby);
     }
     let target = match choose_next_target(shard, current.home, previous, planned, ring) {

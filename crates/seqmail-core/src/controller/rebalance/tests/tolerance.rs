@@ -1,7 +1,7 @@
 //! The planner raises the failure tolerance without a delay, and never lowers it.
 
 use super::*;
-use crate::placement::{CopyCount, Relief, build_genesis_table_with_copies};
+use crate::placement::{CopyCount, Mobility, Relief, build_genesis_table_with_copies};
 
 impl Cluster {
     fn find_missing_separation(&self) -> Option<String> {
@@ -38,6 +38,15 @@ impl Cluster {
 
 #[test]
 fn no_move_for_speed_or_to_a_new_home_lowers_the_tolerance() {
+    check_random_moves(Mobility::Stepwise);
+}
+
+#[test]
+fn no_move_of_a_portable_shard_lowers_the_tolerance() {
+    check_random_moves(Mobility::Portable);
+}
+
+fn check_random_moves(mobility: Mobility) {
     let mut random = fastrand::Rng::with_seed(1);
     for trial in 0..40 {
         let machine_count = random.u64(6..=22);
@@ -47,6 +56,7 @@ fn no_move_for_speed_or_to_a_new_home_lowers_the_tolerance() {
         let hellos = Vec::from_iter((0..machine_count).map(|it| build_hello(it, rack_count)));
         cluster
             .update_table(|it| *it = build_genesis_table_with_copies(&hellos, copy_count).unwrap());
+        cluster.table.assignments.iter_mut().for_each(|entry| entry.mobility = mobility);
         cluster.is_separated = false;
         let context = format!("trial {trial}: {machine_count} machines, {rack_count:?} racks");
         for _ in 0..2 {
@@ -66,7 +76,7 @@ fn no_move_for_speed_or_to_a_new_home_lowers_the_tolerance() {
     }
 }
 
-/// Every other shard has an optional step, which waits while a node is slow.
+/// Every other shard has an optional step, which is skipped while a node is slow.
 #[test]
 fn optional_steps_leave_room_for_the_last_shard_to_leave_its_rack() {
     let mut cluster = Cluster::new(24, Some(4));
@@ -89,7 +99,7 @@ fn optional_steps_leave_room_for_the_last_shard_to_leave_its_rack() {
         entry.complete = entry.get_current_replicas().unwrap();
     }
     let moved_shards = move_replicas(&mut assignments, &ring, &moves);
-    assert_eq!(moved_shards.last().map(|shard| shard.to_index()), Some(assignments.len() - 1));
+    assert_eq!(moved_shards, [ShardId(assignments.len() as u16 - 1)]);
 }
 
 #[test]
