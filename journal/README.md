@@ -63,7 +63,8 @@ describe today's system.
 | [many-slow-machines](design/many-slow-machines.md) | Why the planner stalled on 200 busy machines, and emptying against partial shares | current |
 | [overload](design/overload.md) | Why an overload must add no work to a step, and what is still missed | current |
 | [three-copies](design/three-copies.md) | The option that survives two disk faults | current |
-| [handover](design/handover.md) | Planned moves in batches, which wait for no slow node | current |
+| [handover](design/handover.md) | Planned moves in batches, which wait for no slow node | partly superseded by [portable-shards](design/portable-shards.md) |
+| [portable-shards](design/portable-shards.md) | Moves in one takeover, and where a pause's time goes | current |
 | [control-plane-scaling](design/control-plane-scaling.md) | The control plane at 2,000 nodes | current |
 
 ## Data path and flow control
