@@ -20,6 +20,7 @@ mod flow_control;
 mod growth_bounds;
 mod held_messages;
 mod large_data;
+mod large_nodes;
 mod many_timers;
 mod node;
 mod progress;

@@ -263,6 +263,36 @@ fn ack_counts_only_for_its_own_opening_of_the_lane() {
 }
 
 #[test]
+fn old_chunk_without_acks_is_expanded_only_if_its_source_lacks_room() {
+    for has_room in [true, false] {
+        let (mut outbox, shard_map) = build_outbox(1);
+        outbox.limits.shard_outbox_bytes = if has_room { 1 << 20 } else { 2 };
+        outbox.add_chunk(Instant(0), ORIGIN, &build_chunk(1, &[build_tag(0, 1)]), &shard_map);
+        run_sweep(&mut outbox);
+        outbox.compact_chunks(Instant(10_000_000), Duration::from_secs(2));
+        assert_eq!(outbox.peers[0].lanes[0].get_queue().is_none(), has_room);
+    }
+}
+
+#[test]
+fn extended_lane_repeats_its_ack_request_only_while_it_is_backlogged() {
+    let (mut outbox, shard_map) = build_outbox(1);
+    outbox.limits.lane_queue_bytes = 100;
+    outbox.add_chunk(Instant(0), ORIGIN, &build_chunk(1000, &[build_tag(0, 1)]), &shard_map);
+    run_sweep(&mut outbox);
+    let (shard, lane_id) = (ShardId(0), outbox.peers[0].lanes[0].get_id().unwrap());
+    assert_eq!([(); 2].map(|()| outbox.take_ack_requests(&[]).len()), [1, 0]);
+    let request_counts = [500, 2000].map(|extension_bytes| {
+        outbox.clear_admission_change();
+        let extension = LaneMessage::Extend { shard, lane_id, extension_bytes };
+        outbox.handle_message(Instant(0), PEER, extension);
+        assert!(outbox.may_need_ack_request());
+        outbox.take_ack_requests(&[]).len()
+    });
+    assert_eq!(request_counts, [1, 0]);
+}
+
+#[test]
 fn stalled_lane_keeps_only_its_own_chunks() {
     let (mut outbox, shard_map) = build_outbox(2);
     for shard in [1, 0].map(ShardId) {
