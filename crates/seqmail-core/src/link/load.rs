@@ -36,8 +36,5 @@ impl Links {
         self.bulk_delay = (timeout / LINKS_PER_FAILURE_TIMEOUT * delayed_count).min(MAX_BULK_DELAY);
         let machine_link_count = link_count * self.machine_node_count;
         self.load_factor = (1 + machine_link_count / LINKS_PER_FACTOR).min(MAX_LOAD_FACTOR) as u8;
-        if crate::experiment::get_value(44) == 1 {
-            self.load_factor = 1;
-        }
     }
 }
