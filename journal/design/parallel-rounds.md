@@ -76,7 +76,7 @@ The row that never lends shows how far the host's speed changed between runs. `r
 | Delivering a round's sections on the workers | Not built. A frame is delivered when it arrives, faster than the tunnel brings the next, and a late node gets its votes while it waits for its commit. It needs a second wake-up and a barrier |
 | Waking the workers at the last pass, or letting them spin | Not built. The pass takes 0.3 ms, and the polling thread starts the turns at once |
 | Sealing and routing on the worker | Not built. `add_chunk` is 0.5% of a node's CPU, and needs the node's outbox |
-| Running a stopped worker's turn again elsewhere | Not built. For more than half of its time a worker holds the shard itself |
+| Running a stopped worker's turn again elsewhere | Not built. For about half of its time a worker is in no handler, and holds the shard itself |
 
 ## Tests
 
