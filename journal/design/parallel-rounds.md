@@ -46,7 +46,10 @@ Nodes with under three cores, Python nodes and steps that keep their rate get no
 | Two workers and the polling thread | 10.1, 17.4 | No |
 | Three workers alone | 9.2, 16.6 | No: it depends on a wake-up, and gains nothing |
 
-The wait of a tick and the watchdog's narrower recall were not measured alone.
+The wait of a tick, the watchdog's narrower recall and the count of lent shards as uncommitted were not measured alone. Three scenarios of the simulator sent no more frames without the last.
+
+On 200 machines a round of steps has 2.8 wake-ups, or 2.9 with a vote delay. A round of `random` has 6 on 48 machines and 11.5 on 200, because each large pass of messages is also lent.
+`random` had no comparison within one run on separate machines.
 
 ## One host
 
@@ -78,7 +81,25 @@ The row that never lends shows how far the host's speed changed between runs. `r
 | Sealing and routing on the worker | Not built. `add_chunk` is 0.5% of a node's CPU, and needs the node's outbox |
 | Running a stopped worker's turn again elsewhere | Not built. For about half of its time a worker is in no handler, and holds the shard itself |
 
+## What is left on the polling thread
+
+No part is worth a thread of its own, or more than a few percent if it were free. Shares of all CPU time, with callees, for 64 local nodes of 600 actors at 2.5 steps a second, with LTO.
+A section then has 30 votes, as on 200 machines. Stacks were cut at 3 KiB, so the larger rows are lower bounds.
+
+| Part | Percent |
+|-|-:|
+| Encrypting and writing frames, of which the kernel has 10 | 13 |
+| Reading and decrypting them | 9 |
+| Delivering sections, of which linked votes are 2.8 | 6.8 |
+| Waiting in the poll | 4.4 |
+| Applying other nodes' records | 2.8 |
+| Building a sweep's frames | 2.0 |
+| Routing committed output | 1.6 |
+| The rest of the flushes | 9 |
+
+On 200 machines, the tunnel and the kernel use 94 ms of CPU a step beside the node's 63, and the last machine's turns are now 23 ms of its 153.
+
 ## Tests
 
 `lending_tests.rs` counts the wake-ups and records of a round on real threads, and blocks turns under loans. `shuttle` explores the queue, and a recall that does not wait.
-A quarter of the simulator's seeds lend every ready shard at once.
+A quarter of the simulator's seeds lend every ready shard at once. No test stops a worker that holds its shard.
