@@ -277,7 +277,6 @@ impl Listing {
             TableMessage::Delta(build_delta().into()),
             TableMessage::Full(build_table().into()),
             TableMessage::Rejected { version: 7 },
-            TableMessage::CompressedDelta { base_version: 1, bytes: vec![0xaa, 0xbb].into() },
         ]);
         self.add_enum(&[
             ShardReport::Complete { position: END },

@@ -4,7 +4,6 @@
 //! (`floors`), then any number of [`PeerMessage`]s, each followed by a length-prefixed body that is
 //! often empty.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::client::Administration;
@@ -246,11 +245,6 @@ pub enum TableMessage {
     /// The sender has met a table of `version` that lacks commits of its own history.
     Rejected {
         version: u64,
-    },
-    /// An encoded `TableDelta` in the DEFLATE format.
-    CompressedDelta {
-        base_version: u64,
-        bytes: Bytes,
     },
 }
 

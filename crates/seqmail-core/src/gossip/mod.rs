@@ -6,20 +6,14 @@
 //! A higher version alone does not make a table right. A node [compares](Table::compare_with) each one
 //! that has a new fork with its own commits, and never gives one up by itself.
 
-mod compression;
 mod conflicts;
 
-use std::cell::OnceCell;
 use std::collections::VecDeque;
 use std::collections::vec_deque::Iter;
 use std::time::Duration;
 
-use bytes::Bytes;
-
-use self::compression::{compress_delta, decompress_delta};
 use self::conflicts::Conflicts;
 use crate::config::NodeConfig;
-use crate::format::DecodeError;
 use crate::format::peer::{PeerMessage, TableMessage};
 use crate::id::NodeId;
 use crate::link::Links;
@@ -39,8 +33,8 @@ const MAX_SPECULATIVE_ENTRY_COUNT: usize = 256;
 /// The timeout of a pull grows with the table, because each repeat can cost another copy of it.
 const MIN_PULL_TIMEOUT: Duration = Duration::from_millis(200);
 const PULL_TIMEOUT_PER_SEED: Duration = Duration::from_micros(500);
-/// A node often hears of a version before the tree brings it: from the controller, or from the first node
-/// that sends a round. In a large cluster it pulls at once only from a partner, or those few would serve all.
+/// Every reporting node hears of a version from the controller before the tree brings it. In a large
+/// cluster it waits for the tree, or five nodes would send the change to all.
 const MAX_UNDELAYED_MEMBER_COUNT: usize = 32;
 const TREE_DELAY_PER_MEMBER: Duration = Duration::from_millis(2);
 
@@ -51,20 +45,14 @@ pub(crate) type PositionReader<'a> = &'a dyn Fn() -> DiskPositions;
 pub(crate) struct TableCopy {
     pub table: Option<Table>,
     /// The deltas that led to `table`, oldest first.
-    deltas: VecDeque<RetainedDelta>,
+    deltas: VecDeque<TableDelta>,
     /// The version asked for, and when to ask another peer.
     pull: Option<(u64, Instant)>,
-    /// When a peer from which no pull starts at once first showed a version after this one.
+    /// When a controller member first showed a version after this one.
     behind_since: Option<Instant>,
     pub conflicts: Conflicts,
     /// The table or a conflict has changed since the node last acted on them.
     pub is_changed: bool,
-}
-
-struct RetainedDelta {
-    delta: TableDelta,
-    /// As received, or the result of `compress_delta` once it is first sent.
-    compressed: OnceCell<Option<Bytes>>,
 }
 
 impl TableCopy {
@@ -140,20 +128,18 @@ impl TableCopy {
             if delta.is_new_generation {
                 self.deltas.clear();
             } else {
-                self.deltas.push_back(RetainedDelta { delta, compressed: OnceCell::new() });
+                self.deltas.push_back(delta);
             }
             self.record_change(previous_generation);
         }
     }
 
-    /// Asks `peer` for its newer table, unless another request is outstanding. `has_probed` says that
-    /// a takeover of that peer waits for this node.
+    /// Asks `peer` for its newer table, unless another request is outstanding.
     pub fn pull_from(
         &mut self,
         now: Instant,
         peer: NodeId,
         peer_version: u64,
-        has_probed: impl FnOnce() -> bool,
         config: &NodeConfig,
         links: &mut Links,
     ) {
@@ -165,10 +151,7 @@ impl TableCopy {
         }
         // A controller member takes no Raft message of a later generation, so it cannot wait.
         let is_new_generation = get_generation(peer_version) > self.get_generation();
-        let is_near =
-            links.sender.is_partner(peer) || has_probed() || crate::experiment::get_value(28) == 1;
-        if let Some(table) = &self.table
-            && (!is_near || table.controllers.contains(&peer))
+        if let Some(table) = self.table.as_ref().filter(|table| table.controllers.contains(&peer))
             && !(is_new_generation && table.controllers.contains(&config.node_id))
         {
             let excess_count = table.members.len().saturating_sub(MAX_UNDELAYED_MEMBER_COUNT);
@@ -190,17 +173,9 @@ impl TableCopy {
         read_positions: PositionReader<'_>,
         links: &mut Links,
         storage: &mut Storage,
-    ) -> Result<(), DecodeError> {
+    ) {
         match message {
             TableMessage::Delta(delta) => self.install_delta(*delta, read_positions, storage),
-            TableMessage::CompressedDelta { base_version, bytes } => {
-                if base_version == self.get_version() {
-                    self.install_delta(decompress_delta(&bytes)?, read_positions, storage);
-                    let last =
-                        self.deltas.back().filter(|it| it.delta.base_version == base_version);
-                    last.into_iter().for_each(|it| _ = it.compressed.set(Some(bytes.clone())));
-                }
-            }
             TableMessage::Full(table) => self.install_table(*table, read_positions, storage),
             TableMessage::Rejected { version } => {
                 if get_generation(version) > self.get_generation()
@@ -218,7 +193,6 @@ impl TableCopy {
                 }
             }
         }
-        Ok(())
     }
 
     /// Pushes the changes that `peer` is not known to have.
@@ -269,18 +243,14 @@ impl TableCopy {
     }
 
     /// Like `get_deltas`, up to the size of the table: a client passes no deltas on.
-    pub fn get_client_deltas(
-        &self,
-        known_version: u64,
-    ) -> Option<impl Iterator<Item = &TableDelta>> {
+    pub fn get_client_deltas(&self, known_version: u64) -> Option<Iter<'_, TableDelta>> {
         let shard_count = self.table.as_ref().map_or(0, |table| table.assignments.len());
-        let deltas = self.get_deltas(known_version)?;
-        (count_entries(deltas.clone()) <= shard_count).then(|| deltas.map(|it| &it.delta))
+        self.get_deltas(known_version).filter(|deltas| count_entries(deltas.clone()) <= shard_count)
     }
 
     /// Returns the deltas from `known_version` onward, unless they are no longer retained or would
     /// be over twice the size of the table.
-    fn get_deltas(&self, known_version: u64) -> Option<Iter<'_, RetainedDelta>> {
+    fn get_deltas(&self, known_version: u64) -> Option<Iter<'_, TableDelta>> {
         let missing_count = self.get_version().saturating_sub(known_version);
         let start = (self.deltas.len() as u64).checked_sub(missing_count)?;
         let deltas = self.deltas.range(start as usize..);
@@ -342,23 +312,15 @@ impl TableCopy {
         else {
             return false;
         };
-        for RetainedDelta { delta, compressed } in deltas {
-            let message = match compressed
-                .get_or_init(|| compress_delta(delta))
-                .clone()
-                .filter(|_| crate::experiment::get_value(27) == 0)
-            {
-                Some(bytes) => {
-                    TableMessage::CompressedDelta { base_version: delta.base_version, bytes }
-                }
-                None => TableMessage::Delta(Box::new(delta.clone())),
-            };
-            links.sender.send(peer, PeerMessage::Table(message));
+        for delta in deltas {
+            links
+                .sender
+                .send(peer, PeerMessage::Table(TableMessage::Delta(Box::new(delta.clone()))));
         }
         true
     }
 }
 
-fn count_entries(deltas: Iter<'_, RetainedDelta>) -> usize {
-    deltas.map(|RetainedDelta { delta, .. }| delta.assignments.len() + delta.witnesses.len()).sum()
+fn count_entries(deltas: Iter<'_, TableDelta>) -> usize {
+    deltas.map(|delta| delta.assignments.len() + delta.witnesses.len()).sum()
 }

@@ -63,14 +63,7 @@ impl Node {
                 }
             }
         }
-        self.tables.pull_from(
-            self.now,
-            peer,
-            header.table_version,
-            || true,
-            &self.config,
-            &mut self.links,
-        );
+        self.tables.pull_from(self.now, peer, header.table_version, &self.config, &mut self.links);
         Ok(())
     }
 

@@ -95,15 +95,7 @@ impl Node {
                 self.apply_table();
             }
         }
-        let has_probed = || self.probes.values().any(|(_, prober, _)| *prober == peer);
-        self.tables.pull_from(
-            self.now,
-            peer,
-            header.table_version,
-            has_probed,
-            &self.config,
-            &mut self.links,
-        );
+        self.tables.pull_from(self.now, peer, header.table_version, &self.config, &mut self.links);
         Ok(())
     }
 
@@ -163,7 +155,7 @@ impl Node {
             PeerMessage::Table(message) => {
                 let Self { config, evidence, shards, tables, links, storage, .. } = self;
                 let read_positions = || read_disk_positions(config, evidence, shards);
-                tables.handle_message(peer, message, &read_positions, links, storage)?;
+                tables.handle_message(peer, message, &read_positions, links, storage);
             }
             PeerMessage::Consensus { generation } if generation != self.tables.get_generation() => {
             }

@@ -374,8 +374,7 @@ impl Replica {
         {
             tracing::debug!(target: "move_trace", shard = %copy.shard, "start");
             copy.discard_fragments();
-            let feed = takeover.take_current_feed(copy);
-            self.role = Role::Primary(Box::new(Primary::start(now, feed, copy)));
+            self.role = Role::Primary(Box::new(Primary::start(now, copy)));
         }
         if let Role::Primary(primary) = &mut self.role {
             primary.advance(now, copy);

@@ -49,18 +49,10 @@ pub(super) struct Primary {
 }
 
 impl Primary {
-    /// `current_feed` is that of a replica which has answered a probe of this epoch with the position of `copy`.
-    pub fn start(now: Instant, current_feed: Option<Feed>, copy: &mut LocalCopy) -> Self {
+    pub fn start(now: Instant, copy: &mut LocalCopy) -> Self {
         copy.commit_index = CommitIndex::INITIAL;
         let mut primary = Self { is_new: true, ..Self::default() };
         primary.handle_assignment(now, copy);
-        if let Some(mut feed) = current_feed
-            && let Some(position) = feed.queued
-            && let Some(backup) = primary.backups.iter_mut().find(|it| it.peer == feed.peer)
-        {
-            feed.push_update(copy.log.build_transfer(position));
-            *backup = feed;
-        }
         primary
     }
 

@@ -162,13 +162,6 @@ impl Takeover {
         false
     }
 
-    /// Call after the takeover. Returns the feed of its only peer, if that has the same copy. Such a backup
-    /// needs no second probe, since this node has inherited no floor or crash that it lacks.
-    pub fn take_current_feed(&mut self, copy: &LocalCopy) -> Option<Feed> {
-        let is_only = self.peers.len() == 1 && crate::experiment::get_value(29) == 0;
-        self.peers.pop_if(|feed| is_only && feed.queued == Some(copy.log.image.position))
-    }
-
     pub fn get_report(&self, copy: &LocalCopy) -> Option<ShardReport> {
         let assignment = copy.get_assignment();
         let position = copy.log.image.position;
