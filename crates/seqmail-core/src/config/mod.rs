@@ -58,8 +58,8 @@ pub struct Limits {
     /// The size of one part of a checkpoint or replica transfer, and of one frame's messages.
     pub part_bytes: usize,
     /// The rate of full copies and large deltas to standbys, which leaves room for live traffic.
-    /// A ready standby also gets a multiple of its shard's write rate. A shard of at most 1/48 of this
-    /// moves without a standby.
+    /// A ready standby also gets a multiple of its shard's write rate. A shard whose actors have at most
+    /// 1/48 of this moves without a standby.
     pub repair_bytes_per_second: usize,
     /// The journal is truncated to this size, or to three times its live data if that is larger.
     pub journal_target_bytes: usize,

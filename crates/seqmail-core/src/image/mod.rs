@@ -160,9 +160,13 @@ impl ShardImage {
             + self.actors.iter().map(get_actor_bytes).sum::<usize>()
     }
 
-    /// Whether `estimate_copy_bytes` is at most `max_bytes`, in a time that `max_bytes` bounds.
-    pub fn is_copy_within(&self, max_bytes: usize) -> bool {
-        self.actors.len() * ENTRY_BYTES <= max_bytes && self.estimate_copy_bytes() <= max_bytes
+    /// Whether the actors' share of `estimate_copy_bytes` and the chunks' are within these limits. It visits
+    /// no more actors than fit.
+    pub fn is_copy_within(&self, max_actor_bytes: usize, max_chunk_bytes: usize) -> bool {
+        let chunk_bytes = self.outbox_bytes + self.inbox_bytes;
+        chunk_bytes <= max_chunk_bytes
+            && self.actors.len() * ENTRY_BYTES <= max_actor_bytes
+            && self.estimate_copy_bytes() - chunk_bytes <= max_actor_bytes
     }
 
     /// Iterates over all chunks, in order.

@@ -17,9 +17,12 @@ use crate::time::Instant;
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// A shard whose size varies around the limit causes at most two table changes in this time.
 const MIN_STEPWISE_DURATION: Duration = Duration::from_secs(30);
-/// A portable shard's copy has at most this fraction of `Limits::repair_bytes_per_second`. A node's
+/// A portable shard's actors have at most this fraction of `Limits::repair_bytes_per_second`. A node's
 /// primaries and backups then arrive within a third of a second at that rate.
 const REPAIR_RATE_DIVISOR: usize = 48;
+/// Its messages may have this many times as much. One late receiver keeps seconds of them in every outbox,
+/// and a standby lacks those too.
+const CHUNK_FACTOR: usize = 4;
 
 impl Node {
     /// Call once for each tick.
@@ -43,8 +46,14 @@ impl LocalShard {
         limits: &Limits,
         has_events: impl Fn(ActorMut<'_>) -> bool,
     ) {
+        let assignment = self.replica.copy.get_assignment();
+        // A move that an incoming primary has refused is not repeated at once, whatever the reason.
+        let is_refused =
+            !assignment.is_portable() && !assignment.is_active() && !assignment.is_next_epoch();
         let log = &mut self.replica.copy.log;
-        if !log.image.is_copy_within(limits.repair_bytes_per_second / REPAIR_RATE_DIVISOR)
+        let max_actor_bytes = limits.repair_bytes_per_second / REPAIR_RATE_DIVISOR;
+        if is_refused
+            || !log.image.is_copy_within(max_actor_bytes, CHUNK_FACTOR * max_actor_bytes)
             || has_matching_actor(log, has_events)
         {
             self.stepwise_until = Some(now + MIN_STEPWISE_DURATION);

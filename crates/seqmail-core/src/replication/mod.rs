@@ -210,9 +210,6 @@ impl Replica {
         let is_new_epoch = get_epoch(next) != get_epoch(self.copy.assignment.as_ref());
         let running_epoch = self.get_primary_epoch();
         if is_new_epoch {
-            if next.is_some_and(|it| it.primary == Some(node_id)) {
-                tracing::debug!(target: "move_trace", shard = %self.copy.shard, "epoch");
-            }
             self.seal_record(now);
             self.copy.discard_fragments();
         }
@@ -372,7 +369,6 @@ impl Replica {
         if let Role::Candidate(takeover) = &mut self.role
             && takeover.advance(now, floor, copy)
         {
-            tracing::debug!(target: "move_trace", shard = %copy.shard, "start");
             copy.discard_fragments();
             self.role = Role::Primary(Box::new(Primary::start(now, copy)));
         }

@@ -25,7 +25,6 @@ const SEAL_WAIT_DIVISOR: u32 = 8;
 pub(super) struct Primary {
     /// The first record of the current epoch.
     epoch_start: Position,
-    traced_start: Position,
     /// The last position that all replicas have synced, in an epoch in which they are recorded.
     replicated: Position,
     /// The default until this primary's first commit.
@@ -118,7 +117,6 @@ impl Primary {
             if let Some(position) =
                 backup.queued.filter(|queued| *queued != copy.log.image.position)
             {
-                tracing::debug!(target: "move_trace", shard = %copy.shard, "transfer");
                 backup.push_update(copy.log.build_transfer(position));
             }
         }
@@ -144,13 +142,6 @@ impl Primary {
         let backup_durable = self.backups.iter().map(|feed| feed.durable).min().unwrap_or_default();
         let ends = [copy.durable, backup_durable].map(Position::get_record_index);
         self.uncommitted.record_synced(now, ends);
-        if !copy.get_assignment().is_active()
-            && self.traced_start != self.epoch_start
-            && self.get_replicated_position(copy).is_some()
-        {
-            self.traced_start = self.epoch_start;
-            tracing::debug!(target: "move_trace", shard = %copy.shard, "complete");
-        }
         if let Some(position) = self.get_replicated_position(copy)
             && (copy.get_assignment().is_active() || planted_bug!(ReleaseBeforeCompareAndSwap))
         {
@@ -166,9 +157,6 @@ impl Primary {
         let is_in_history =
             (self.committed.index..=self.replicated.index).contains(&position.index);
         if position > self.committed && is_in_history {
-            if self.committed < self.epoch_start && position >= self.epoch_start {
-                tracing::debug!(target: "move_trace", shard = %copy.shard, "commit");
-            }
             copy.effects.push_back(Effect::Committed(position));
             self.committed = position;
             copy.commit_index.advance_to(position);

@@ -128,7 +128,7 @@ impl Takeover {
             let Some(peer_position) = feed.queued else { return false };
             if assignment.complete.contains(&feed.peer)
                 && peer_position > position
-                && !planted_bug!(NoPositionComparison)
+                && (is_incoming || !planted_bug!(NoPositionComparison))
             {
                 (position, source) = (peer_position, Some(feed.peer));
             }
@@ -156,7 +156,6 @@ impl Takeover {
         };
         let fetch =
             ReplicationMessage::Fetch { base: own_position, next_fragment: copy.next_fragment };
-        tracing::debug!(target: "move_trace", shard = %copy.shard, "fetch");
         copy.send(source, fetch);
         self.state = State::Fetching(source);
         false

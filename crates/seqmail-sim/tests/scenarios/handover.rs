@@ -90,6 +90,34 @@ fn large_shard_moves_through_its_standby_until_it_has_shrunk() {
 }
 
 #[test]
+fn shard_stays_portable_while_its_outbox_waits_for_a_late_receiver() {
+    const MAX_ACTOR_BYTES: u64 = 10 << 10;
+    let build_config = |seed| {
+        let mut config = build_config(seed);
+        config.limits.repair_bytes_per_second = 48 * MAX_ACTOR_BYTES as usize;
+        // Nothing is acknowledged before it is parked.
+        config.timeouts.park_delay = seconds(60);
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let sender = world.add_subject_apart_from_client();
+        let recipient = world.add_subject(|[primary, ..]| primary != sender.primary).actor;
+        let fault = Fault::SlowActor(recipient, seconds(8));
+        world.inject(fault.clone())?;
+        while world.get_subject_status(sender).outbox_bytes < 2 * MAX_ACTOR_BYTES {
+            world.send_reaction(0, sender.actor, Reaction::Multicast(vec![vec![recipient]; 20]));
+            world.run_for(millis(20))?;
+        }
+        world.run_for(seconds(3))?;
+        assert!(world.get_subject_status(sender).outbox_bytes > MAX_ACTOR_BYTES);
+        assert!(world.get_assignment(sender.shard).is_portable());
+        world.lift(&fault)?;
+        world.check_convergence()
+    });
+}
+
+#[test]
 fn incoming_primary_refuses_a_state_with_events_that_the_table_does_not_know_of() {
     const EVENTS: &[u8] = b"a state with events";
     let build_config = |seed| {
