@@ -9,6 +9,10 @@ use crate::time::Instant;
 const SETTLING_TIME: Duration = Duration::from_secs(2);
 /// A batch counts as over after this many periods, even if a copy never ends.
 const MAX_PERIOD_COUNT: u32 = 2;
+/// A plan restarts copies, whose traffic can cause the next plan. So after two in a row that have not let them
+/// end, the next waits this long for them, and twice as long each further time, up to the maximum.
+const MIN_COPY_WAIT: Duration = Duration::from_secs(1);
+const MAX_COPY_WAIT: Duration = Duration::from_secs(32);
 
 #[derive(Default)]
 pub(super) struct BatchCost {
@@ -18,6 +22,8 @@ pub(super) struct BatchCost {
     paused_since: Option<Instant>,
     pause_time: Duration,
     pause_count: u32,
+    /// The plans since every shard last had its copies.
+    unfinished_plan_count: u32,
 }
 
 impl BatchCost {
@@ -28,21 +34,24 @@ impl BatchCost {
         is_new_plan: bool,
         period: Duration,
     ) {
+        let has_health = |health| table.assignments.iter().any(|it| it.get_health() == health);
+        let is_finished =
+            !has_health(ShardHealth::Recovering) && !has_health(ShardHealth::Repairing);
         if is_new_plan {
-            *self = Self { started_at: Some(now), ..Self::default() };
+            let unfinished_plan_count = self.unfinished_plan_count + 1;
+            *self = Self { started_at: Some(now), unfinished_plan_count, ..Self::default() };
         }
+        self.unfinished_plan_count *= u32::from(!is_finished);
         // A pause that has begun counts however long it is.
         if self.get_running_since(now, period).is_none() && self.paused_since.is_none() {
             return;
         }
-        let has_health = |health| table.assignments.iter().any(|it| it.get_health() == health);
         if has_health(ShardHealth::Recovering) {
             self.paused_since.get_or_insert(now);
         } else if let Some(since) = self.paused_since.take() {
             (self.pause_time, self.pause_count) =
                 (self.pause_time + (now - since), self.pause_count + 1);
         }
-        let is_finished = self.paused_since.is_none() && !has_health(ShardHealth::Repairing);
         self.finished_at = is_finished.then(|| self.finished_at.unwrap_or(now));
     }
 
@@ -59,6 +68,12 @@ impl BatchCost {
     /// Whether the nodes' figures are from after the last plan. Its copies may take much longer.
     pub fn is_plan_measured(&self, now: Instant) -> bool {
         self.get_age(now) >= SETTLING_TIME
+    }
+
+    pub fn is_waiting_for_copies(&self, now: Instant) -> bool {
+        self.unfinished_plan_count.checked_sub(2).is_some_and(|count| {
+            self.get_age(now) < MAX_COPY_WAIT.min(MIN_COPY_WAIT * 2_u32.saturating_pow(count))
+        })
     }
 
     fn get_age(&self, now: Instant) -> Duration {

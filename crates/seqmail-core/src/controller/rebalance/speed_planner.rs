@@ -193,7 +193,9 @@ impl SpeedPlanner {
         let is_return_due = is_return_time
             && !is_recovering
             && candidates.nodes.iter().zip(&shares).any(|(node, share)| is_return(node, *share));
-        if is_repaid || is_return_due || (is_switch && has_plan) {
+        if (is_repaid || is_return_due || (is_switch && has_plan))
+            && !self.batch_cost.is_waiting_for_copies(now)
+        {
             tracing::info!(
                 table_version = table.version,
                 is_repaid,

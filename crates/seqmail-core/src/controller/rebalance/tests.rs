@@ -35,6 +35,8 @@ struct Cluster {
     plan_count: usize,
     /// Otherwise pairs may share a rack, until the planner has separated them.
     is_separated: bool,
+    /// Otherwise no standby gets its copy.
+    is_filling: bool,
 }
 
 /// The node of machine `number` has the id `number + 1`.
@@ -91,6 +93,7 @@ impl Cluster {
             phase_count,
             plan_count,
             is_separated: true,
+            is_filling: true,
         };
         cluster.update_table(|_| {});
         cluster
@@ -102,7 +105,7 @@ impl Cluster {
         self.table.version += 1;
         for entry in &mut self.table.assignments {
             entry.complete = entry.get_current_replicas().unwrap();
-            (entry.complete_epoch, entry.is_standby_ready) = (entry.epoch, true);
+            (entry.complete_epoch, entry.is_standby_ready) = (entry.epoch, self.is_filling);
             entry.witnesses = Witnesses::new(entry.witnesses.current);
         }
         self.rebalancer.handle_table(self.now, &self.table, &Timeouts::default());
@@ -767,4 +770,18 @@ fn no_node_counts_while_the_median_is_slowing_down() {
     cluster.factor_percents = (0..12).map(|number| (number, 2000)).collect();
     cluster.run_for(20);
     assert_eq!(cluster.plan_count, 0);
+}
+
+#[test]
+fn plans_become_rarer_while_the_copies_of_earlier_ones_have_not_ended() {
+    let plan_counts = [true, false].map(|is_filling| {
+        let mut cluster = Cluster::new(40, None);
+        cluster.is_filling = is_filling;
+        for number in 0..15 {
+            cluster.factor_percents.insert(2 * number, 1000);
+            cluster.run_for(3);
+        }
+        cluster.plan_count
+    });
+    assert_eq!(plan_counts, [15, 7]);
 }
