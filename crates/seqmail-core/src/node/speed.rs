@@ -63,24 +63,6 @@ impl Node {
             if self.speed.finish_period(*now, table, input, is_silent) {
                 self.storage.append_sync_marker();
             }
-            let (speed, id) = (self.speed.get_own_speed(), Some(self.config.node_id));
-            let count = |f: &dyn Fn(&crate::placement::Assignment) -> bool| {
-                table.assignments.iter().filter(|it| f(it)).count()
-            };
-            tracing::trace!(
-                target: "speed_trace",
-                "s {} {} {} {} {} {} {} {} {} {}",
-                table.version,
-                count(&|it| it.primary == id),
-                count(&|it| it.backup == id),
-                speed.cpu_wait_percent,
-                speed.stop_percent,
-                speed.wake_delay.as_micros(),
-                speed.write_latency.as_micros(),
-                speed.round_trip.as_micros(),
-                speed.retransmission_percent,
-                speed.slowness.map_or("-", |it| it.resource.get_name()),
-            );
         }
         // A limit on a disk's operations does not show at one write in each period.
         let relief = table.members.get(&self.config.node_id).and_then(|member| member.relief);

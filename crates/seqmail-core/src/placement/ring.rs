@@ -231,9 +231,7 @@ impl Ring {
                 || self.is_eligible(node_id)
                 || self.is_same_machine(*first_ineligible.get_or_insert(node_id), node_id)
         });
-        let has_slow_default = defaults.iter().any(|index| self.is_slow(get_node(*index)))
-            && crate::experiment::get_value(17) == 0
-            && crate::experiment::get_value(16) != 1;
+        let has_slow_default = defaults.iter().any(|index| self.is_slow(get_node(*index)));
         let nearby = nearby.take_while(move |_| !has_slow_default);
         let mut random = fastrand::Rng::with_seed(shard.0.into());
         let scattered = (0..node_count).map(move |_| random.u32(..node_count as u32) as usize);

@@ -266,11 +266,9 @@ impl SpeedMonitor {
         self.update_verdict(now, compute_quantile_speed(&speeds, 2));
         // A rise shows sooner in the figures than in the verdict, for which the partners' would be too old.
         let NodeSpeed { cpu_wait_percent, stop_percent, .. } = &mut self.own_speed;
-        if crate::experiment::get_value(16) != 1 {
-            *cpu_wait_percent =
-                self.cpu.compute_latest_percent(|it| it.wait_time).max(*cpu_wait_percent);
-            *stop_percent = self.cpu.compute_latest_percent(|it| it.stop_time).max(*stop_percent);
-        }
+        *cpu_wait_percent =
+            self.cpu.compute_latest_percent(|it| it.wait_time).max(*cpu_wait_percent);
+        *stop_percent = self.cpu.compute_latest_percent(|it| it.stop_time).max(*stop_percent);
         self.baseline = compute_quantile_speed(&speeds, 4);
         self.send_report(now, table, previous);
         let is_suspect = self.writes.get_latest() >= MIN_ADDED_DELAY / 2 || !input.has_replica;
@@ -300,7 +298,6 @@ impl SpeedMonitor {
     fn send_report(&mut self, now: Instant, table: &Table, previous: Option<Slowness>) {
         let slowness = self.own_speed.slowness;
         let work_time = self.work.compute_work_time();
-        tracing::trace!(target: "speed_trace", "w {}", work_time.unwrap_or_default().as_micros());
         let report =
             Some(SpeedReport { speed: self.own_speed, baseline: self.baseline, work_time }).filter(
                 |report| {

@@ -79,10 +79,6 @@ fn measure_period(earlier: &KernelTimes, core_count: usize) -> (CpuSample, Kerne
     let queued_share = later.sum_threads(earlier).compute_wait_share(duration, core_count);
     let [segment_count, retransmission_count] = later.segments.count_since(&earlier.segments);
     let wait_time = duration.mul_f64(queued_share).max(stop_time);
-    let [own, machine] = [later.sum_threads(earlier), later.machine.subtract(earlier.machine)];
-    let values = [duration, own.run_time, own.wait_time, machine.run_time, machine.wait_time];
-    let values = values.map(|it| it.as_millis());
-    tracing::trace!(target: "speed_trace", "c {values:?} {:.0} {}", 100.0 * late_share, wake_delay.as_micros());
     (
         CpuSample {
             duration,

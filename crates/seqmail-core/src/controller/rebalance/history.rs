@@ -92,7 +92,7 @@ impl NodeHistory {
             self.held_cost
                 .take_if(|held| 2.0 * (cost.cpu_factor - 1.0) >= held.get_slowdown() - 1.0);
         }
-        let is_noisy = cost.cpu_factor > 1.0 && !super::policy::is_old();
+        let is_noisy = cost.cpu_factor > 1.0;
         let period_count = if is_noisy { NOISY_DECAY_PERIOD_COUNT } else { DECAY_PERIOD_COUNT };
         let weight = (elapsed.div_duration_f64(period) / period_count).min(1.0);
         self.latest_cost = cost;

@@ -1,4 +1,4 @@
-//! How shards are divided depends on what a slow node holds up. `journal/design/many-slow-machines.md`
+//! How shards are divided depends on what a slow node holds up. `journal/design/measured-work.md`
 //! has the measurements.
 
 use crate::speed::RoundTimes;
@@ -51,37 +51,10 @@ impl Policy {
     };
 
     pub fn new(round: RoundTimes) -> Self {
-        let mut policy = Self::select(round);
-        let get = crate::experiment::get_value;
-        if get(16) == 1 && policy.min_share > 0.3 {
-            (policy.min_share, policy.max_added_load, policy.fixed_share) = (1.0, 1.0, 0.45);
-            (policy.relief_factor, policy.return_factor) = (1.15, 1.05);
-        } else if get(16) == 1 && round.path_time.is_zero() {
-            (policy.relief_factor, policy.return_factor) = (1.8, 1.5);
-        }
-        policy.fixed_share = get_percent(18, policy.fixed_share);
-        policy.relief_factor = get_percent(20, policy.relief_factor);
-        policy.max_added_load = get_percent(22, policy.max_added_load);
-        policy.min_share = get_percent(19, policy.min_share);
-        policy
-    }
-
-    fn select(round: RoundTimes) -> Self {
         match round.path_time.is_zero() {
             true => Self::WITHOUT_STEPS,
             false if 2 * round.turn_time >= round.path_time => Self::LONG_TURNS,
             false => Self::SHORT_TURNS,
         }
     }
-}
-
-pub(super) fn get_percent(slot: usize, default: f64) -> f64 {
-    match crate::experiment::get_value(slot) {
-        0 => default,
-        percent => percent as f64 / 100.0,
-    }
-}
-
-pub(super) fn is_old() -> bool {
-    crate::experiment::get_value(16) == 1
 }

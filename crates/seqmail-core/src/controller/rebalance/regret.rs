@@ -38,10 +38,6 @@ impl Regret {
         self.lost_seconds = (self.lost_seconds + added_seconds).max(0.0);
     }
 
-    pub fn get_gain(&self) -> f64 {
-        self.gain
-    }
-
     /// Call after `add_sample`, once the samples are from after the last plan.
     pub fn evaluate_last_plan(&mut self, elapsed: Duration) {
         let Some(previous) = self.previous_step_time else { return };
@@ -53,12 +49,9 @@ impl Regret {
 
     /// Without steps a late node gathers a backlog, which makes any plan urgent.
     pub fn is_repaid(&self, plan_cost: Duration, period: Duration, has_steps: bool) -> bool {
-        let is_old = super::policy::is_old();
-        let doubling_count =
-            self.useless_plan_count.saturating_sub((!is_old).into()).min(MAX_DOUBLING_COUNT);
+        let doubling_count = self.useless_plan_count.saturating_sub(1).min(MAX_DOUBLING_COUNT);
         let min_seconds = self.compute_price(plan_cost, period) * f64::from(1 << doubling_count);
         let factor = if self.gain >= LARGE_GAIN || !has_steps { 0.5 } else { 1.0 };
-        let factor = factor * super::policy::get_percent(21, 1.0);
         self.gain > MIN_GAIN && self.lost_seconds >= factor * min_seconds
     }
 
@@ -73,7 +66,7 @@ impl Regret {
     }
 
     fn compute_price(&self, plan_cost: Duration, period: Duration) -> f64 {
-        let index = usize::from(self.has_plan && !super::policy::is_old());
+        let index = usize::from(self.has_plan);
         let min_price = period / MIN_REGRET_DIVISORS[index];
         plan_cost.mul_f64(REPAYMENT_FACTORS[index]).max(min_price).as_secs_f64()
     }

@@ -38,7 +38,6 @@ pub(super) struct Candidate {
     /// Whether it may get back what it has lost.
     pub may_return: bool,
     pub is_load_suspect: bool,
-    pub skips_probation: bool,
     /// Whether it may be without other roles. Set by `select_relievable`.
     pub is_relievable: bool,
 }
@@ -59,10 +58,7 @@ impl Candidate {
 
     /// Whether the node has not been measured under load, and so gets only the smallest share.
     pub fn needs_probation(&self) -> bool {
-        self.is_relievable
-            && self.current.primary_count == 0
-            && self.home_count > 0
-            && !self.skips_probation
+        self.is_relievable && self.current.primary_count == 0 && self.home_count > 0
     }
 }
 
@@ -77,7 +73,6 @@ impl Candidates {
             cost: PathCost::FAST,
             may_return: false,
             is_load_suspect: false,
-            skips_probation: false,
             is_relievable: false,
         });
         let mut candidates =
@@ -110,7 +105,7 @@ impl Candidates {
         });
         let (mut steady_path, mut power_sum) = (1.0_f64, 0.0);
         for (path, cost) in paths.zip(costs) {
-            match cost.cpu_factor > 1.0 && self.policy.has_steps && !super::policy::is_old() {
+            match cost.cpu_factor > 1.0 && self.policy.has_steps {
                 true => power_sum += path.powi(TAIL_EXPONENT),
                 false => steady_path = steady_path.max(path),
             }

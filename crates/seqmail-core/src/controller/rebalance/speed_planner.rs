@@ -55,7 +55,6 @@ pub(super) struct SpeedPlanner {
     placements: Vec<[NodeId; 2]>,
     congestion: Congestion,
     persistence: Persistence,
-    variant: Option<u64>,
     /// The plan for the next table.
     pub plan: Option<SpeedPlan>,
 }
@@ -158,23 +157,11 @@ impl SpeedPlanner {
                     *latest = node.cost;
                 }
                 // A share of the CPU time scales with the load, so that node may regain some shards.
-                // A return that shares the pause of another plan costs nothing.
-                node.may_return &= (is_return_time || (has_steps && !super::policy::is_old()))
+                // With steps, a return during the pause of another plan costs nothing.
+                node.may_return &= (is_return_time || has_steps)
                     && history.changed_at.is_none_or(|time| now - time >= return_interval)
                     && held_cost.is_none()
                     && 1.0 + node.cost.delay < RETURN_SLOWDOWN;
-            }
-        }
-        let variant = (16..24).fold(0_u64, |hash, slot| {
-            hash.wrapping_mul(1009).wrapping_add(crate::experiment::get_value(slot))
-        });
-        let is_switch = self.variant.replace(variant).is_some_and(|it| it != variant);
-        for node in &mut candidates.nodes {
-            if is_switch {
-                node.may_return = node.has_lost_roles();
-                node.skips_probation = true;
-                node.cost =
-                    self.nodes.get(&node.node_id).map_or(PathCost::FAST, |it| it.expected_cost);
             }
         }
         candidates.select_relievable(&FailureDomains::new(table));
@@ -193,20 +180,12 @@ impl SpeedPlanner {
         let is_return_due = is_return_time
             && !is_recovering
             && candidates.nodes.iter().zip(&shares).any(|(node, share)| is_return(node, *share));
-        if (is_repaid || is_return_due || (is_switch && has_plan))
-            && !self.batch_cost.is_waiting_for_copies(now)
-        {
-            tracing::info!(
+        if (is_repaid || is_return_due) && !self.batch_cost.is_waiting_for_copies(now) {
+            tracing::debug!(
                 table_version = table.version,
                 is_repaid,
-                gain_percent = (100.0 * self.regret.get_gain()) as i32,
-                cost = ?plan_cost,
-                empty_count = shares.iter().filter(|it| it.primary_count == 0).count(),
-                relieved_count = shares.iter().filter(|it| it.is_relieved).count(),
-                max_share = shares.iter().map(|it| it.primary_count).max(),
-                "planned new shares"
-            );
-            tracing::debug!(
+                empty_count = shares.iter().filter(|share| share.primary_count == 0).count(),
+                max_primary_count = shares.iter().map(|share| share.primary_count).max(),
                 regret = ?self.regret,
                 ?batch_cost,
                 round_time = ?input.round.path_time,
@@ -255,16 +234,11 @@ impl SpeedPlanner {
         }
         let fast_time = compute_fast_work_time(samples.values());
         for (node_id, history) in &mut self.nodes {
-            let Some((report, cost)) = samples.get_mut(node_id) else {
-                history.add_work_factor(None, elapsed, period);
-                continue;
-            };
-            history.add_work_factor(
-                fast_time.and_then(|it| cost.compute_work_factor(report, it)),
-                elapsed,
-                period,
-            );
-            if !super::policy::is_old() && crate::experiment::get_value(23) == 0 {
+            let sample = samples.get_mut(node_id);
+            let factor =
+                sample.as_ref().and_then(|(it, cost)| cost.compute_work_factor(it, fast_time?));
+            history.add_work_factor(factor, elapsed, period);
+            if let Some((_, cost)) = sample {
                 *cost = cost.apply_work_factor(history.work_factor);
             }
         }
@@ -274,10 +248,7 @@ impl SpeedPlanner {
             let is_counted = history.has_lost_roles()
                 || (history.is_relapse(now, period) && !self.persistence.is_cluster_overloaded())
                 || self.persistence.is_confirmed(*node_id, input.step_count.is_some(), period);
-            let cost = samples
-                .get(node_id)
-                .map(|(_, cost)| *cost)
-                .filter(|_| is_counted && crate::experiment::get_value(16) != 2);
+            let cost = samples.get(node_id).map(|(_, cost)| *cost).filter(|_| is_counted);
             if !is_counted && self.persistence.is_cluster_overloaded() {
                 history.expected_cost = PathCost::FAST;
             }

@@ -1,6 +1,5 @@
 //! The planner on tables alone: every takeover and fill succeeds in the change after its start.
 
-mod replay;
 mod tolerance;
 
 use std::collections::BTreeMap;
