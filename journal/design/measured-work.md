@@ -52,12 +52,36 @@ The two figures differ in whether fewer working machines also mean fewer frames.
 **The hypothesis was wrong.** Emptying fewer machines gains nothing by itself, since a path grows only with the root of the shards. The gain is in knowing which machines are slow.
 Every threshold is flat: 140 random settings on an earlier trace gained at most 7%. Reacting faster gains 1 to 2% and spends it on pauses.
 
-Without steps, a model of each node's backlog chose a lower price after the first plan, and relief from 2.2 times the median. The largest backlog fell from 1.2 to 0.8 s, and the moved shards from 17 to 11 a second.
 A loss of CPU time now also counts once three samples show it, in place of the mean of 2 s.
 
 ## On separate machines
 
-RESULTS
+**No gain was measured.** On 200 very busy machines (`430be652`), the new and the previous rules alternated in windows of one run:
+
+| Rules | Windows | Mean step, ms | Median | Stolen ms for each step and machine | Working machines |
+|-|-:|-:|-:|-:|-:|
+| New | 4 | 193 ± 43 | 157 | 69 | 137 |
+| Previous | 3 | 188 ± 17 | 158 | 52 | 131 |
+
+Such windows cannot show 10%, and each switch costs a plan. So the rules rest on the replay, and on the predictors above.
+
+## Without steps
+
+On those machines `random` at 75 million votes a second had a p99 of 2.75 s, and no refusal. On 48 quieter ones it had 86 ms. The fast machines were busy for 55 to 60% of the time, and
+a node with six shards or more fell behind once it lost 55% of its time. Ever more did during the run. Two of the planner's values made it worse:
+
+- A node with two shards was busy for half as long as one with thirteen, so the fixed share is about 0.5, and not 0.25. Nodes shed one or two shards in each plan, and stayed behind.
+- Relief from 2.2 times the median, which a model without backups had chosen, left 17 to 19 backups on nodes that lost 70%.
+
+| Replay of a node's backlog on those stops | Shards over 150 ms behind | Largest backlog | Moved pairs a second |
+|-|-:|-:|-:|
+| The previous rules | 1.3% | 3.7 s | 28 |
+| That run's | 2.9% | 7.5 s | 20 |
+| A fixed share of 0.45, and relief from 1.5 | 0.5% | 3.0 s | 29 |
+| That, with a tolerance of 0.1; with 17 shards at most | 0.5%; 0.3% | 2.6; 2.2 s | 32; 34 |
+
+The values now lie between the last rows, and have not run on separate machines. A p99 of 300 ms is unlikely on such hosts: the moves alone pause about 1% of the messages.
+Not built: leaving the shards of a slow node that has time to spare, which would save most moves on quiet hosts.
 
 ## Wrong guesses
 

@@ -53,14 +53,7 @@ impl Node {
                 },
                 pending_write: self.storage.get_pending_write(),
             };
-            // A slow link still delivers something. A partition is a matter for the failure detector.
-            let is_silent = |peer| {
-                links
-                    .observe_peer(peer)
-                    .last_progress_at
-                    .is_none_or(|time| *now - time > links.get_failure_timeout())
-            };
-            if self.speed.finish_period(*now, table, input, is_silent) {
+            if self.speed.finish_period(*now, table, input) {
                 self.storage.append_sync_marker();
             }
         }

@@ -221,13 +221,7 @@ impl SpeedMonitor {
 
     /// Updates this node's figures and its verdict. Returns whether the journal must write
     /// something, because a disk that is slow or has no replica is not measured otherwise.
-    pub fn finish_period(
-        &mut self,
-        now: Instant,
-        table: &Table,
-        input: PeriodInput,
-        is_silent: impl Fn(NodeId) -> bool,
-    ) -> bool {
+    pub fn finish_period(&mut self, now: Instant, table: &Table, input: PeriodInput) -> bool {
         self.period_end = now + SPEED_PERIOD;
         let has_run_turn = mem::replace(&mut self.turn_count, input.turn_count) < input.turn_count;
         if has_run_turn || input.has_pending_work {
@@ -250,8 +244,7 @@ impl SpeedMonitor {
         let has_written = self.writes.finish_period(pending_latency);
         let write_latency = compute_trimmed_mean(self.writes.get_periods());
         let is_slow = |peer| self.peer_speeds.get(&peer).is_some_and(|it| it.0.slowness.is_some());
-        let round_trip =
-            self.round_trips.finish_period(now, |peer| is_slow(peer) || is_silent(peer));
+        let round_trip = self.round_trips.finish_period(now, is_slow);
         self.own_speed = NodeSpeed {
             cpu_wait_percent,
             wake_delay,

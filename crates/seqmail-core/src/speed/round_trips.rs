@@ -86,7 +86,7 @@ impl RoundTrips {
     }
 
     /// Returns the round trip to the faster half of the targets, apart from those that `is_slow`
-    /// or unreachable themselves while others are not.
+    /// themselves while others are not.
     pub fn finish_period(&mut self, now: Instant, is_slow: impl Fn(NodeId) -> bool) -> Duration {
         for target in &mut self.targets {
             target.latencies.finish_period(target.pending.front().map(|(_, time)| now - *time));

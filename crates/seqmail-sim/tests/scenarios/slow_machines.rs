@@ -201,26 +201,3 @@ fn the_messages_of_a_node_do_not_grow_with_the_cluster() {
     });
     assert!(report.result.is_ok(), "{report}");
 }
-
-#[test]
-fn silent_partners_make_no_machine_slow() {
-    let report = run_scenario(WorldConfig::new(1, 20), |world| {
-        start_ticks(world)?;
-        // Without the controller, nothing is evicted.
-        let members: Vec<_> =
-            world.get_table().controllers.iter().filter_map(|id| world.find_node(*id)).collect();
-        let others = (0..20).filter(|node| !members.contains(node));
-        let (running, paused): (Vec<_>, Vec<_>) = others.partition(|node| node % 4 != 0);
-        for node in members.into_iter().chain(paused) {
-            world.inject(Fault::Pause(node))?;
-        }
-        for _ in 0..16 {
-            world.run_for(millis(250))?;
-            let get_slowness =
-                |node: &usize| world.get_status(*node).unwrap().metrics.speed.slowness;
-            assert_eq!(running.iter().find_map(get_slowness), None);
-        }
-        Ok(())
-    });
-    assert!(report.result.is_ok(), "{report}");
-}

@@ -25,10 +25,9 @@ impl Policy {
     /// Nobody waits for the slowest node, so each only has to keep up, and every moved role delays messages.
     const WITHOUT_STEPS: Self = Self {
         has_steps: false,
-        fixed_share: 0.25,
-        relief_factor: 2.2,
-        return_factor: 1.8,
-        min_tolerance: 0.2,
+        max_added_load: 0.875,
+        relief_factor: 1.5,
+        min_tolerance: 0.15,
         ..Self::LONG_TURNS
     };
     /// A step is mostly computation, to which a slow node can contribute.

@@ -784,3 +784,13 @@ fn plans_become_rarer_while_the_copies_of_earlier_ones_have_not_ended() {
     });
     assert_eq!(plan_counts, [15, 7]);
 }
+
+#[test]
+fn without_steps_a_slow_machine_among_noisy_ones_loses_its_backups_too() {
+    let mut cluster = Cluster::new(40, None);
+    cluster.round = RoundTimes::default();
+    cluster.factor_percents = (0..40).map(|it| (it, if it < 10 { 100 } else { 150 })).collect();
+    cluster.factor_percents.insert(20, 300);
+    cluster.run_for(10);
+    assert_eq!(cluster.count_roles(20)[1..], [0, 0]);
+}
