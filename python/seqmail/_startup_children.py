@@ -5,12 +5,16 @@ A Python process records its own accesses. Of any other, only the files in its c
 
 import contextlib
 import functools
+import glob
 import inspect
+import itertools
 import json
 import os
+import re
 import shlex
+import string
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -19,6 +23,7 @@ from seqmail._startup_files import StartupFiles
 # `_child_site/sitecustomize.py` reads it.
 _VARIABLE_NAME = "SEQMAIL_STARTUP_FILES"
 _SITE_DIRECTORY = str(Path(__file__).with_name("_child_site"))
+_SHELL_NAMES = "sh", "bash", "dash", "zsh"
 
 
 def record_child_processes(files: StartupFiles) -> None:
@@ -33,13 +38,13 @@ def record_child_processes(files: StartupFiles) -> None:
             values = inspect.signature(initialize).bind(*arguments, **options).arguments
             # An iterator could be read only once.
             if not isinstance(command := values.get("args", ()), Iterator):
-                _observe_command(files, command, values.get("cwd"), values.get("shell", False))
+                _observe_command(files, command, values)
         initialize(*arguments, **options)
 
     @functools.wraps(system)
     def run_shell(command: Any) -> int:
         with contextlib.suppress(TypeError, ValueError):
-            _observe_command(files, command, None, is_shell=True)
+            _observe_command(files, command, {"shell": True})
         return system(command)
 
     def restore_functions() -> None:
@@ -54,19 +59,43 @@ def record_child_processes(files: StartupFiles) -> None:
     files.cleanup_functions.append(restore_functions)
 
 
-def _observe_command(files: StartupFiles, command: Any, directory: Any, is_shell: bool) -> None:
+def _observe_command(files: StartupFiles, command: Any, options: Mapping[str, Any]) -> None:
+    """`options` are those of `Popen`."""
     is_sequence = not isinstance(command, str | bytes | os.PathLike)
     words = list(map(os.fsdecode, command if is_sequence else [command]))
-    if is_shell and words:
-        lexer = shlex.shlex(words[0], posix=True, punctuation_chars=True)
-        lexer.whitespace_split = True
-        words[:1] = lexer
-    elif words and Path(words[0]).name.startswith("python"):
+    words = ["sh", "-c", *words] if options.get("shell") else words
+    directory, environment = Path(os.fsdecode(options.get("cwd") or ".")), options.get("env")
+    environment = os.environ if environment is None else environment
+    program = Path(words[0]).name if words else ""
+    if program in _SHELL_NAMES and words[2:] and re.fullmatch(r"-\w*c", words[1]):
+        _observe_shell_command(files, words.pop(2), directory, environment)
+    elif program.startswith("python") and _has_site_directory(words, environment):
         # It reads any other file from the run's copy.
         words = [word for word in words[1:] if word.endswith(".py")][:1]
     for word in words:
         for name in {word, word.partition("=")[2]}:
-            files.observe_argument(Path(os.fsdecode(directory or "."), name))
+            files.observe_argument(directory / name)
+
+
+def _observe_shell_command(
+    files: StartupFiles, command: str, directory: Path, environment: Mapping[Any, Any]
+) -> None:
+    """It follows `cd`, variables and patterns, and no other syntax."""
+    lexer = shlex.shlex(command, posix=True, punctuation_chars=True)
+    lexer.whitespace_split = True
+    for previous, word in itertools.pairwise(["", *lexer]):
+        word = string.Template(word).safe_substitute(environment, PWD=directory.absolute())
+        if previous == "cd":
+            directory /= os.path.expanduser(word)  # noqa: PTH111
+        for name in map(os.path.expanduser, {word, word.partition("=")[2]}):
+            for match in name, *glob.glob(name, root_dir=directory):  # noqa: PTH207
+                files.observe_argument(directory / match)
+
+
+def _has_site_directory(words: list[str], environment: Mapping[Any, Any]) -> bool:
+    is_isolated = any(re.match(r"-[bBdiOPqsuvx]*[EIS]", word) for word in words[1:])
+    is_inherited = _SITE_DIRECTORY in str(environment.get("PYTHONPATH"))
+    return is_inherited and _VARIABLE_NAME in environment and not is_isolated
 
 
 def _list_search_path() -> list[str]:

@@ -23,6 +23,7 @@ from typing import Any, Literal, cast
 
 CONFIGURATION_SUFFIXES = (".cfg", ".conf", ".gin", ".ini", ".json", ".py", ".toml", ".yaml", ".yml")
 _SYSTEM_DIRECTORIES = "/dev", "/etc", "/proc", "/sys", "/usr/lib", "/usr/share"
+_PROGRAM_DIRECTORIES = "/bin", "/sbin", "/usr/bin", "/usr/sbin", f"{sys.prefix}/bin"
 
 _open, _open_code, _get_code = io.open, io.open_code, SourceFileLoader.get_code
 _SEARCH_FUNCTIONS = {
@@ -50,6 +51,8 @@ class StartupFiles:
         self.early_paths: list[Path] = []
         # Of the files that were not read from `saved_directory`
         self.stamps: dict[Path, tuple[int, int]] = {}
+        # Of the files that a child's command has named, as it started
+        self.argument_stamps: dict[Path, tuple[int, int]] = {}
         # The threads that have read each file. `None` stands for a child process.
         self.readers: dict[Path, set[threading.Thread | None]] = defaultdict(set)
         self.cleanup_functions: list[Callable[[], None]] = []
@@ -113,8 +116,10 @@ class StartupFiles:
 
     def observe_argument(self, path: Path) -> None:
         """Another program gets `path`, and may read the original or write it."""
-        if os.path.isfile(path):  # noqa: PTH113
-            self._observe_access(path, "update")
+        path = Path(os.path.abspath(path))  # noqa: PTH100
+        is_installed = any(map(path.is_relative_to, _PROGRAM_DIRECTORIES))
+        if os.path.isfile(path) and not is_installed and self._is_observed(path):  # noqa: PTH113
+            self.argument_stamps.setdefault(path, get_stamp(path))
 
     def _wrap_search_function(self, name: str) -> Callable[..., Any]:
         function = _SEARCH_FUNCTIONS[name]
@@ -152,11 +157,7 @@ class StartupFiles:
             return None
         # Symbolic links stay, since an experiment may be selected by changing one.
         path = Path(os.path.abspath(os.fsdecode(file)))  # noqa: PTH100
-        if (
-            not _is_user_path(path)
-            or self._is_tool_file(path)
-            or not _is_user_import(self.is_spawned)
-        ):
+        if not self._is_observed(path):
             return None
         if self.is_spawned or os.getpid() != self._process_id:
             os.write(self._child_log, os.fsencode(f"{access} {path}\0"))
@@ -187,6 +188,10 @@ class StartupFiles:
             self.paths[access].add(path)
             self.stamps.setdefault(path, get_stamp(path))
         return None
+
+    def _is_observed(self, path: Path) -> bool:
+        is_user_file = _is_user_path(path) and not self._is_tool_file(path)
+        return is_user_file and _is_user_import(self.is_spawned)
 
     def _is_tool_file(self, path: Path) -> bool:
         """Such as `~/.netrc` or `.git/HEAD`, which a library reads for itself."""

@@ -60,7 +60,25 @@ class StartupManifest:
             metadata = json.loads((directory / METADATA_KEY).read_bytes())
         paths = [path for path in paths if not self._is_unchanged(path, directory, metadata)]
         removed_keys = self._iter_removed_keys(metadata["inputs"] if metadata else ())
-        return self._read_files(paths) | dict.fromkeys(removed_keys, b"\0removed")
+        expected = metadata.get("arguments", {}) if metadata else {}
+        digests = self._compute_argument_digests()
+        changed_keys = (key for key in digests if digests[key] != expected.get(key, digests[key]))
+        return (
+            self._read_files(paths)
+            | dict.fromkeys(removed_keys, b"\0removed")
+            | dict.fromkeys(changed_keys, b"\0changed")
+        )
+
+    def _compute_argument_digests(self) -> dict[str, str]:
+        """Of the files that a child's command has named, and that have not changed since.
+
+        They stay out of the code's id, since the next launch cannot tell an input from a product.
+        """
+        return {
+            self._files.get_key(path): self._compute_digest(path).hex()
+            for path, stamp in self._files.argument_stamps.copy().items()
+            if self._is_code(path) and get_stamp(path) == stamp
+        }
 
     def _build_launcher_files(self, paths: list[Path]) -> dict[str, bytes]:
         readers, accessed_paths = self._files.readers, self._files.paths
@@ -75,6 +93,7 @@ class StartupManifest:
             digests = metadata["inputs" if path in accessed_paths["read"] else "outputs"]
             digests[self._files.get_key(path)] = self._compute_digest(path).hex()
         metadata |= {
+            "arguments": self._compute_argument_digests(),
             "has_background_work": bool(busy_threads or multiprocessing.active_children()),
             "start_time": _get_process_start_time(),
             "end_time": time.time_ns(),

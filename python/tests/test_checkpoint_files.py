@@ -50,6 +50,30 @@ def test_files_agree_with_the_checkpoint(tmp_path: Path, parameter: str, ending:
     check_files(tmp_path / "restored", first_score, cut_score)
 
 
+@pytest.mark.parametrize(
+    "command", ["write_report(path)", "os.system(f'(sleep 1; printf done) >{path}')"]
+)
+def test_stop_waits_for_a_writer_that_makes_no_call(tmp_path: Path, command: str) -> None:
+    workspace = create_workspace(tmp_path, "10min")
+    code = f"""def write_scores(run: Run) -> None:
+    import os, signal
+    def write_report(path):
+        with path.open("w") as stream:
+            time.sleep(1)
+            stream.write("done")
+    path = run.results_directory / "report.txt"
+    ThreadPoolExecutor().submit(lambda: {command})
+    while not path.exists():
+        time.sleep(0.01)
+    os.kill(os.getppid(), signal.SIGTERM)
+    while True:
+        run.client.receive()
+"""
+    workspace.edit_model("def write_scores(run: Run) -> None:\n", code)
+    workspace.launch_run("run", 75)
+    assert (tmp_path / "run/results/report.txt").read_text() == "done"
+
+
 def test_checkpoint_is_not_published_without_its_files(tmp_path: Path) -> None:
     workspace = create_workspace(tmp_path, "500ms")
     # The first checkpoint can precede the hook.

@@ -63,6 +63,7 @@ def test_punctuated_commented_header_has_weights(tmp_path: Path, header: str) ->
         "# u v weight\n1 2 0.5\n# v u\n5 7 0.5\n",
         "# u v weight\n1 2 0.5\n# V -> U\n5 7 0.5\n",
         "# u v\n1 2\n# v u weight\n5 7\n",
+        "# u v weight\n1 2 0.5\n# (v, u)\n5 7 0.5\n",
         "1 2 0.5\n# v u\n5 7 0.5\n",
         "source,target\n# target column 1\n5,7\n",
         "# u v weight\n1 2 0.5\n# v u weight\n5 7 0.5\n",

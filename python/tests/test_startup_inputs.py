@@ -306,8 +306,10 @@ def test_change_of_a_file_in_the_command_of_a_child_stops_the_nodes(tmp_path: Pa
 import subprocess, sys
 subprocess.run(["sort", "--output=sorted.txt", "first.txt"], cwd="data", check=True)
 os.system("cat 'data/second file.txt'>/dev/null")
+subprocess.run(["bash", "-c", "cd data && cat $PWD/../data/third* >/dev/null"], check=True)
+subprocess.run([sys.executable, "-I", "-c", "", "isolated.txt"], check=True)
 subprocess.run([sys.executable, "main.py"], check=True)"""
-    names = ["data/first.txt", "data/second file.txt", "main.py"]
+    names = ["data/first.txt", "data/second file.txt", "data/third.txt", "isolated.txt", "main.py"]
     write_files(tmp_path, dict.fromkeys([*names, "data/sorted.txt"], "1"))
     with start_held_launch(tmp_path, extend_script(code)) as launcher:
         launcher.terminate()
@@ -318,6 +320,24 @@ subprocess.run([sys.executable, "main.py"], check=True)"""
     assert result.returncode == 1
     keys = ", ".join(f"startup-files/{name}" for name in names)
     assert f"differs in {keys} from code" in result.stderr.rpartition("keeps its code")[2]
+
+
+def test_script_whose_children_build_files_resumes(tmp_path: Path) -> None:
+    code = """
+import tempfile
+os.system("test -e built.txt || cp rate.txt built.txt")
+os.system("cp rate.txt partial.$$ && mv partial.$$ table.txt")
+pathlib.Path("table.txt").read_text()
+DIRECTORY = tempfile.mkdtemp()
+os.system(f"cp rate.txt {DIRECTORY}/tool")
+os.system(f"cat {DIRECTORY}/tool >/dev/null")"""
+    np.save(tmp_path / "cache.npy", [1])
+    with start_held_launch(tmp_path, extend_script(code)) as launcher:
+        launcher.terminate()
+        assert launcher.wait(120) == 75
+    (tmp_path / "hold").unlink()
+    result = run_python(tmp_path, "model.py", *LAUNCH)
+    assert result.returncode == 0, result.stderr
 
 
 def test_child_processes_keep_their_site_customization(

@@ -244,7 +244,7 @@ def start_two_components(workspace: Workspace, delay_code: str) -> None:
     run.start_model(Cell, [(0, 1), (1, 0)])
     {delay_code}
     run.start_model(Cell, [(2, 3), (3, 2)])
-    run.run_to_step(STEP_COUNT)
+    run.pause_steps()
     return
 """
     workspace.edit_model("def train_model(run: Run) -> None:\n", calls)
@@ -265,6 +265,15 @@ def test_snapshot_has_a_component_that_the_hook_starts_later(tmp_path: Path, fla
     workspace.launch_run("run", 0, flag)
     checkpoint = seqmail.Checkpoint(tmp_path / "run/snapshots/step-5.seqmail", app)
     assert [cell.score for cell in checkpoint.read_all(Cell).values()] == [5] * 4
+
+
+def test_snapshot_does_not_wait_for_a_hook_whose_thread_waits_for_steps(tmp_path: Path) -> None:
+    workspace = create_workspace(tmp_path)
+    code = """from concurrent.futures import ThreadPoolExecutor
+    has_steps = lambda: getattr(run.client.read(Address(Cell, 0)), "score", 0) > 5
+    ThreadPoolExecutor().submit(run.wait_until, has_steps, key="steps").result()"""
+    start_two_components(workspace, code)
+    assert "the steps have waited" not in workspace.launch_run("run", 0, "--snapshot-every=5")
 
 
 def test_changed_fork_refuses_a_snapshot_that_precedes_a_start(tmp_path: Path) -> None:

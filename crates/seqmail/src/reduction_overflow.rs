@@ -334,6 +334,21 @@ mod tests {
         assert_eq!(find_overflow(&[128, 128], |left: u8, right| left ^ right), None);
     }
 
+    #[test]
+    #[should_panic(expected = "the overflow is missed")]
+    fn overflow_is_found_in_a_merge_of_sparse_lists() {
+        let merge = |left: Vec<(u8, u16)>, right| {
+            let mut counts = BTreeMap::from_iter(left);
+            for (bin, count) in right {
+                let total = counts.entry(bin).or_default();
+                *total = total.wrapping_add(count);
+            }
+            Vec::from_iter(counts)
+        };
+        let values = [vec![(0, 1), (5, 40_000)], vec![(5, 40_000)]];
+        assert!(find_overflow(&values, merge).is_some(), "the overflow is missed");
+    }
+
     proptest! {
         #![proptest_config(ProptestConfig {
             cases: 2000,

@@ -7,7 +7,10 @@
 **Cause.** Only `multiprocessing` passed the log of accesses and the run's copy to its workers.
 
 **Fix.** From `import seqmail` to `app.main()`, `PYTHONPATH` has a `sitecustomize` that does the same in every Python child, and then imports the one that it hides. The child's imports count as files.
-For other programs, `Popen` and `os.system` record the files that the command names, like a file that is opened with `r+`: it is an input unless the child has changed it.
+For other programs, `Popen` and `os.system` record the files that the command names. The launcher keeps the digest of each that has not changed since, and a node stops if its own differs.
+
+**A regression,** found by a model that tested the fix. Those files were at first part of the code's id. The product of `make kernel.so` is absent in the first launch and looks like an input in the second, so an unchanged script could not resume.
+The same test found commands whose files were missed: `bash -c`, patterns, variables, `cd`, and Python with `-I` or its own `PYTHONPATH`. See `test_script_whose_children_build_files_resumes`.
 
 | Rejected | Why |
 |-|-|

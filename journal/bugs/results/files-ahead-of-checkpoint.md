@@ -20,7 +20,10 @@ A file could be empty or missing, and a kill could leave a checkpoint without an
 |-|-|
 | Storing after the cut, with the hooks held | `live_client` and other clients would need a hold too |
 | Holding the hooks until the checkpoint is written | 4.6 s for 1 GB, in which a real-time sensor is not read |
-| Waiting for files that `/proc/self/fd` shows open for writing | A log stays open for the whole run, and an update of two files has none open in between |
+| Waiting only for files that `/proc` shows open for writing | A log stays open for the whole run, and an update of two files has none open in between |
+
+**Second fix.** A model that tested this found an empty file from a writer thread that had never made a call. A file that the driver or a child has open for writing now counts like a running thread,
+unless it has outlasted an earlier wait (`open_files.rs`). `test_stop_waits_for_a_writer_that_makes_no_call` shows it.
 
 **What remains.** A thread that pauses for over 2 s between two writes, without a call, is stored in between. That is what a kill of the driver leaves too, and nothing tells it from a thread that is done.
 

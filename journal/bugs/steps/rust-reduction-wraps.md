@@ -14,7 +14,7 @@
 | The comparison without the second call | For 8 bits, one block in 256 of `max` or `saturating_add` has those low bits by chance. `128 ^ 128` equals the wrapped sum. |
 | Refusing a build without `overflow-checks` | A program with `checked_add` is right without it, and the setting slows its handlers too |
 
-**What remains.** An intermediate value that wraps, as in `(a + b) % m`, leaves a result that some intended function also has. Integers of 128 bits are not checked.
+**What remains.** An intermediate value that wraps, as in `(a + b) % m`, leaves a result that some intended function also has. A model that tested the fix showed the same for a merge of sparse lists, whose sums have no fixed position. Integers of 128 bits are not checked.
 
 **Cost.** One more pass over the values of a type that has integers. It was not timed. A type of floats has none.
 

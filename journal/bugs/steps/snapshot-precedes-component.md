@@ -8,8 +8,11 @@
 
 **No exact rule exists.** A hook that is building its second graph and one that sleeps until the snapshot exists make the same calls. The first needs the driver to wait, and the second needs it not to.
 
-**Fix.** The snapshot waits until the hook's own thread waits, reads or returns, or has sent one recipient over 16 messages, and until those messages are accepted (`run/start_phase.rs`).
+**Fix.** The snapshot waits until the hook waits or reads on any thread, returns, or has sent one recipient over 16 messages, and until those messages are accepted (`run/start_phase.rs`).
 After `launch.client_timeout` it is written with a warning. A fork with a changed parameter then fails at a `start_model` that the snapshot lacks and that no wait precedes, and names `pause_steps`.
+
+**A regression,** found by a model that tested the fix. At first only the hook's own thread ended the wait. If that joined a thread in `receive`, the snapshot held the steps until the thread's timeout failed each driver.
+`test_snapshot_does_not_wait_for_a_hook_whose_thread_waits_for_steps` shows it.
 
 **What remains.** A component that is started by plain sends after that timeout, or after a stream of input, gets no such error.
 

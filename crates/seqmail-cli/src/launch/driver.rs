@@ -11,6 +11,7 @@ pub(super) mod results_directory;
 pub(super) mod snapshot_files;
 
 mod foreign_stop;
+mod open_files;
 mod periodic_checkpoint;
 mod result_links;
 mod step_hold;

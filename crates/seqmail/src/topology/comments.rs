@@ -1,7 +1,9 @@
 //! Refuses a comment that may give the columns another meaning than the one they are read with.
 
 use super::EdgeColumn;
-use super::direction::{find_directed_columns, find_direction, may_describe_columns};
+use super::direction::{
+    find_directed_columns, find_direction, may_describe_columns, normalize_name,
+};
 use super::header::Head;
 use super::layout::Layout;
 use super::lines::Line;
@@ -81,15 +83,15 @@ fn check_header(head: &Head, layout: &Layout, names: &[String]) -> Result<bool, 
 
 /// Whether a comment that is no whole header has the names of the ids in the other order, as `v u` does.
 fn has_swapped_ids(layout: &Layout, names: &[String]) -> bool {
+    // As in `(V, U)`.
+    let names = Vec::from_iter(names.iter().map(|name| normalize_name(name)));
     let [source, target] = layout.columns;
     match [source.min(target), source.max(target)].map(|column| layout.names.get(column)) {
         [Some(first), Some(second)] => names.windows(2).any(|pair| {
-            first != second
-                && pair[0].eq_ignore_ascii_case(second)
-                && pair[1].eq_ignore_ascii_case(first)
+            first != second && *pair == [second, first].map(|name| normalize_name(name))
         }),
         // Two numbers are an edge that is commented out.
-        _ => matches!(names, [first, second] if first.starts_with(char::is_alphabetic)
+        _ => matches!(&names[..], [first, second] if first.starts_with(char::is_alphabetic)
             && find_direction([second, first]) == Some(layout.columns)),
     }
 }

@@ -1,7 +1,7 @@
 //! Finds a moment at which the held hooks are not changing the result files.
 //!
 //! A thread of a hook may never reach another call, and a thread or a process that has made none is
-//! unknown. So the files' change times have the last word.
+//! known only while it has a file open. So the files' change times have the last word.
 
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
+use super::open_files::{has_new_open_file, ignore_open_files};
 use super::results_directory::run_in_pool;
 use crate::launch::hook_gate::HookHold;
 use crate::launch::shared_file::Writer;
@@ -62,9 +63,18 @@ pub fn read_tree_version(directory: &Path) -> Result<TreeVersion> {
         .with_context(|| format!("cannot read {}", directory.display()))
 }
 
-/// Waits until the hooks' threads are in calls, or `directory` is idle.
+/// Waits until the hooks' threads are in calls and no file is being written, or `directory` is idle.
 pub fn wait_for_writes(directory: &Path, writer: &Writer, hold: &HookHold) -> Result<TreeVersion> {
-    let may_write = || hold.has_running_thread() && hold.measure_duration() < WRITE_TIMEOUT;
+    let version = poll_writers(directory, writer, hold)?;
+    ignore_open_files(directory);
+    Ok(version)
+}
+
+fn poll_writers(directory: &Path, writer: &Writer, hold: &HookHold) -> Result<TreeVersion> {
+    let may_write = || {
+        (hold.has_running_thread() || has_new_open_file(directory))
+            && hold.measure_duration() < WRITE_TIMEOUT
+    };
     loop {
         if !may_write() {
             return read_tree_version(directory);

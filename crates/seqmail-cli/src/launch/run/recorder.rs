@@ -33,9 +33,7 @@ impl Recorder {
 
     /// Call it before each wait or read, and at the hook's end.
     pub fn record_wait(&self) {
-        if !self.start_phase.has_waited.load(Ordering::Relaxed) && self.is_hook_thread() {
-            self.start_phase.has_waited.store(true, Ordering::Relaxed);
-        }
+        self.start_phase.record_wait(|| self.is_hook_thread());
     }
 
     pub fn sync_log(&self) -> Result<()> {

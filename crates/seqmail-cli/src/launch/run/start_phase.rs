@@ -1,10 +1,12 @@
 //! Keeps a snapshot from preceding the start of a component that is not connected to the first one.
 //!
-//! The input hook is *starting* the model until its own thread waits, reads or returns, or until it
-//! streams input. No cut shows that another component follows, so a snapshot waits for that point.
+//! The input hook is *starting* the model until one of its threads waits or reads, or until it returns
+//! or streams input. No cut shows that another component follows, so a snapshot waits for that point.
 
-use std::sync::TryLockError;
+use std::collections::HashSet;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, MutexGuard, PoisonError, TryLockError};
+use std::thread::{self, ThreadId};
 use std::time::Instant;
 
 use anyhow::Result;
@@ -18,9 +20,36 @@ pub(super) const MAX_START_MESSAGE_COUNT: u64 = 16;
 
 #[derive(Default)]
 pub struct StartPhase {
+    /// Whether any thread has waited. It may need the steps, and the others may wait for it.
     pub has_waited: AtomicBool,
+    has_hook_thread_waited: AtomicBool,
+    /// The other threads that have waited before the hook's own.
+    waited_threads: Mutex<HashSet<ThreadId>>,
     /// It is set once the phase has ended and its messages are accepted.
     pub is_accepted: AtomicBool,
+}
+
+impl StartPhase {
+    pub fn record_wait(&self, is_hook_thread: impl FnOnce() -> bool) {
+        self.has_waited.store(true, Ordering::Relaxed);
+        if self.follows_wait() {
+            return;
+        }
+        match is_hook_thread() {
+            true => self.has_hook_thread_waited.store(true, Ordering::Relaxed),
+            false => drop(self.lock_waited_threads().insert(thread::current().id())),
+        }
+    }
+
+    /// Whether the current thread or the hook's own has waited.
+    fn follows_wait(&self) -> bool {
+        self.has_hook_thread_waited.load(Ordering::Relaxed)
+            || self.lock_waited_threads().contains(&thread::current().id())
+    }
+
+    fn lock_waited_threads(&self) -> MutexGuard<'_, HashSet<ThreadId>> {
+        self.waited_threads.lock().unwrap_or_else(PoisonError::into_inner)
+    }
 }
 
 impl Run {
@@ -58,7 +87,7 @@ impl Run {
         let key =
             self.earlier_configs.last().and_then(|it| find_changed_parameter(it, &self.config));
         let is_new = || !self.lock_input().skip_counts.contains_key(&recipient);
-        let has_waited = self.shared.recorder.start_phase.has_waited.load(Ordering::Relaxed);
+        let has_waited = self.shared.recorder.start_phase.follows_wait();
         let Some(key) = key.filter(|_| !has_waited && is_new()) else {
             return Ok(());
         };
