@@ -17,3 +17,11 @@
 
 The same change let a large cluster wait longer between two returns of shards. `get_held_cost` subtracted that interval from a constant, and all five controller members of 480 nodes
 panicked. No test had over 250 nodes with a costly batch. It now saturates, and `large_cluster_with_costly_moves_returns_shards_later` has 520.
+
+## Emptied nodes
+
+- **Symptom.** In the next run of 1,000 nodes, the machines of the controller's members had the slowest networks. Two nodes of a starved machine were evicted on one report, 0.7 s after a plan had emptied them.
+- **Cause.** Reliefs had emptied 440 nodes, and each member monitored all of them, at about 3,000 frames a second. A node also judged a partner by its own load factor, which may be 1.
+  The logs do not show whether that caused the two evictions.
+- **Fix.** Beyond 16 nodes without a role, each is monitored by its five successors by id that have one. A partner's timeout follows the higher load factor of the two.
+- **Tests.** `many_nodes_without_a_role_are_not_monitored_by_the_controller_members` and `timeout_follows_the_load_factor_of_the_partner`. The simulator's tests of reliefs, drains and joins passed once with that limit at 0.

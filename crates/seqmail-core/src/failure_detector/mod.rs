@@ -87,6 +87,8 @@ struct Partner {
     last_progress_at: Option<Instant>,
     /// The echo delays, and for how long the link had been silent when a ping was answered.
     overload_delay: OverloadDelay,
+    /// `Timeouts::failure` times its own load factor. A node that relief has emptied has a lower one.
+    min_timeout: Duration,
     pings: Pings,
     is_silent: bool,
 }
@@ -236,12 +238,17 @@ impl FailureDetector {
     /// Call at the deadline.
     pub fn check_partners(&mut self, now: Instant, table: &Table, links: &Links) -> Vec<Action> {
         let (timeout, mut actions) = (self.get_timeout(now), Vec::new());
-        let ping_timeout = pings::get_timeout(timeout, self.own_delay.get(), table.members.len());
         let max_gap = self.get_overload_timeout() / STALL_DIVISOR;
         self.next_check_at = Instant::NEVER;
         for (&peer, partner) in &mut self.partners {
             let observation = links.observe_peer(peer);
             partner.last_progress_at = observation.last_progress_at.or(partner.last_progress_at);
+            if let Some(load_factor) = observation.load_factor {
+                partner.min_timeout = self.configured_timeout * load_factor.into();
+            }
+            let timeout = timeout.max(partner.min_timeout);
+            let ping_timeout =
+                pings::get_timeout(timeout, self.own_delay.get(), table.members.len());
             let Some(member) = table.members.get(&peer) else { continue };
             let Some(last_progress_at) = partner.last_progress_at else { continue };
             if partner.pings.poll_ping(now, last_progress_at, max_gap, ping_timeout) {
@@ -290,7 +297,7 @@ impl FailureDetector {
         };
         let last_progress_at = observation.last_progress_at.or(partner.last_progress_at);
         observation.has_exited
-            || partner.is_echo_overdue(now, observation, timeout)
+            || partner.is_echo_overdue(now, observation, timeout.max(partner.min_timeout))
             || last_progress_at.is_some_and(|time| partner.pings.has_expired(time))
     }
 

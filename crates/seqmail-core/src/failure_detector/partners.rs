@@ -7,6 +7,12 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::id::NodeId;
 use crate::placement::Table;
 
+/// The controller's members monitor this many nodes without a role. Each costs them 16 frames a
+/// second, and reliefs can empty hundreds of nodes.
+const MAX_ROLELESS_COUNT_AT_CONTROLLERS: usize = 16;
+/// Beyond that, each is monitored by this many nodes with roles.
+const ROLELESS_MONITOR_COUNT: usize = 5;
+
 /// Iterates over the pairs of nodes that monitor each other. A pair can appear many times.
 fn iter_partner_pairs(table: &Table) -> impl Iterator<Item = (NodeId, NodeId)> {
     let replicas = table.assignments.iter().flat_map(|assignment| {
@@ -29,27 +35,44 @@ pub(crate) fn find_partners(
     if all.is_empty() {
         return BTreeMap::new();
     }
-    let has_controller = table.controllers.iter().any(|id| all.contains_key(id));
-    let mut monitored = FxHashSet::default();
-    iter_partner_pairs(table).for_each(|(left, right)| {
+    let mut add_pair = |left, right| {
         for (node_id, partner) in [(left, right), (right, left)] {
             if let Some(partners) = all.get_mut(&node_id) {
                 partners.insert(partner);
             }
-            if has_controller {
-                monitored.insert(node_id);
-            }
         }
+    };
+    let mut role_holders = FxHashSet::default();
+    iter_partner_pairs(table).for_each(|(left, right)| {
+        add_pair(left, right);
+        role_holders.extend([left, right]);
     });
+    // A node without a role, such as a drained one, is still monitored.
+    let (holders, roleless): (Vec<NodeId>, Vec<NodeId>) =
+        table.members.keys().partition(|id| role_holders.contains(id));
+    let holders = Vec::from_iter(holders.into_iter().filter(|id| table.is_up(*id)));
+    let is_spread =
+        roleless.iter().filter(|id| table.is_up(**id)).count() > MAX_ROLELESS_COUNT_AT_CONTROLLERS;
+    for node_id in roleless {
+        let monitors = is_spread.then(|| select_monitors(table, &holders, node_id));
+        match monitors.filter(|monitors| monitors.len() == ROLELESS_MONITOR_COUNT) {
+            Some(monitors) => monitors.into_iter().for_each(|it| add_pair(node_id, it)),
+            None => table.controllers.iter().for_each(|it| add_pair(node_id, *it)),
+        }
+    }
     let mut all: BTreeMap<_, _> = all.into_iter().collect();
     for (node_id, partners) in &mut all {
-        // A node without replicas, such as a drained one, is still monitored by the controllers.
-        if table.controllers.contains(node_id) {
-            partners.extend(table.members.keys().filter(|id| !monitored.contains(id)));
-        } else if partners.is_empty() {
-            partners.extend(&table.controllers);
-        }
         partners.retain(|partner| partner != node_id && table.is_up(*partner));
     }
     all
+}
+
+/// Returns the successors of `node_id` in the sorted `holders`, one for each other machine. Ids are
+/// random, so that spreads the work, and a table that changes a few roles changes few monitors.
+fn select_monitors(table: &Table, holders: &[NodeId], node_id: NodeId) -> Vec<NodeId> {
+    let (predecessors, successors) = holders.split_at(holders.partition_point(|id| *id < node_id));
+    let mut machines = FxHashSet::from_iter([&table.members[&node_id].machine]);
+    let candidates = successors.iter().chain(predecessors).copied();
+    let candidates = candidates.filter(|id| machines.insert(&table.members[id].machine));
+    candidates.take(ROLELESS_MONITOR_COUNT).collect()
 }

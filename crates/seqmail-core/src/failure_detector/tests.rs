@@ -1,4 +1,5 @@
 use super::*;
+use crate::format::peer::FrameHeader;
 use crate::link::tests::{build_hello, build_links, build_table};
 
 const TICK_MILLIS: usize = 50;
@@ -66,6 +67,19 @@ fn only_the_first_handshake_restarts_the_timeout() {
     monitor.accept_link(500, PEER);
     monitor.accept_link(700, PEER);
     assert_eq!(monitor.find_suspicion_time(700, |_| false), 1350);
+}
+
+#[test]
+fn timeout_follows_the_load_factor_of_the_partner() {
+    let times = [1, 4].map(|load_factor| {
+        let mut monitor = Monitor::new(3);
+        monitor.start_monitoring(0);
+        monitor.accept_link(0, PEER);
+        let header = FrameHeader { load_factor, ..Default::default() };
+        monitor.links.handle_header(to_instant(0), PEER, &header);
+        monitor.find_suspicion_time(0, |_| false)
+    });
+    assert_eq!(times, [850, 3250]);
 }
 
 #[test]

@@ -31,6 +31,8 @@ pub(crate) struct PeerObservation {
     pub last_progress_at: Option<Instant>,
     /// Since when every header has reported a stall.
     pub disk_stalled_since: Option<Instant>,
+    /// What the peer's last header named.
+    pub load_factor: Option<u8>,
 }
 
 impl PeerObservation {
@@ -48,6 +50,7 @@ impl Link {
             incarnation: established.map(|it| it.hello.incarnation),
             last_progress_at: established.map(|it| it.last_progress_at),
             disk_stalled_since: established.and_then(|it| it.disk_stalled_since),
+            load_factor: established.map(|it| it.load_factor),
         }
     }
 

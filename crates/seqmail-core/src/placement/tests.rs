@@ -74,6 +74,23 @@ fn compute_min_distance(node_ids: &[NodeId]) -> usize {
 }
 
 #[test]
+fn many_nodes_without_a_role_are_not_monitored_by_the_controller_members() {
+    // Every second machine has the roles.
+    let hellos = build_hellos(200, 1, 0, |_| None);
+    let mut table =
+        build_genesis_table(&Vec::from_iter(hellos.iter().step_by(2).cloned())).unwrap();
+    let initial_count = count_max_partners(&table);
+    table.members = build_genesis_table(&hellos).unwrap().members;
+    assert!(count_max_partners(&table) <= initial_count + 5);
+    let partners = find_partners(&table, table.members.keys().copied());
+    for hello in hellos.iter().skip(1).step_by(2) {
+        let monitors = &find_partners(&table, [hello.node_id])[&hello.node_id];
+        assert_eq!(monitors.len(), 5);
+        assert!(monitors.iter().all(|monitor| partners[monitor].contains(&hello.node_id)));
+    }
+}
+
+#[test]
 fn names_are_in_natural_order() {
     let names = ["10.0.0.9", "10.0.0.10", "a", "n-2", "n01", "n1", "n1a", "n2", "n010", "na"];
     for (index, left) in names.iter().enumerate() {
