@@ -2,24 +2,52 @@
 
 Elapsed time alone starts only bounded work. `../bugs/overload/` has each mechanism, its cost and the failed attempts.
 
-## Results
+## One host
 
-`bench --profile lock-step --nodes-per-machine 5 --warmup 5 --data-dir /dev/shm`, with 300 actors for each node, on 32 cores of an AMD EPYC. Three alternating runs of each commit.
+`bench --profile lock-step --nodes-per-machine 5 --duration 15 --data-dir /dev/shm`, with 300 actors for each node, on an AMD EPYC with 32 cores.
+Three alternating runs of each commit. The cases with fewer cores ran at the same time, on disjoint cores. Records are for each node and step, with a target of 12.
 
-| Case | `b49ea67` | `2627b677` | Target |
-|-|-|-|-|
-| 150 nodes on 8 cores, 15 s: steps a second | 0.21, 0.46, 1.27 | 2.47, 1.09, 1.64 | At least `b49ea67`'s |
-| Its evictions of running nodes | 8, 0, 0 | 0, 0, 0 | 0 |
-| Its records for each node and step | Not counted | 8.2, 9.0, 8.6 | 12 |
-| 250 nodes on 32 cores, 15 s: steps a second | 1.48, 1.54, 1.68 | 2.53, 3.07, 4.47 | |
-| Their longest stall | 1.3, 1.4, 1.2 s | 1.05, 0.66, 0.37 s | 1 s |
-| The same for 25 s, with `--fault restart-all@3` | 7.4, 6.9, 6.3 s | 7.0, 8.0, 7.6 s | 5 s |
+| Case | `2330046f` | `0a43e2f4` |
+|-|-|-|
+| 250 nodes on 32 cores: steps a second | 3.37, 4.33, 4.09 | 4.27, 4.28, 4.67 |
+| Their longest stall, in ms, with a target of 1,000 | 836, 469, 481 | 424, 377, 378 |
+| 150 nodes on 8 cores: steps a second | 0.19, 0.93, 0.80 | 1.34, 1.55, 1.80 |
+| Their records | 71.3, 11.3, 11.4 | 7.9, 7.8, 8.1 |
+| The same with 180,000 actors: steps a second | No report in 75 s, 0, 0 | 0.60, 0.77, 0.73 |
+| Their records | Unknown, 31,839, 39,276 | 8.0, 8.2, 8.0 |
+| 400 nodes on 16 cores: steps a second | No report in 75 s | 0.53, 0.60, 0.70 |
+| Their records | Unknown | 9.7, 7.5, 7.6 |
 
-No run of `2627b677` changed its table without a fault. In an earlier session `0bea083a` ran 0.01 to 0.16 steps a second in the first case.
+No run with a report evicted a node. Each run of `0a43e2f4` changed its table without a fault, once in most and up to seven times with 400 nodes. That was not traced.
 
-## What each change gained
+## Many machines
 
-Single runs of the first case on a busy host, each with the changes above it:
+Single runs with five or ten nodes on each four-core machine, on shared hosts. Frames and records are for each node and step.
+
+| Nodes and machines | Build | Steps a second | Frames | Records | Evictions of running nodes |
+|-|-|-:|-:|-:|-:|
+| 480 on 48 | Before `b376460d` | 0.28 | 4,740 | | 16 |
+| | With it | 1.83 | 554 | | 1 |
+| 1,000 on 200 | `0bea083a` | 0.2 | 7,699 | 501 | 70 |
+| | Before the load factor | 0.50 | 1,910 | 8.1 | 11 |
+| | `430be652`, on very busy hosts | 0.67 | 569 | 8.0 | 2 |
+
+The last run misses the target of one step a second without an eviction. Its steps took 0.65 to 1.2 s until two machines lost 2.5 of their 4 cores, and then 2 to 3 s.
+The other controller members had a plan for them 7 s before the leader, whose own machine was slow. A plan cost about 1.7 s to carry out, since half the nodes were already relieved.
+`../bugs/overload/heartbeats-fill-the-network.md` has the two evictions, and the fixes that followed this run.
+
+## Costs that still grow with the cluster
+
+| Cost | Size | Why it stays |
+|-|-|-|
+| Floors | 425 to 447 kB for each node and step at 1,000 nodes, a fifth of a machine's bytes. 2.5% of the CPU time at 200 | Dropping the witnessed ones would weaken the detection of an old disk |
+| A frame on each link with data | Up to 1,000 for each node and step | A relay for each machine would be a new layer |
+| Spurious retransmissions | 5% of the segments in clean steps | A higher least RTO was not tried |
+| A table change | 3 ms on each node at 8,000 shards, a third of it in `find_partners` | Small beside the takeovers |
+
+## What the first changes gained
+
+Single runs of 150 nodes on 8 cores of a busy host, each with the changes above it:
 
 | Change | Steps a second | Records | Evictions | Table changes |
 |-|-:|-:|-:|-:|
@@ -29,7 +57,7 @@ Single runs of the first case on a busy host, each with the changes above it:
 
 ## Still missed
 
-- **`restart-all`.** It is 0 to 1.4 s slower than in `b49ea67`, and was not profiled at that size. With 60 nodes on 8 cores it stalls for 2.7 s, without a relief: 1.7 s until a leader, and 0.7 s for the takeovers.
-- **Four times the actors on 150 nodes.** No eviction and no move, but the first step had not ended after 45 s. The client's start messages arrive at 27 a second on each node, in about 1,900 small records.
-  Step 1 then had 24 rounds. The rule for later rounds of a split step came after that run, which was not repeated.
-- **120,000 Python actors on three nodes.** A step took 1.66 and 1.36 times as long as without parking, in single runs on a busy host, against 5 to 6 before and a target of 1.2.
+- **`restart-all` of 250 nodes** stalled `2627b677` for 7.0 to 8.0 s, and `b49ea67` for 6.3 to 7.4, against a target of 5. With 60 nodes on 8 cores it is 2.7 s: 1.7 s until a leader, and 0.7 s for the takeovers.
+- **120,000 actors on three nodes** run 0.74 to 0.88 steps a second with 31 records, and 60,000 run 5.3. Most deliveries of the larger case are not routed.
+  A step timeout that grew with the round's size ended its split steps, gained nothing else, and was reverted.
+- **Untested.** A failover, and the end of a partition, with a load factor above 1.
