@@ -114,7 +114,9 @@ fn check_succession(older: &Table, newer: &Table) -> Result<(), Violation> {
         "actors change shards between versions {versions:?}"
     );
     for ((shard, old), new) in older.iter_assignments().zip(&newer.assignments) {
-        let has_same_primary = new.primary.is_none() || old.primary == new.primary;
+        let get_process = |table: &Table, id| Some((id?, table.members.get(&id?)?.incarnation));
+        let has_same_primary = new.primary.is_none()
+            || get_process(older, old.primary) == get_process(newer, new.primary);
         let has_same_backup = new.backup.is_none() || old.iter_backups().eq(new.iter_backups());
         let is_valid = old.epoch <= new.epoch
             && old.primary_epoch <= new.primary_epoch
