@@ -6,5 +6,6 @@
 - **Cause.** The delay that doubles with each eviction was a multiple of `rebalance_delay`, which the seed had set to zero. The default had a second gap:
   only the latest fifth of the members is delayed, so of two nodes among seven one got its shards back at once.
 - **Fix.** The doubled delay starts from at least two failure timeouts, and applies to up to half of the members. Redundancy still uses a delayed node if it has no other.
-- **Open.** The cap stays at 32 s, so such a cut stalls its shards for about 5 s in every 37.
-- **Test.** `lasting_cut_returns_the_shards_of_its_evicted_machine_ever_later`.
+- **Root cause,** found later. The seed's cut was between the two nodes of one machine. The controller evicted both as unreachable, so neither had a suspect left to keep it out. A cut between machines
+  evicted one end once, in 80 s of each of 29 runs with up to five machines, and twice in one of eight runs with 30. Now only a cut to another machine evicts a machine's nodes together.
+- **Tests.** `lasting_cut_keeps_one_of_its_ends_out`, `lasting_cut_returns_the_shards_of_its_evicted_machine_ever_later`.

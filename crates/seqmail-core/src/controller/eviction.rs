@@ -112,7 +112,9 @@ impl Evictions {
                 }
                 continue;
             }
-            unreachable.extend(cut_since.map(|_| suspect));
+            // Both ends of a cut within one machine would have no suspect left, and join again.
+            let is_remote_cut = |id: &NodeId| is_cut(id) && !table.is_same_machine(*id, suspect);
+            unreachable.extend(reporters.iter().any(is_remote_cut).then_some(suspect));
             let has_lasted = |since, factor| now - since >= failure_timeout * factor;
             let is_lasting = |reporter| has_lasted(get_since(reporter), BAD_LINK_TIMEOUT_FACTOR);
             let is_blocked = |&reporter: &NodeId| {

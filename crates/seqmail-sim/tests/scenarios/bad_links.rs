@@ -50,7 +50,6 @@ fn blocked_connection_between_other_nodes_is_not_taken_for_congestion() {
     });
 }
 
-/// Either end is evicted, joins again at once, and is evicted again once it has its roles back.
 #[test]
 fn lasting_cut_returns_the_shards_of_its_evicted_machine_ever_later() {
     for rebalance_delay in [Duration::ZERO, Timeouts::default().rebalance_delay] {
@@ -75,6 +74,23 @@ fn lasting_cut_returns_the_shards_of_its_evicted_machine_ever_later() {
             world.check_convergence()
         });
         assert!(report.result.is_ok(), "{rebalance_delay:?}: {report}");
+    }
+}
+
+#[test]
+fn lasting_cut_keeps_one_of_its_ends_out() {
+    let build_config =
+        |seed| WorldConfig { node_counts: vec![2, 2, 1, 2], ..WorldConfig::new(seed, 4) };
+    // Nodes 5 and 6 share a machine.
+    for (sources, destination) in [(&[5, 6][..], 4), (&[6], 5)] {
+        assert_scenario(build_config, |world| {
+            world.create_cluster()?;
+            world.inject(world.build_block(sources, &[destination]))?;
+            world.run_load(seconds(8))?;
+            assert!(!(4..7).all(|node| is_up(world, node)));
+            assert!((0..7).all(|node| get_join_version(world, node) == 1));
+            world.check_convergence()
+        });
     }
 }
 
