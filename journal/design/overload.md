@@ -57,7 +57,6 @@ Single runs of 150 nodes on 8 cores of a busy host, each with the changes above 
 
 ## Still missed
 
-- **`restart-all` of 250 nodes** stalled `2627b677` for 7.0 to 8.0 s, and `b49ea67` for 6.3 to 7.4, against a target of 5. With 60 nodes on 8 cores it is 2.7 s: 1.7 s until a leader, and 0.7 s for the takeovers.
 - **120,000 actors on three nodes** run 0.74 to 0.88 steps a second with 31 records, and 60,000 run 5.3. Most deliveries of the larger case are not routed.
   A step timeout that grew with the round's size ended its split steps, gained nothing else, and was reverted.
 - **Untested.** A failover, and the end of a partition, with a load factor above 1.

@@ -8,5 +8,5 @@
   So that restart probably waits for a leader to step down. This was not traced.
 - **Rejected, untested.** Following the overload timeout. That measures the gaps between echoes, which a constant delay does not lengthen.
 - **Cost.** A leader that is cut off just after a slow election steps down up to 5 s later.
-- **Open.** A sudden fsync of 1.5 s on all five nodes evicted two running nodes and stalled sends for over 30 s in 3 of 3 runs (`0bea083a`: 1 of 3). Its cause is not traced.
+- **Later.** `slow-disks-evict-and-depose.md` has the stall under slow fsyncs, and `../recovery/leader-proposes-unsurveyed-voters.md` the slow restart.
 - **Test.** `leader_commits_although_round_trips_exceed_the_quorum_timeout`.
