@@ -6,7 +6,7 @@ use std::path::Path;
 
 /// From the bottom up. A module may import only from earlier layers.
 const LAYERS: &[&[&str]] = &[
-    &["experiment", "planted_bugs", "id", "time", "prefetch"],
+    &["planted_bugs", "id", "time", "prefetch"],
     &["config", "encoding", "frame", "rate_limit", "creation_check"],
     &["types", "io"],
     &["metrics"],

@@ -12,8 +12,6 @@ pub mod checkpoint;
 pub mod client;
 pub mod config;
 pub mod consensus;
-#[doc(hidden)]
-pub mod experiment;
 pub mod format;
 mod frame;
 #[cfg(feature = "fuzzing")]
