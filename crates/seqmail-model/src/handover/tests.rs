@@ -78,28 +78,57 @@ fn portable_shard_leaves_a_node_that_never_answers() {
     }
 }
 
-/// Any one node may be late, or return with an old disk.
-fn assert_correct_with_return(model: HandoverModel) {
-    let model = HandoverModel { has_return: true, ..model };
+fn assert_correct_with_late_node(model: HandoverModel) {
     for index in [PRIMARY, BACKUP, STANDBY, SPARE] {
-        assert_correct(&HandoverModel { delayed_indexes: vec![index], ..model.clone() });
-        assert_correct(&HandoverModel { faulty_indexes: vec![index], ..model.clone() });
+        assert_correct(&HandoverModel {
+            has_return: true,
+            delayed_indexes: vec![index],
+            ..model.clone()
+        });
+    }
+}
+
+fn assert_correct_with_old_disk(model: HandoverModel) {
+    for index in [PRIMARY, BACKUP, STANDBY, SPARE] {
+        assert_correct(&HandoverModel {
+            has_return: true,
+            faulty_indexes: vec![index],
+            ..model.clone()
+        });
     }
 }
 
 #[test]
-fn portable_shard_moves_to_its_backup_and_back() {
-    assert_correct_with_return(build_portable_model(BACKUP));
+fn portable_shard_moves_to_its_backup_and_back_with_a_late_node() {
+    assert_correct_with_late_node(build_portable_model(BACKUP));
 }
 
 #[test]
-fn portable_shard_moves_to_its_standby_and_back() {
-    assert_correct_with_return(build_portable_model(STANDBY));
+fn portable_shard_moves_to_its_backup_and_back_with_an_old_disk() {
+    assert_correct_with_old_disk(build_portable_model(BACKUP));
 }
 
 #[test]
-fn portable_shard_moves_to_two_new_nodes_and_back() {
-    assert_correct_with_return(HandoverModel {
+fn portable_shard_moves_to_its_standby_and_back_with_a_late_node() {
+    assert_correct_with_late_node(build_portable_model(STANDBY));
+}
+
+#[test]
+fn portable_shard_moves_to_its_standby_and_back_with_an_old_disk() {
+    assert_correct_with_old_disk(build_portable_model(STANDBY));
+}
+
+#[test]
+fn portable_shard_moves_to_two_new_nodes_and_back_with_a_late_node() {
+    assert_correct_with_late_node(HandoverModel {
+        is_backup_slow: true,
+        ..build_portable_model(SPARE)
+    });
+}
+
+#[test]
+fn portable_shard_moves_to_two_new_nodes_and_back_with_an_old_disk() {
+    assert_correct_with_old_disk(HandoverModel {
         is_backup_slow: true,
         ..build_portable_model(SPARE)
     });
