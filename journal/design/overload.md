@@ -1,6 +1,6 @@
 # Overload
 
-Elapsed time alone starts only bounded work. `../bugs/overload/` has each mechanism, its cost and the failed attempts.
+Elapsed time alone starts only bounded work. `../bugs/overload/` has each mechanism, its cost and the failed attempts. `python-scale.md` has the large Python models.
 
 ## One host
 
