@@ -6,7 +6,7 @@ Before `c514b0b9` it did not finish step 0. `../bugs/overload/votes-beyond-the-w
 
 ## Results
 
-`--steps 18` at `c514b0b9`, in seconds, on 12 cores of an AMD EPYC whose other cores ran the comparisons below. All six runs matched.
+`--steps 18` at `820fc4a2`, in seconds, on 12 cores of an AMD EPYC whose other cores ran the comparisons below. All six runs matched.
 
 | Phase | 300,000 actors | 30,000 actors, on 8 cores |
 |-|-|-|
@@ -31,7 +31,7 @@ The start is mostly the check of each actor's first save, and the export renders
 Three nodes on 8 cores, 25 voters and 8-byte votes, over steps 2 to 10. The first two rows have a 4 GiB receive window and a 256 MiB `lane_queue_bytes`.
 The rows alternated three times. Each figure is the seconds for a step, and the nodes' CPU seconds for it.
 
-| Settings | `f4090043` | `c514b0b9` |
+| Settings | `f4090043` | `820fc4a2` |
 |-|-|-|
 | `park_delay = "600s"` | 1.77 (5.4), 1.96 (6.0), 1.82 (5.6) | 1.92 (5.8), 1.96 (6.1), 1.67 (5.1) |
 | The default `park_delay` | 1.94 (6.0), 2.11 (6.5), 1.90 (5.8) | 1.80 (5.6), 1.87 (5.7), 1.76 (5.5) |
