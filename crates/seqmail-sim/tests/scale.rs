@@ -93,19 +93,32 @@ fn restart_of_all_machines_takes_few_table_changes() {
 }
 
 #[test]
-fn healed_partition_is_admitted_together_and_gets_its_shards_without_a_delay() {
+fn healed_partition_is_admitted_in_one_change_and_gets_its_shards_without_a_delay() {
+    check_healed_partition(|_| Ok(()), 0);
+}
+
+/// A recent admission must not make the partition count as repeated. Three nodes hear of this heal
+/// 0.4 s after the others.
+#[test]
+fn healed_partition_after_a_restart_gets_its_shards_without_a_delay() {
+    let restart_all = |world: &mut World| {
+        world.inject_all((0..MEMBER_COUNT).map(Fault::PowerLoss))?;
+        world.lift_all()?;
+        wait_until_active(world, &[])?;
+        world.wait_until_redundant()
+    };
+    check_healed_partition(restart_all, 4);
+}
+
+fn check_healed_partition(prepare: fn(&mut World) -> Result<(), Violation>, max_late_count: usize) {
     let mut config = build_large_config();
     // TCP repeats a SYN at this interval.
     config.network.max_backoff = Duration::from_secs(1);
     let report = run_scenario(config, |world| {
         world.create_cluster()?;
         world.wait_until_redundant()?;
-        // A recent admission must not make the partition count as repeated.
-        world.inject_all((0..MEMBER_COUNT).map(Fault::PowerLoss))?;
-        world.lift_all()?;
-        wait_until_active(world, &[])?;
-        world.wait_until_redundant()?;
-        let restart_version = world.get_table().members.values().next().unwrap().join_version;
+        prepare(world)?;
+        let join_version = world.get_table().members.values().next().unwrap().join_version;
         let hosts: Vec<_> = (0..MEMBER_COUNT).map(|node| world.get_node_host(node)).collect();
         let (left, right) = hosts.split_at(MEMBER_COUNT * 2 / 5);
         let build_block = |(sources, destinations): (&[_], &[_])| Fault::Block {
@@ -126,9 +139,8 @@ fn healed_partition_is_admitted_together_and_gets_its_shards_without_a_delay() {
         let count_admissions = |version| {
             world.get_table().members.values().filter(|it| it.join_version == version).count()
         };
-        assert_eq!(count_admissions(restart_version), right.len());
-        // A node whose only open link to the others is in TCP's backoff can be late.
-        assert!(count_admissions(version + 1) >= left.len() * 9 / 10);
+        assert_eq!(count_admissions(join_version), right.len());
+        assert!(count_admissions(version + 1) >= left.len() - max_late_count);
         let change_count = world.get_table().version - version;
         assert!(change_count <= 15, "{change_count} table changes");
         Ok(())
