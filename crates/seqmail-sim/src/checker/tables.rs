@@ -88,7 +88,9 @@ impl TableChecker {
                 && self.are_all_apart(entry.iter_synchronous_replicas())
                 && (entry.witnesses.iter_current())
                     .all(|witness| self.are_all_apart(entry.complete.into_iter().chain([witness])))
-                && (!entry.has_incoming_primary() || (entry.is_portable() && !entry.is_active()))
+                // A bad link or a new generation may raise the epoch, but not the primary's.
+                && (!entry.has_incoming_primary()
+                    || (entry.is_portable() && entry.primary_epoch.0 == entry.complete_epoch.0 + 1))
                 && entry.primary_epoch.max(entry.complete_epoch) <= entry.epoch
                 // A pair is recorded on the evidence of a record of its own epoch.
                 && entry.floor.epoch >= entry.complete_epoch;

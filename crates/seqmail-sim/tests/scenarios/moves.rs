@@ -163,12 +163,16 @@ fn interrupt_move(
         world.wait_until_redundant()?;
         world.lift(&Fault::Drain(subject.primary))?;
     }
+    assert_eq!(world.get_assignment(subject.shard).is_portable(), is_portable);
     let has_ended = |world: &World| match is_return {
         true => is_served_by(world, subject, true),
         false => has_left(world),
     };
+    let mut has_had_incoming_primary = false;
     for _ in 0..=step {
+        has_had_incoming_primary |= world.get_assignment(subject.shard).has_incoming_primary();
         if has_ended(world) {
+            assert!(!is_return || has_had_incoming_primary == is_portable);
             return Ok(false);
         }
         let previous = world.get_assignment(subject.shard).clone();
