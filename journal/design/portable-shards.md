@@ -95,6 +95,6 @@ Shards with large or event-sourced states keep the chain of pauses.
 
 `seqmail-model/src/handover` moves a portable shard to its backup, its standby and two new nodes, with refusals, late tables, an old disk and destroyed disks. An incoming primary that trusts its own copy,
 or fetches from a replica in the old epoch, loses a commit there. Thirty traced seeds of the simulator had 620 moves to an incoming primary, and cancelled 39.
-The planted bug `RestartKeepsEpoch` kept only the primary's epoch if both replicas restarted. Early lanes tolerate that, so it now keeps both epochs.
+The planted bug `RestartKeepsEpoch` showed only as lost lanes, which early lanes tolerate. The simulator's check of tables now catches it.
 With `NoPositionComparison`, every incoming primary was cancelled and at once named again, so the seeds took minutes. A refused shard now stays stepwise for 30 s.
 `scenarios/handover.rs` counts epochs, table changes, rounds, frames and deliveries around a move.

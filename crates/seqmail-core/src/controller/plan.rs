@@ -298,17 +298,13 @@ fn repair_assignment(
         }
         [_, assignment.backup, assignment.second_backup] = chosen;
     }
-    let is_new_primary =
-        assignment.primary != previous.primary || has_restarted(assignment.primary);
+    let is_new_primary = assignment.primary != previous.primary
+        || has_restarted(assignment.primary) && !planted_bug!(RestartKeepsEpoch);
     // It voids the takeover's reports from the time when that replica was away.
     let has_peer_returned = previous.get_serving_primary().is_none()
         && previous.complete.iter().any(|node_id| joined.contains(node_id));
     if is_new_primary {
-        if !(planted_bug!(RestartKeepsEpoch)
-            && assignment.list_roles()[..3] == previous.list_roles()[..3])
-        {
-            start_epoch(assignment, true);
-        }
+        start_epoch(assignment, true);
     } else if assignment.primary.is_some()
         && (assignment.iter_backups().ne(previous.iter_backups())
             || assignment.iter_backups().any(|backup| joined.contains(&backup))
