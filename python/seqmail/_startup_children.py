@@ -24,6 +24,17 @@ from seqmail._startup_files import StartupFiles
 _VARIABLE_NAME = "SEQMAIL_STARTUP_FILES"
 _SITE_DIRECTORY = str(Path(__file__).with_name("_child_site"))
 _SHELL_NAMES = "sh", "bash", "dash", "zsh"
+# Escapes, quotes and arithmetic, in which a shell expands no pattern
+_LITERAL_REGEX = re.compile(r"""\\.|'[^']*'|"(?:\\.|[^"\\])*"|\(\(.*?\)\)""", re.DOTALL)
+# `shlex` removes quotes, so private-use characters stand for the wildcards that were in them.
+_PLACEHOLDERS = "\ue000\ue001\ue002"
+_MASK_TABLE, _UNMASK_TABLE = (
+    str.maketrans("*?[", _PLACEHOLDERS),
+    str.maketrans(_PLACEHOLDERS, "*?["),
+)
+_ESCAPE_TABLE = {code: f"[{chr(wildcard)}]" for code, wildcard in _UNMASK_TABLE.items()}
+# Another process may be writing such a file, such as `tee` or the launcher of another run.
+_LOG_SUFFIXES = ".err", ".log", ".out"
 
 
 def record_child_processes(files: StartupFiles) -> None:
@@ -81,15 +92,18 @@ def _observe_shell_command(
     files: StartupFiles, command: str, directory: Path, environment: Mapping[Any, Any]
 ) -> None:
     """It follows `cd`, variables and patterns, and no other syntax."""
+    command = _LITERAL_REGEX.sub(lambda match: match[0].translate(_MASK_TABLE), command)
     lexer = shlex.shlex(command, posix=True, punctuation_chars=True)
     lexer.whitespace_split = True
     for previous, word in itertools.pairwise(["", *lexer]):
         word = string.Template(word).safe_substitute(environment, PWD=directory.absolute())
         if previous == "cd":
-            directory /= os.path.expanduser(word)  # noqa: PTH111
+            directory /= os.path.expanduser(word.translate(_UNMASK_TABLE))  # noqa: PTH111
         for name in map(os.path.expanduser, {word, word.partition("=")[2]}):
-            for match in name, *glob.glob(name, root_dir=directory):  # noqa: PTH207
-                files.observe_argument(directory / match)
+            files.observe_argument(directory / name.translate(_UNMASK_TABLE))
+            for match in glob.glob(name.translate(_ESCAPE_TABLE), root_dir=directory):  # noqa: PTH207
+                if name.endswith(_LOG_SUFFIXES) or not match.endswith(_LOG_SUFFIXES):
+                    files.observe_argument(directory / match)
 
 
 def _has_site_directory(words: list[str], environment: Mapping[Any, Any]) -> bool:

@@ -5,6 +5,7 @@ if it reads other content, reads a file without a record, or searches for an inp
 What it does not observe is no difference.
 """
 
+import contextlib
 import hashlib
 import json
 import multiprocessing
@@ -77,7 +78,7 @@ class StartupManifest:
         return {
             self._files.get_key(path): self._compute_digest(path).hex()
             for path, stamp in self._files.argument_stamps.copy().items()
-            if self._is_code(path) and get_stamp(path) == stamp
+            if self._is_code(path) and get_stamp(path) == stamp and not _is_own_output(path)
         }
 
     def _build_launcher_files(self, paths: list[Path]) -> dict[str, bytes]:
@@ -216,6 +217,16 @@ class StartupManifest:
             self._files.get_key(entry, "startup-data") for entry in (path, path.parent)
         )
         return file_key, f"{parent_key}/*"
+
+
+def _is_own_output(path: Path) -> bool:
+    """Whether this process's standard output or error goes to `path`."""
+    for descriptor in 1, 2:
+        # It may be closed.
+        with contextlib.suppress(OSError):
+            if os.path.samestat(os.fstat(descriptor), path.stat()):
+                return True
+    return False
 
 
 def _find_busy_threads() -> set[threading.Thread]:

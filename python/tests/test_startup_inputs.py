@@ -75,12 +75,17 @@ def set_variables(monkeypatch: pytest.MonkeyPatch) -> None:
         monkeypatch.setenv(name, "1")
 
 
-@contextmanager
-def start_held_launch(directory: Path, script: str = SCRIPT) -> Iterator[subprocess.Popen[bytes]]:
+def write_input_files(directory: Path) -> None:
     names = ["rate.txt", "host.txt", "first.term", *(f"samples/{index}" for index in range(101))]
-    write_files(directory, {"model.py": script, "hold": ""} | dict.fromkeys(names, "1"))
+    write_files(directory, dict.fromkeys(names, "1"))
     np.save(directory / "weights.npy", [1])
     np.save(directory / "large.npy", np.ones(LARGE_BYTE_COUNT, np.uint8))
+
+
+@contextmanager
+def start_held_launch(directory: Path, script: str = SCRIPT) -> Iterator[subprocess.Popen[bytes]]:
+    write_input_files(directory)
+    write_files(directory, {"model.py": script, "hold": ""})
     with subprocess.Popen([sys.executable, "model.py", *LAUNCH], cwd=directory) as launcher:
         try:
             wait_until(lambda: (directory / "waiting").exists() or launcher.poll() is not None)
@@ -320,6 +325,22 @@ subprocess.run([sys.executable, "main.py"], check=True)"""
     assert result.returncode == 1
     keys = ", ".join(f"startup-files/{name}" for name in names)
     assert f"differs in {keys} from code" in result.stderr.rpartition("keeps its code")[2]
+
+
+@pytest.mark.parametrize(
+    "command", [r"""echo '*.csv' "*.csv" \*.csv $((2 * 3))""", "ls launch* other*"]
+)
+def test_logs_and_quoted_patterns_are_not_compared(tmp_path: Path, command: str) -> None:
+    write_input_files(tmp_path)
+    # Both files grow between the launcher's start and a node's, without an observed access.
+    code = f"""
+os.spawnlp(os.P_WAIT, "sh", "sh", "-c", "echo 1 | tee -a other.log progress.csv >/dev/null")
+os.system({command!r})"""
+    write_files(tmp_path, {"model.py": extend_script(code)})
+    with (tmp_path / "launch.txt").open("w") as log:
+        arguments = [sys.executable, "model.py", *LAUNCH]
+        result = subprocess.run(arguments, cwd=tmp_path, stdout=log, stderr=log, timeout=300)
+    assert result.returncode == 0, (tmp_path / "launch.txt").read_text()
 
 
 def test_script_whose_children_build_files_resumes(tmp_path: Path) -> None:

@@ -12,6 +12,10 @@ For other programs, `Popen` and `os.system` record the files that the command na
 **A regression,** found by a model that tested the fix. Those files were at first part of the code's id. The product of `make kernel.so` is absent in the first launch and looks like an input in the second, so an unchanged script could not resume.
 The same test found commands whose files were missed: `bash -c`, patterns, variables, `cd`, and Python with `-I` or its own `PYTHONPATH`. See `test_script_whose_children_build_files_resumes`.
 
+**A second regression,** found by a model that tested that fix. Every word was expanded as a pattern, so `find -name '*.log'` and `$((2 * 3))` made the launcher's growing log an input, and no node started. So did `ls *`.
+Wildcards in quotes, escapes and arithmetic are now literal, the files of a process's standard output and error are skipped, and a pattern matches a `.log`, `.out` or `.err` file only if it ends so itself.
+Any other matched file that changes needs `host_inputs`. See `test_logs_and_quoted_patterns_are_not_compared`.
+
 | Rejected | Why |
 |-|-|
 | Patching joblib's preparation data | It would miss dask, Ray and plain scripts |
