@@ -267,6 +267,14 @@ def test_snapshot_has_a_component_that_the_hook_starts_later(tmp_path: Path, fla
     assert [cell.score for cell in checkpoint.read_all(Cell).values()] == [5] * 4
 
 
+def test_step_limit_does_not_end_the_start_phase(tmp_path: Path) -> None:
+    workspace = create_workspace(tmp_path)
+    start_two_components(workspace, f"run.set_step_limit(10)\n    {SNAPSHOT_WAIT.format(10)}")
+    workspace.launch_run("run", 0, "--stop-at-step=5")
+    checkpoint = seqmail.Checkpoint(tmp_path / "run/snapshots/step-5.seqmail", app)
+    assert [cell.score for cell in checkpoint.read_all(Cell).values()] == [5] * 4
+
+
 def test_snapshot_does_not_wait_for_a_hook_whose_thread_waits_for_steps(tmp_path: Path) -> None:
     workspace = create_workspace(tmp_path)
     code = """from concurrent.futures import ThreadPoolExecutor
@@ -276,9 +284,10 @@ def test_snapshot_does_not_wait_for_a_hook_whose_thread_waits_for_steps(tmp_path
     assert "the steps have waited" not in workspace.launch_run("run", 0, "--snapshot-every=5")
 
 
-def test_changed_fork_refuses_a_snapshot_that_precedes_a_start(tmp_path: Path) -> None:
+@pytest.mark.parametrize("call", ["pass", "run.live_client.read(Address(Cell, 0))"])
+def test_changed_fork_refuses_a_snapshot_that_precedes_a_start(tmp_path: Path, call: str) -> None:
     workspace = create_workspace(tmp_path)
-    start_two_components(workspace, SNAPSHOT_WAIT.format(200))
+    start_two_components(workspace, f"{call}\n    {SNAPSHOT_WAIT.format(200)}")
     workspace.launch_run("run", 0, "--stop-at-step=5", "--set=launch.client_timeout=10s")
     output = workspace.launch_run("fork", 1, "--from=run", "--from-step=5", "--set=rate=2")
     assert "the snapshot of step 5 precedes" in output

@@ -14,6 +14,10 @@ After `launch.client_timeout` it is written with a warning. A fork with a change
 **A regression,** found by a model that tested the fix. At first only the hook's own thread ended the wait. If that joined a thread in `receive`, the snapshot held the steps until the thread's timeout failed each driver.
 `test_snapshot_does_not_wait_for_a_hook_whose_thread_waits_for_steps` shows it.
 
+**A gap,** found by a model that tested the fix. `set_step_limit` reads its marker's count through the live client, and every read of that client counted as the hook's wait. So the snapshot did not wait, and the fork did not fail.
+A read inside a call of the run now counts only for `run.read`. The hook's own use of `live_client` still ends the snapshot's wait, but the fork fails at a later start.
+See `test_step_limit_does_not_end_the_start_phase`, and the second case of the fork's test.
+
 **What remains.** A component that is started by plain sends after that timeout, or after a stream of input, gets no such error.
 
 **Cost.** A hook that makes no call after its start and does not return delays the first snapshot by that timeout.

@@ -82,8 +82,7 @@ impl Drop for HookHold {
 
 /// Runs a hook, or a function that a hook has passed to a call.
 pub fn run_hook<T>(hook: impl FnOnce() -> T) -> T {
-    let is_in_call = THREAD_STATE.get() == ThreadState::InCall;
-    let final_state = if is_in_call { ThreadState::InCall } else { ThreadState::BetweenHooks };
+    let final_state = if is_in_call() { ThreadState::InCall } else { ThreadState::BetweenHooks };
     let _scope = ThreadScope::enter(ThreadState::Running, final_state);
     hook()
 }
@@ -95,6 +94,11 @@ pub fn run_call<T>(call: impl FnOnce() -> T) -> T {
     }
     let _scope = ThreadScope::enter(ThreadState::InCall, ThreadState::Running);
     call()
+}
+
+/// Whether the current thread runs the code of a call, and not a function that a hook has passed to it.
+pub fn is_in_call() -> bool {
+    THREAD_STATE.get() == ThreadState::InCall
 }
 
 /// For a check of the hooks' progress: adds the longest hold so far, in which they could make none.

@@ -135,6 +135,7 @@ impl RecordedCall<'_> {
         let client = self.run.get_live_client();
         let read = || {
             client.check_placed(group)?;
+            self.run.shared.recorder.record_wait();
             let states = client.read_saved_states(actors.iter().copied())?;
             let states: Vec<_> = states.iter().map(|state| state.as_deref().map(Bytes)).collect();
             Ok(postcard::to_stdvec(&states)?)

@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use seqmail::{CallGuard, ClientError};
 
 use super::start_phase::StartPhase;
-use crate::launch::hook_gate::run_call;
+use crate::launch::hook_gate::{is_in_call, run_call};
 use crate::launch::input_log::{CallKind, InputLog, LiveCall, ValueType};
 use crate::launch::outage::retry_storage_errors;
 
@@ -138,7 +138,12 @@ impl CallGuard for LiveGuard {
     }
 
     fn run_call(&self, call: &mut dyn FnMut()) {
-        self.0.run_call(call);
+        // The run's own calls read too, and record their waits themselves. No input may depend on the
+        // hook's read, so that ends the start phase and leaves `check_start` enabled.
+        if !is_in_call() {
+            self.0.start_phase.has_waited.store(true, Ordering::Relaxed);
+        }
+        run_call(call);
     }
 }
 
