@@ -267,6 +267,18 @@ fn nodes_are_relieved_only_if_the_longest_path_gets_shorter() {
 }
 
 #[test]
+fn slow_minority_stays_if_its_relief_would_leave_most_nodes_in_one_rack() {
+    // Even machines are in one rack, and odd ones in the other.
+    for (numbers, expected) in [([0, 1, 2, 3, 4], &[0, 1, 2, 3, 4][..]), ([0, 2, 4, 6, 8], &[])] {
+        let mut cluster = Cluster::new(12, Some(2));
+        cluster.resource = SlowResource::Disk;
+        cluster.factor_percents = numbers.into_iter().map(|number| (number, 300)).collect();
+        cluster.run_for(30);
+        assert_eq!(cluster.list_relieved(), expected, "the slow machines are {numbers:?}");
+    }
+}
+
+#[test]
 fn shares_follow_the_speeds_and_only_the_fast_nodes_receive() {
     let mut cluster = Cluster::new(10, None);
     cluster.factor_percents = [(0, 160), (2, 180), (4, 400), (6, 120)].into();
