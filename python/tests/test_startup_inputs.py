@@ -376,3 +376,17 @@ def test_child_processes_keep_their_site_customization(
         (tmp_path / "hold").unlink()
         assert launcher.wait(120) == 0
     assert read_values(tmp_path) == EXPECTED_VALUES
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only recorded files are compared")
+@pytest.mark.parametrize("change", ["touch override.txt", "touch data/new.txt", "rm data/old.txt"])
+def test_new_or_removed_file_in_a_command_stops_the_nodes(tmp_path: Path, change: str) -> None:
+    write_files(tmp_path, {"data/old.txt": "1"})
+    script = extend_script('os.system("cat data/*.txt override.txt >/dev/null 2>&1")')
+    with start_held_launch(tmp_path, script) as launcher:
+        launcher.terminate()
+        if launcher.wait(120) != 75:
+            pytest.fail("the first launch has failed")
+    (tmp_path / "hold").unlink()
+    subprocess.run(change.split(), cwd=tmp_path, check=True)
+    assert run_python(tmp_path, "model.py", *LAUNCH, "--keep-code").returncode == 1

@@ -26,3 +26,5 @@ Any other matched file that changes needs `host_inputs`. See `test_logs_and_quot
 **What remains.** A file that another program opens without naming it in its command is not seen, like one that native code opens.
 
 **Tests.** `test_files_that_other_python_processes_read_are_kept` and the two after it, in `python/tests/test_startup_inputs.py`.
+
+**Open.** A later test found that a named or matched file that is added or removed is not noticed. For an added file that the command names, this is a regression. Refusing every new one would also refuse products and `ls *`. `test_new_or_removed_file_in_a_command_stops_the_nodes` is an expected failure.

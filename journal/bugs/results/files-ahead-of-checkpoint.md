@@ -30,3 +30,5 @@ unless it has outlasted an earlier wait (`open_files.rs`). `test_stop_waits_for_
 **Cost.** The hooks' calls wait for the changed files' hashes and the cut. A first pass without the hold stores the files that do not change. A periodic checkpoint fails if its files cannot be stored, and the previous one stays.
 
 **Tests.** `python/tests/test_checkpoint_files.py` (6 of its 7 cases failed before), and `read_is_repeated_after_a_change_by_an_unknown_writer`.
+
+**Open.** A later test found that a reopened file gets the same descriptor, and is taken for the one that outlasted a wait. The test in `open_files.rs` is an expected failure. A new file that is open across a snapshot also delays it by 2 s.

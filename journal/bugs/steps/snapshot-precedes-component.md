@@ -24,3 +24,5 @@ See `test_step_limit_does_not_end_the_start_phase`, and the second case of the f
 
 **Tests.** `test_snapshot_has_a_component_that_the_hook_starts_later` and `test_changed_fork_refuses_a_snapshot_that_precedes_a_start`.
 They replace an expected failure whose hook waited 200 s for the snapshot. The first has its assertion and a wait of 10 s. The second has its wait.
+
+**Open.** A later test found a regression: a send that waits for room does not end the start phase, so large frames stall until the timeout. Ending it once a send waits while the steps are at the limit is untried. `test_large_input_snapshot.py` is an expected failure.

@@ -50,3 +50,20 @@ fn list_open_files(directory: &Path) -> BTreeSet<OpenFile> {
 fn lock_lasting_files() -> MutexGuard<'static, BTreeSet<OpenFile>> {
     LASTING_FILES.lock().unwrap_or_else(PoisonError::into_inner)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the reopened file is ignored")]
+    fn file_that_has_outlasted_a_wait_is_new_once_it_is_reopened() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("report.txt");
+        let file = fs::File::create(&path).unwrap();
+        ignore_open_files(directory.path());
+        drop(file);
+        let _file = fs::File::create(&path).unwrap();
+        assert!(has_new_open_file(directory.path()), "the reopened file is ignored");
+    }
+}
