@@ -180,6 +180,7 @@ describe today's system.
 | [cost-accounting](design/cost-accounting.md) | A vote's CPU time by stage and thread, and what removing each part gains | current |
 | [targets](design/targets.md) | Each target since `b49ea67`, beside its result | current |
 | [final-figures](design/final-figures.md) | The release against `b49ea67`, the reference and the peers, on one host | current |
+| [step-halving-local](design/step-halving-local.md) | The faster steps against `0bea083a` on one host: CPU, failover, one core and Python | current |
 | [local-200-nodes](design/local-200-nodes.md) | 200 nodes on one host under a dilated clock | current |
 | [fault-harness](design/fault-harness.md) | The fault harness for real processes, and its history checker | partly superseded by [planted-bugs](design/planted-bugs.md) |
 | [planted-bugs](design/planted-bugs.md) | Planted bugs as named points in one build | current |
