@@ -62,6 +62,8 @@ describe today's system.
 | [shares-by-speed](design/shares-by-speed.md) | Dividing the primaries by predicted path, when a plan repays its moves, and the cost of a pause | partly superseded by [many-slow-machines](design/many-slow-machines.md) |
 | [many-slow-machines](design/many-slow-machines.md) | Why the planner stalled on 200 busy machines, and emptying against partial shares | current |
 | [overload](design/overload.md) | Why an overload must add no work to a step, and what is still missed | current |
+| [measured-work](design/measured-work.md) | Shares by each node's measured work and the expected longest path | current |
+| [recovery-storms](design/recovery-storms.md) | Recovery of a large cluster from a power loss or a partition | current |
 | [three-copies](design/three-copies.md) | The option that survives two disk faults | current |
 | [handover](design/handover.md) | Planned moves in batches, which wait for no slow node | partly superseded by [portable-shards](design/portable-shards.md) |
 | [portable-shards](design/portable-shards.md) | Moves in one takeover, and where a pause's time goes | current |
@@ -175,7 +177,10 @@ describe today's system.
 | [benchmark-verifier](design/benchmark-verifier.md) | The benchmark's ledger, verifier and stall measurement | current |
 | [reference-mesh](design/reference-mesh.md) | A hand-written reference program instead of a computed roofline | current |
 | [lab-scale](design/lab-scale.md) | Runs on 40, 200 and 1,000 machines | current |
-| [step-time](design/step-time.md) | Where a step's time goes on 200 machines, beside the limit | current |
+| [step-time](design/step-time.md) | Where a step's time goes on 200 machines, beside the limit | partly superseded by [step-halving](design/step-halving.md) |
+| [step-halving](design/step-halving.md) | The attempt to halve that step: results, each change's gain, and what stands in the way | current |
+| [sweeps-and-commit-waits](design/sweeps-and-commit-waits.md) | Sockets on all cores, partial and paced sweeps, and fewer waits in a commit | rejected |
+| [python-scale](design/python-scale.md) | The lab's whole model in Python on one host | current |
 | [dense-path-results](design/dense-path-results.md) | The first build of the dense path meets its counters, and saves no CPU | current |
 | [cost-accounting](design/cost-accounting.md) | A vote's CPU time by stage and thread, and what removing each part gains | current |
 | [targets](design/targets.md) | Each target since `b49ea67`, beside its result | current |
