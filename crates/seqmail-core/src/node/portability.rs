@@ -32,7 +32,12 @@ impl Node {
             return;
         }
         let has_events = build_actor_filter(&self.application, self.state_filter);
+        let is_behind = self.schedule.timer_credit.is_behind();
         for local in self.shards.iter_mut().filter(|local| local.host.is_some()) {
+            // A copy would wait behind the node's backlog during the pause, and outboxes would gather on few nodes.
+            if is_behind {
+                local.stepwise_until = Some(self.now + MIN_STEPWISE_DURATION);
+            }
             local.check_portability(self.now, &self.config.limits, &has_events);
         }
     }

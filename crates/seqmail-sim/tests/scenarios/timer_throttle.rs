@@ -138,6 +138,15 @@ fn longer_overload_costs_no_throughput_and_bounded_memory() {
     assert_cost_of_longer_overload(build_slow_network, 200);
 }
 
+/// An expected failure: with this seed, portable shards still gather their outboxes on one node.
+#[test]
+#[should_panic(expected = "outbox peaks")]
+fn shards_that_move_under_overload_at_most_double_an_outbox() {
+    let [short_bytes, long_bytes] =
+        [TICK_COUNT, 10 * TICK_COUNT].map(|count| measure_overload(build_slow_network(0), count).1);
+    assert!(long_bytes < 2 * short_bytes, "outbox peaks: {short_bytes} and {long_bytes} bytes");
+}
+
 #[test]
 fn longer_overload_costs_neither_throughput_nor_memory_without_moves() {
     assert_cost_of_longer_overload(build_slow_network_without_moves, 150);

@@ -54,6 +54,10 @@ impl TimerCredit {
             && (are_most_behind(commit_waits) || are_most_behind(lane_waits));
     }
 
+    pub fn is_behind(&self) -> bool {
+        self.is_behind
+    }
+
     /// Returns until when all timers must wait if the backlog stays, which may be in the past.
     pub fn poll_timer_start(&mut self, now: Instant) -> Instant {
         self.min_rate.charge(now, mem::take(&mut self.sent_bytes));
