@@ -7,6 +7,21 @@ Elapsed time alone starts only bounded work. `../bugs/overload/` has each mechan
 `bench --profile lock-step --nodes-per-machine 5 --duration 15 --data-dir /dev/shm`, with 300 actors for each node, on an AMD EPYC with 32 cores.
 Three alternating runs of each commit. The cases with fewer cores ran at the same time, on disjoint cores. Records are for each node and step, with a target of 12.
 
+| Case | `b49ea67` | `d92bc22b` |
+|-|-|-|
+| 250 nodes on 32 cores: steps a second | 1.97, 2.13, 2.11 | 4.07, 4.39, 4.31 |
+| Their longest stall, in ms, with a target of 1,000 | 1,012, 749, 726 | 420, 420, 392 |
+| The same with `--fault restart-all@3`, with a target of 5,000 | 5,129, 5,537, 5,064 | 4,219, 3,761, 4,077 |
+| 150 nodes on 8 cores: steps a second | 1.35, 1.40, 1.54 | 2.40, 2.51, 2.53 |
+| Their records | Not counted | 7.9, 8.0, 7.8 |
+| The same with 180,000 actors: steps a second | No report in 55 s, 0.13, 0.17 | 1.00, 1.00, 1.00 |
+| Their records | Not counted | 8.0, 8.0, 8.0 |
+| Their evictions of running nodes | Unknown, 0, 1 | 0, 0, 0 |
+
+The warmup was 5 s, and 10 s with 180,000 actors. No other case evicted a running node, and every report was verified. Each run of `d92bc22b` without a fault changed its table once.
+
+An earlier series ran three small cases at a time, so only its own columns compare:
+
 | Case | `2330046f` | `0a43e2f4` |
 |-|-|-|
 | 250 nodes on 32 cores: steps a second | 3.37, 4.33, 4.09 | 4.27, 4.28, 4.67 |
