@@ -46,6 +46,7 @@ Single runs with five or ten nodes on each four-core machine, on shared hosts. F
 | 1,000 on 200 | `0bea083a` | 0.2 | 7,699 | 501 | 70 |
 | | Before the load factor | 0.50 | 1,910 | 8.1 | 11 |
 | | `430be652`, on very busy hosts | 0.67 | 569 | 8.0 | 2 |
+| | `f30aca4a` | 1.36 | 570 | 8.0 | 0 |
 
 The last run misses the target of one step a second without an eviction. Its steps took 0.65 to 1.2 s until two machines lost 2.5 of their 4 cores, and then 2 to 3 s.
 The other controller members had a plan for them 7 s before the leader, whose own machine was slow. A plan cost about 1.7 s to carry out, since half the nodes were already relieved.
