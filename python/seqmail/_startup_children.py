@@ -76,34 +76,49 @@ def _observe_command(files: StartupFiles, command: Any, options: Mapping[str, An
     words = list(map(os.fsdecode, command if is_sequence else [command]))
     words = ["sh", "-c", *words] if options.get("shell") else words
     directory, environment = Path(os.fsdecode(options.get("cwd") or ".")), options.get("env")
-    environment = os.environ if environment is None else environment
+    arguments = (
+        words,
+        directory.absolute(),
+        dict(os.environ if environment is None else environment),
+    )
+    for path in _iter_paths(*arguments):
+        files.observe_argument(path)
+    files.cleanup_functions.append(
+        lambda: files.named_paths.update(filter(os.path.isfile, _iter_paths(*arguments)))
+    )
+
+
+def _iter_paths(
+    words: list[str], directory: Path, environment: Mapping[Any, Any]
+) -> Iterator[Path]:
+    """Yields each path that the command may name, and the current matches of its patterns."""
     program = Path(words[0]).name if words else ""
     if program in _SHELL_NAMES and words[2:] and re.fullmatch(r"-\w*c", words[1]):
-        _observe_shell_command(files, words.pop(2), directory, environment)
+        yield from _iter_shell_paths(words[2], directory, environment)
+        words = words[:2] + words[3:]
     elif program.startswith("python") and _has_site_directory(words, environment):
         # It reads any other file from the run's copy.
         words = [word for word in words[1:] if word.endswith(".py")][:1]
     for word in words:
-        for name in {word, word.partition("=")[2]}:
-            files.observe_argument(directory / name)
+        yield from (directory / name for name in {word, word.partition("=")[2]})
 
 
-def _observe_shell_command(
-    files: StartupFiles, command: str, directory: Path, environment: Mapping[Any, Any]
-) -> None:
+def _iter_shell_paths(
+    command: str, directory: Path, environment: Mapping[Any, Any]
+) -> Iterator[Path]:
     """It follows `cd`, variables and patterns, and no other syntax."""
     command = _LITERAL_REGEX.sub(lambda match: match[0].translate(_MASK_TABLE), command)
     lexer = shlex.shlex(command, posix=True, punctuation_chars=True)
     lexer.whitespace_split = True
     for previous, word in itertools.pairwise(["", *lexer]):
-        word = string.Template(word).safe_substitute(environment, PWD=directory.absolute())
+        word = string.Template(word).safe_substitute(environment, PWD=directory)
         if previous == "cd":
             directory /= os.path.expanduser(word.translate(_UNMASK_TABLE))  # noqa: PTH111
         for name in map(os.path.expanduser, {word, word.partition("=")[2]}):
-            files.observe_argument(directory / name.translate(_UNMASK_TABLE))
+            yield directory / name.translate(_UNMASK_TABLE)
             for match in glob.glob(name.translate(_ESCAPE_TABLE), root_dir=directory):  # noqa: PTH207
                 if name.endswith(_LOG_SUFFIXES) or not match.endswith(_LOG_SUFFIXES):
-                    files.observe_argument(directory / match)
+                    yield directory / match
 
 
 def _has_site_directory(words: list[str], environment: Mapping[Any, Any]) -> bool:

@@ -53,6 +53,8 @@ class StartupFiles:
         self.stamps: dict[Path, tuple[int, int]] = {}
         # Of the files that a child's command has named, as it started
         self.argument_stamps: dict[Path, tuple[int, int]] = {}
+        # What those commands name or match at `uninstall`, which includes their products
+        self.named_paths: set[Path] = set()
         # The threads that have read each file. `None` stands for a child process.
         self.readers: dict[Path, set[threading.Thread | None]] = defaultdict(set)
         self.cleanup_functions: list[Callable[[], None]] = []

@@ -17,7 +17,7 @@ import threading
 import time
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator
-from itertools import takewhile
+from itertools import product, takewhile
 from pathlib import Path
 from typing import Any
 
@@ -32,6 +32,7 @@ _MAX_COPIED_BYTES = 16 << 20
 _MAX_COPIED_FILE_COUNT = 100
 # Every process would read all of a larger file, so its size and modification time stand for it.
 _MAX_HASHED_BYTES = 1 << 30
+_GZIP_SUFFIXES, _GZIP_MAGIC, _GZIP_TIME_END = (".gz", ".tgz"), b"\x1f\x8b", 8
 # The module and the function in which a thread of a pool waits for a task
 _IDLE_FRAMES = {("concurrent.futures.thread", "_worker"), ("multiprocessing.pool", "worker")}
 
@@ -59,27 +60,45 @@ class StartupManifest:
         metadata = None
         if self._is_saved(METADATA_KEY):
             metadata = json.loads((directory / METADATA_KEY).read_bytes())
-        paths = [path for path in paths if not self._is_unchanged(path, directory, metadata)]
-        removed_keys = self._iter_removed_keys(metadata["inputs"] if metadata else ())
-        expected = metadata.get("arguments", {}) if metadata else {}
-        digests = self._compute_argument_digests()
-        changed_keys = (key for key in digests if digests[key] != expected.get(key, digests[key]))
-        return (
-            self._read_files(paths)
-            | dict.fromkeys(removed_keys, b"\0removed")
-            | dict.fromkeys(changed_keys, b"\0changed")
+        paths = [path for path in paths if not self._is_read_unchanged(path, directory, metadata)]
+        files = self._read_files(paths)
+        if metadata is None:
+            return files
+        arguments = {key: digest for key, digest in metadata["arguments"].items() if digest}
+        files |= dict.fromkeys(
+            self._iter_removed_keys(metadata["inputs"] | arguments), b"\0removed"
         )
+        for path in self._list_argument_paths():
+            if not self._is_argument_unchanged(path, directory, metadata):
+                files[self._files.get_key(path)] = b"\0changed"
+        return files
 
-    def _compute_argument_digests(self) -> dict[str, str]:
-        """Of the files that a child's command has named, and that have not changed since.
+    def _list_argument_paths(self) -> list[Path]:
+        """Returns the files that a child's command has named, and that have not changed since."""
+        return [
+            path
+            for path, stamp in self._files.argument_stamps.copy().items()
+            if self._is_code(path) and get_stamp(path) == stamp and not _is_launcher_output(path)
+        ]
+
+    def _compute_argument_digests(self) -> dict[str, str | None]:
+        """`None` is for a product of a command, which any process may build again.
 
         They stay out of the code's id, since the next launch cannot tell an input from a product.
         """
-        return {
-            self._files.get_key(path): self._compute_digest(path).hex()
-            for path, stamp in self._files.argument_stamps.copy().items()
-            if self._is_code(path) and get_stamp(path) == stamp and not _is_own_output(path)
-        }
+        paths = (Path(os.path.abspath(path)) for path in self._files.named_paths)  # noqa: PTH100
+        digests = dict.fromkeys(map(self._files.get_key, filter(self._is_readable, paths)))
+        for path in self._list_argument_paths():
+            digests[self._files.get_key(path)] = self._compute_content_digest(path)
+        return digests
+
+    def _is_argument_unchanged(self, path: Path, directory: Path, metadata: dict[str, Any]) -> bool:
+        if (key := self._files.get_key(path)) in metadata["arguments"]:
+            digest = metadata["arguments"][key]
+            return digest is None or digest == self._compute_content_digest(path)
+        # This process may have made it, as in a temporary directory.
+        is_own = path.stat().st_ctime_ns >= _get_process_start_time()
+        return is_own or self._is_unchanged(path, directory, metadata, may_lack_record=True)
 
     def _build_launcher_files(self, paths: list[Path]) -> dict[str, bytes]:
         readers, accessed_paths = self._files.readers, self._files.paths
@@ -92,7 +111,7 @@ class StartupManifest:
         metadata: dict[str, Any] = {"inputs": {}, "outputs": {}}
         for path in paths + written_paths:
             digests = metadata["inputs" if path in accessed_paths["read"] else "outputs"]
-            digests[self._files.get_key(path)] = self._compute_digest(path).hex()
+            digests[self._files.get_key(path)] = self._compute_content_digest(path)
         metadata |= {
             "arguments": self._compute_argument_digests(),
             "has_background_work": bool(busy_threads or multiprocessing.active_children()),
@@ -120,32 +139,43 @@ class StartupManifest:
             self._check_stamp(path)
         return dict(files)
 
-    def _is_unchanged(self, path: Path, directory: Path, metadata: dict[str, Any] | None) -> bool:
+    def _is_read_unchanged(
+        self, path: Path, directory: Path, metadata: dict[str, Any] | None
+    ) -> bool:
         """Whether a file that was not read from the copy in `directory` is the launcher's."""
-        if path.is_relative_to(directory) or any(
-            parent.parent == directory.parent.parent and parent.match("launch-*")
-            for parent in path.parents
-        ):
-            return True
-        key, copy_time = self._files.get_key(path), directory.stat().st_mtime_ns
         if metadata is None:
             # The copy is of an earlier release, which has recorded no cache.
-            is_saved = any(map(self._is_saved, (key, *self._get_digest_keys(path))))
-            return not is_saved and self._stamps[path][1] <= copy_time
-        if digest := metadata["inputs"].get(key) or metadata["outputs"].get(key):
-            is_equal: bool = self._compute_digest(path).hex() == digest
-            self._check_stamp(path)
-            return is_equal
-        # The launcher may have written it by a rename or in native code, or had yet to read it in
-        # the background. `mv` and `cp -p` cannot keep the change time.
+            is_saved = any(
+                map(self._is_saved, (self._files.get_key(path), *self._get_digest_keys(path)))
+            )
+            is_old = self._stamps[path][1] <= directory.stat().st_mtime_ns
+            return _is_run_file(path, directory) or (is_old and not is_saved)
+        # The launcher may have had yet to read it in the background.
         is_background = (
             metadata["has_background_work"]
             and threading.main_thread() not in self._files.readers[path]
         )
-        end_time = min(copy_time, metadata["end_time"] + _CLOCK_MARGIN_NANOSECONDS)
+        is_unchanged = self._is_unchanged(path, directory, metadata, may_lack_record=is_background)
+        if (key := self._files.get_key(path)) in metadata["inputs"] or key in metadata["outputs"]:
+            self._check_stamp(path)
+        return is_unchanged
+
+    def _is_unchanged(
+        self, path: Path, directory: Path, metadata: dict[str, Any], *, may_lack_record: bool
+    ) -> bool:
+        """With `may_lack_record`, a file passes that has been in place since before the launch."""
+        if _is_run_file(path, directory):
+            return True
+        key = self._files.get_key(path)
+        if digest := metadata["inputs"].get(key) or metadata["outputs"].get(key):
+            return bool(self._compute_content_digest(path) == digest)
+        # The launcher may have written it by a rename or in native code. `mv` and `cp -p` cannot
+        # keep the change time.
+        end_time = metadata["end_time"] + _CLOCK_MARGIN_NANOSECONDS
+        end_time = min(directory.stat().st_mtime_ns, end_time)
         if (change_time := path.stat().st_ctime_ns) >= metadata["start_time"]:
             return bool(change_time <= end_time)
-        if not is_background:
+        if not may_lack_record:
             return False
         if self._known_directories is None:
             self._known_directories = self._list_known_directories(metadata)
@@ -157,7 +187,7 @@ class StartupManifest:
 
     def _list_known_directories(self, metadata: dict[str, Any]) -> set[Path]:
         """Returns those that have existed as the launcher started."""
-        keys = *metadata["inputs"], *metadata["outputs"]
+        keys = *metadata["inputs"], *metadata["outputs"], *metadata["arguments"]
         directories = {self._get_path(key).parent for key in keys} | {Path.cwd()}
         directories |= {directory.resolve() for directory in directories}
         return directories.union(*(directory.parents for directory in directories))
@@ -199,6 +229,14 @@ class StartupManifest:
                 self._digests[path] = hashlib.file_digest(stream, "sha256").digest()
         return self._digests[path]
 
+    def _compute_content_digest(self, path: Path) -> str:
+        """For the metadata. It omits a gzip header's time, so that a rebuilt cache is equal."""
+        if path.suffix in _GZIP_SUFFIXES and get_stamp(path)[0] <= _MAX_HASHED_BYTES:
+            with path.open("rb") as stream:
+                if stream.read(_GZIP_TIME_END).startswith(_GZIP_MAGIC):
+                    return hashlib.file_digest(stream, "sha256").hexdigest()
+        return self._compute_digest(path).hex()
+
     def _is_ignored(self, path: Path) -> bool:
         return any(map(path.is_relative_to, self._ignored_paths))
 
@@ -219,12 +257,20 @@ class StartupManifest:
         return file_key, f"{parent_key}/*"
 
 
-def _is_own_output(path: Path) -> bool:
-    """Whether this process's standard output or error goes to `path`."""
-    for descriptor in 1, 2:
+def _is_run_file(path: Path, directory: Path) -> bool:
+    """Whether `path` is in the copy of the code, `directory`, or in a launch's directory."""
+    return path.is_relative_to(directory) or any(
+        parent.parent == directory.parent.parent and parent.match("launch-*")
+        for parent in path.parents
+    )
+
+
+def _is_launcher_output(path: Path) -> bool:
+    """Whether the standard output or error of this process or its parent goes to `path`."""
+    for process_id, descriptor in product((os.getpid(), os.getppid()), (1, 2)):
         # It may be closed.
         with contextlib.suppress(OSError):
-            if os.path.samestat(os.fstat(descriptor), path.stat()):
+            if path.samefile(f"/proc/{process_id}/fd/{descriptor}"):
                 return True
     return False
 

@@ -378,15 +378,40 @@ def test_child_processes_keep_their_site_customization(
     assert read_values(tmp_path) == EXPECTED_VALUES
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only recorded files are compared")
-@pytest.mark.parametrize("change", ["touch override.txt", "touch data/new.txt", "rm data/old.txt"])
-def test_new_or_removed_file_in_a_command_stops_the_nodes(tmp_path: Path, change: str) -> None:
-    write_files(tmp_path, {"data/old.txt": "1"})
-    script = extend_script('os.system("cat data/*.txt override.txt >/dev/null 2>&1")')
-    with start_held_launch(tmp_path, script) as launcher:
+def test_new_and_removed_files_of_a_command_stop_the_nodes(tmp_path: Path) -> None:
+    code = """
+import glob, subprocess
+os.system("cat data/*.txt named.txt override.txt */moved.csv >/dev/null 2>&1")
+subprocess.run(["true", *glob.glob("listed/*")], check=True)"""
+    removed_names = ["data/old.txt", "listed/old.txt", "named.txt"]
+    new_names = ["data/new.txt", "listed/new.txt", "override.txt"]
+    write_files(tmp_path, dict.fromkeys([*removed_names, "spare/inner/moved.csv"], "1"))
+    with start_held_launch(tmp_path, extend_script(code)) as launcher:
         launcher.terminate()
-        if launcher.wait(120) != 75:
-            pytest.fail("the first launch has failed")
-    (tmp_path / "hold").unlink()
-    subprocess.run(change.split(), cwd=tmp_path, check=True)
-    assert run_python(tmp_path, "model.py", *LAUNCH, "--keep-code").returncode == 1
+        assert launcher.wait(120) == 75
+    for name in "hold", *removed_names:
+        (tmp_path / name).unlink()
+    write_files(tmp_path, dict.fromkeys(new_names, "1"))
+    (tmp_path / "spare/inner").rename(tmp_path / "outer")
+    result = run_python(tmp_path, "model.py", *LAUNCH, "--keep-code")
+    assert result.returncode == 1
+    names = sorted([*removed_names, *new_names, "outer/moved.csv"])
+    keys = ", ".join(f"startup-files/{name}" for name in names)
+    assert f"differs in {keys} from code" in result.stderr.rpartition("keeps its code")[2]
+
+
+def test_run_resumes_with_rebuilt_products_and_caches(tmp_path: Path) -> None:
+    code = """
+import gzip
+os.system("test -e part-a.bin || for name in a b; do echo $$ >part-$name.bin; done; cat part-*")
+if not os.path.exists("cache.gz"):
+    pathlib.Path("cache.gz").write_bytes(gzip.compress(b"1", mtime=os.getpid()))
+pathlib.Path("cache.gz").read_bytes()"""
+    np.save(tmp_path / "cache.npy", [1])
+    with start_held_launch(tmp_path, extend_script(code)) as launcher:
+        launcher.terminate()
+        assert launcher.wait(120) == 75
+    for name in "hold", "part-a.bin", "part-b.bin", "cache.gz":
+        (tmp_path / name).unlink()
+    result = run_python(tmp_path, "model.py", *LAUNCH)
+    assert result.returncode == 0, result.stderr

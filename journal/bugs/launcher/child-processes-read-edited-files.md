@@ -27,4 +27,7 @@ Any other matched file that changes needs `host_inputs`. See `test_logs_and_quot
 
 **Tests.** `test_files_that_other_python_processes_read_are_kept` and the two after it, in `python/tests/test_startup_inputs.py`.
 
-**Open.** A later test found that a named or matched file that is added or removed is not noticed. For an added file that the command names, this is a regression. Refusing every new one would also refuse products and `ls *`. `test_new_or_removed_file_in_a_command_stops_the_nodes` is an expected failure.
+**A gap,** found by a model that tested that fix. A named or matched file that was added or removed went unnoticed, since a file without a record counted as equal. The aim had been to let products pass.
+The launcher now expands each command again at `app.main()`, and records its products as such. Any other file follows the rule for reads: it differs if it has appeared since the launcher's start, unless this process's start has made it,
+and a recorded one differs if the command misses it. See `test_new_and_removed_files_of_a_command_stop_the_nodes`.
+**Cost.** With `ls *` at startup, a new file in that directory stops a restarted node, until `host_inputs` has it. **Left.** A file that is added during a node's own start looks like its product.
