@@ -55,3 +55,8 @@ Neither evicted a running node on the majority's side.
 - While some member is down, a returning node waits up to 0.2 s for it.
 - A partition that flaps moves the shards home up to twice before the delays begin.
 - In 2 of 13 seeds, three nodes of a healed partition hear of it 0.4 s late and miss the first admission. A frame from each evicted node to its former partners did not help.
+
+## The question for 200 machines
+
+One run of `f30aca4a` needed over 13 s to regain its rate after a heal, and its logs did not show why. The simulator has no CPU time and no stolen time, and one host has no machines
+of different speeds, so neither shows it. Where does that time go, and does the main job verify with racks through a power loss, two partitions, a wiped disk and a lost rack?
