@@ -17,7 +17,7 @@ use super::shares::{Candidate, Candidates, RETURN_SLOWDOWN, Share};
 use super::substitutes::Substitution;
 use crate::format::speed::SpeedReport;
 use crate::id::NodeId;
-use crate::placement::{Assignment, FailureDomains, Relief, Table};
+use crate::placement::{Assignment, FailureDomains, Relief, ShardHealth, Table};
 use crate::speed::{
     NodeSpeed, PathCost, RoundTimes, SPEED_PERIOD, SlowNodes, SlowResource, compute_fast_work_time,
 };
@@ -48,6 +48,7 @@ pub(super) struct SpeedPlanner {
     /// The best shares as of `sampled_at`, for the candidates of that time.
     best_shares: Vec<(NodeId, Share)>,
     sampled_at: Instant,
+    sampled_step_count: Option<u64>,
     /// When a plan last gave anything back. Returns share a plan, because they cost another pause.
     returned_at: Option<Instant>,
     return_interval: Duration,
@@ -122,6 +123,15 @@ impl SpeedPlanner {
             return;
         }
         let elapsed = (now - mem::replace(&mut self.sampled_at, now)).min(2 * interval);
+        // While a stopped shard holds the steps, every node looks fast, and a plan for the remaining
+        // nodes would give the slow ones their shards back.
+        let previous_step_count = mem::replace(&mut self.sampled_step_count, input.step_count);
+        if input.step_count.is_some()
+            && input.step_count == previous_step_count
+            && table.assignments.iter().any(|entry| entry.get_health() == ShardHealth::Stopped)
+        {
+            return self.plan = None;
+        }
         self.record_samples(now, elapsed, table, &input, is_recovering, period);
         (self.plan, self.round_time) = (None, input.round.path_time);
         let has_plan = self.nodes.values().any(NodeHistory::has_lost_roles);

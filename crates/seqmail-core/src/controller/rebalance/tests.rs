@@ -806,3 +806,30 @@ fn without_steps_a_slow_machine_among_noisy_ones_loses_its_backups_too() {
     cluster.run_for(10);
     assert_eq!(cluster.count_roles(20)[1..], [0, 0]);
 }
+
+/// Returns the ticks with a plan in a minute with a stopped shard, in which a relieved machine looks fast.
+fn count_plans_beside_stopped_shard(steps_per_tick: u64) -> usize {
+    let mut cluster = Cluster::new(20, None);
+    cluster.factor_percents.insert(3, 300);
+    cluster.run_for(10);
+    assert_eq!(cluster.list_relieved(), [3]);
+    let Cluster { mut table, mut rebalancer, mut now, .. } = cluster;
+    let (timeouts, slow_nodes) = (Timeouts::default(), SlowNodes::default());
+    table.assignments[0].primary = None;
+    rebalancer.handle_table(now, &table, &timeouts);
+    let has_plan = |tick: &u64| {
+        now = now + TICK;
+        let step_count = Some(tick * steps_per_tick);
+        let input =
+            SpeedInput { is_starved: false, slow_nodes: &slow_nodes, round: ROUND, step_count };
+        rebalancer.handle_tick(now, &table, input, &timeouts);
+        rebalancer.decide_moves(now, &table, &timeouts).speed_plan.is_some()
+    };
+    (0..240).filter(has_plan).count()
+}
+
+#[test]
+fn relieved_machine_gets_no_shards_back_while_a_stopped_shard_holds_the_steps() {
+    assert_eq!(count_plans_beside_stopped_shard(0), 0);
+    assert_ne!(count_plans_beside_stopped_shard(1), 0);
+}
