@@ -11,6 +11,8 @@ from checkpoint_files_application import Cell, app
 from launch_support import Workspace
 from process_support import list_children, wait_until
 
+WAIT_MESSAGE = "waiting for the result files"
+
 
 def create_workspace(directory: Path, interval: str) -> Workspace:
     workspace = Workspace(directory)
@@ -86,3 +88,58 @@ def test_checkpoint_is_not_published_without_its_files(tmp_path: Path) -> None:
     with workspace.start_run("run"):
         wait_until(lambda: "checkpoint-files" in workspace.read_log())
         assert not list(tmp_path.glob("run/checkpoints/*.seqmail"))
+
+
+def test_stop_waits_for_a_file_that_was_open_throughout_a_snapshot(tmp_path: Path) -> None:
+    workspace = create_workspace(tmp_path, "10min")
+    code = """def write_scores(run: Run) -> None:
+    import os, signal
+    def write_report(stream):
+        time.sleep(1)
+        stream.write("done")
+        stream.close()
+    path = run.results_directory / "report.txt"
+    with path.open("w"):
+        run.run_to_step(6)
+    ThreadPoolExecutor().submit(write_report, path.open("w"))
+    os.kill(os.getppid(), signal.SIGTERM)
+    while True:
+        run.live_client.read(Address(Cell, 0))
+"""
+    workspace.edit_model("def write_scores(run: Run) -> None:\n", code)
+    workspace.edit_model("    run.start_model(", "    run.pause_steps()\n    run.start_model(")
+    workspace.launch_run("run", 75, "--snapshot-every=5")
+    assert (tmp_path / "run/results/report.txt").read_text() == "done"
+
+
+def test_snapshot_does_not_wait_for_files_that_no_thread_can_write(tmp_path: Path) -> None:
+    workspace = create_workspace(tmp_path, "10min")
+    code = """def write_scores(run: Run) -> None:
+    with ThreadPoolExecutor() as pool:
+        pool.submit(run.live_client.read, Address(Cell, 0)).result()
+        for step in 5, 10:
+            with (run.results_directory / f"{step}.csv").open("w"):
+                run.run_to_step(step)
+    return
+"""
+    workspace.edit_model("def write_scores(run: Run) -> None:\n", code)
+    workspace.edit_model("    run.start_model(", "    run.pause_steps()\n    run.start_model(")
+    assert WAIT_MESSAGE not in workspace.launch_run("run", 0, "--snapshot-every=5")
+    assert len(list(tmp_path.glob("run/snapshots/*.seqmail"))) == 2
+
+
+def test_stop_does_not_repeat_the_wait_of_a_periodic_checkpoint(tmp_path: Path) -> None:
+    workspace = create_workspace(tmp_path, "500ms")
+    code = """def write_scores(run: Run) -> None:
+    while True:
+        (run.results_directory / "time.txt").write_text(str(time.time()))
+        Path("held").touch()
+        time.sleep(0.05)
+"""
+    workspace.edit_model("def write_scores(run: Run) -> None:\n", code)
+    with workspace.start_run("run") as launcher:
+        count = workspace.read_log().count(WAIT_MESSAGE)
+        wait_until(lambda: workspace.read_log().count(WAIT_MESSAGE) > count)
+        launcher.terminate()
+        assert launcher.wait(120) == 75
+    assert WAIT_MESSAGE not in workspace.read_log().partition("publishing the results")[2]

@@ -23,7 +23,7 @@ A file could be empty or missing, and a kill could leave a checkpoint without an
 | Waiting only for files that `/proc` shows open for writing | A log stays open for the whole run, and an update of two files has none open in between |
 
 **Second fix.** A model that tested this found an empty file from a writer thread that had never made a call. A file that the driver or a child has open for writing now counts like a running thread,
-unless it has outlasted an earlier wait (`open_files.rs`). `test_stop_waits_for_a_writer_that_makes_no_call` shows it.
+unless it has outlasted an earlier wait (see below). `test_stop_waits_for_a_writer_that_makes_no_call` shows it.
 
 **What remains.** A thread that pauses for over 2 s between two writes, without a call, is stored in between. That is what a kill of the driver leaves too, and nothing tells it from a thread that is done.
 
@@ -31,4 +31,17 @@ unless it has outlasted an earlier wait (`open_files.rs`). `test_stop_waits_for_
 
 **Tests.** `python/tests/test_checkpoint_files.py` (6 of its 7 cases failed before), and `read_is_repeated_after_a_change_by_an_unknown_writer`.
 
-**Open.** A later test found that a reopened file gets the same descriptor, and is taken for the one that outlasted a wait. The test in `open_files.rs` is an expected failure. A new file that is open across a snapshot also delays it by 2 s.
+**Third fix.** A model that tested this found three faults. A reopened file got the same descriptor, and was taken for the one that had outlasted a wait, so it was stored empty.
+A file that the hook itself had open across `run_to_step` delayed each snapshot by 2 s. And a stop that followed a periodic checkpoint waited 10 s twice for a hook that writes without calls.
+
+The exemption by descriptor is gone, so the rule has no state: a running thread or an open file is awaited, unless no code of the user *can* run. That is so if each thread of the driver and its children is the driver's own, is in a call,
+or waits for a futex without a timeout, in two passes over `/proc` with equal counts of context switches. Whatever cannot be read counts as running. A stop continues the hold of a checkpoint that it has overtaken.
+
+| Rejected | Why |
+|-|-|
+| Identifying an open file exactly, by `kcmp` or inotify | A thread that rewrites a file which stays open would still be missed |
+| Counting a futex wait with a timeout as blocked | `Event.wait(1)` in the middle of a write looks the same |
+
+**Cost.** With an open result file and a thread that has a timer, such as tqdm's, snapshots follow the last write by 2 s. An idle pool, or a hook that joins one, no longer delays them.
+
+**Tests.** The last three of `python/tests/test_checkpoint_files.py`.

@@ -9,6 +9,8 @@ use std::cell::Cell;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::{Duration, Instant};
 
+use nix::unistd::{Pid, gettid};
+
 /// Holds the hooks until it is dropped. Holds may overlap.
 #[must_use]
 pub struct HookHold(());
@@ -17,9 +19,9 @@ struct GateState {
     hold_count: usize,
     hold_start_time: Option<Instant>,
     max_hold_time: Duration,
-    /// The `THREAD_TOKEN` of each thread that has returned to a hook's code. A pool's idle thread
-    /// stays here.
-    running_threads: Vec<Weak<()>>,
+    /// The `THREAD_ID` of each thread that has run a hook or made a call, and whether it is in a
+    /// hook's code. A pool's idle thread is.
+    threads: Vec<(Weak<Pid>, bool)>,
 }
 
 /// Sets the current thread's state at its end, also after a panic.
@@ -40,12 +42,12 @@ static STATE: Mutex<GateState> = Mutex::new(GateState {
     hold_count: 0,
     hold_start_time: None,
     max_hold_time: Duration::ZERO,
-    running_threads: Vec::new(),
+    threads: Vec::new(),
 });
 static RELEASE: Condvar = Condvar::new();
 
 thread_local! {
-    static THREAD_TOKEN: Arc<()> = Arc::new(());
+    static THREAD_ID: Arc<Pid> = Arc::new(gettid());
     static THREAD_STATE: Cell<ThreadState> = const { Cell::new(ThreadState::Running) };
 }
 
@@ -64,7 +66,14 @@ impl HookHold {
 
     /// Whether a thread that has run a hook or made a call has yet to reach its next call.
     pub fn has_running_thread(&self) -> bool {
-        lock_state().running_threads.iter().any(|token| token.strong_count() > 0)
+        lock_state().threads.iter().any(|(id, is_running)| *is_running && id.strong_count() > 0)
+    }
+
+    /// Returns the threads that cannot return to a hook's code during the hold.
+    pub fn list_held_threads(&self) -> Vec<Pid> {
+        let state = lock_state();
+        let threads = state.threads.iter().filter(|(_, is_running)| !is_running);
+        threads.filter_map(|(id, _)| id.upgrade().as_deref().copied()).collect()
     }
 }
 
@@ -107,6 +116,11 @@ pub fn extend_timeout(timeout: Duration) -> Duration {
 }
 
 impl GateState {
+    fn update_thread(&mut self, id: &Weak<Pid>, is_running: bool) {
+        self.threads.retain(|(other, _)| other.strong_count() > 0 && !other.ptr_eq(id));
+        self.threads.push((id.clone(), is_running));
+    }
+
     fn measure_max_hold_time(&self) -> Duration {
         self.max_hold_time.max(self.measure_hold_time())
     }
@@ -132,13 +146,13 @@ impl Drop for ThreadScope {
 
 fn set_thread_state(next: ThreadState, should_wait: bool) {
     // A call from a thread-local value's destructor may find none.
-    let token = THREAD_TOKEN.try_with(Arc::downgrade).unwrap_or_default();
+    let id = THREAD_ID.try_with(Arc::downgrade).unwrap_or_default();
     let mut state = lock_state();
-    state.running_threads.retain(|other| other.strong_count() > 0 && !other.ptr_eq(&token));
+    state.update_thread(&id, false);
     let wait = RELEASE.wait_while(state, |state| should_wait && state.hold_count > 0);
     let mut state = wait.unwrap_or_else(PoisonError::into_inner);
     if next == ThreadState::Running {
-        state.running_threads.push(token);
+        state.update_thread(&id, true);
     }
     THREAD_STATE.set(next);
 }

@@ -1,69 +1,73 @@
-//! Finds the result files that the driver or its children have open for writing.
+//! Finds out from `/proc` whether the driver or its children may be writing a result file.
+//!
+//! It skips the processes, threads and descriptors that it cannot list, since they come and go.
 
-use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, MutexGuard, PoisonError};
 
-/// Those that have outlasted a wait, as a log does.
-static LASTING_FILES: Mutex<BTreeSet<OpenFile>> = Mutex::new(BTreeSet::new());
+use nix::libc::SYS_futex;
 
-/// The descriptor's link in `/proc`, and its target.
-type OpenFile = (PathBuf, PathBuf);
+use crate::launch::hook_gate::HookHold;
 
-/// Whether a file in `directory` is open for writing, and has not outlasted an earlier wait.
-pub fn has_new_open_file(directory: &Path) -> bool {
-    let (files, mut lasting_files) = (list_open_files(directory), lock_lasting_files());
-    lasting_files.retain(|file| files.contains(file));
-    files.len() > lasting_files.len()
+const OWN_PROCESS: &str = "/proc/self";
+/// Of the names of the driver's own threads.
+const THREAD_NAME_PREFIX: &str = "seqmail-";
+
+/// Whether a file in `directory` is open for writing.
+pub fn has_open_file(directory: &Path) -> bool {
+    let Ok(directory) = directory.canonicalize() else { return false };
+    list_processes().into_iter().flat_map(|process| list_paths(process.join("fd"))).any(|link| {
+        // The link's permissions show the descriptor's access mode.
+        fs::read_link(&link).is_ok_and(|target| target.starts_with(&directory))
+            && link.symlink_metadata().is_ok_and(|it| it.mode() & 0o200 != 0)
+    })
 }
 
-/// Call it when a wait has ended in vain.
-pub fn ignore_open_files(directory: &Path) {
-    *lock_lasting_files() = list_open_files(directory);
+/// Whether no code of the user can run before the end of `hold`: each of its threads is in a call,
+/// or waits without a timeout for another thread, as one of an idle pool does.
+pub fn is_user_code_blocked(hold: &HookHold) -> bool {
+    // One thread may wake another and block between the two reads of a single pass.
+    list_blocked_threads(hold).is_some_and(|threads| Some(threads) == list_blocked_threads(hold))
 }
 
-/// It skips what it cannot read, since processes and descriptors come and go.
-fn list_open_files(directory: &Path) -> BTreeSet<OpenFile> {
-    let list_paths =
-        |path: PathBuf| fs::read_dir(path).into_iter().flatten().flatten().map(|it| it.path());
-    let (mut files, mut processes) = (BTreeSet::new(), vec![PathBuf::from("/proc/self")]);
-    let Ok(directory) = directory.canonicalize() else { return files };
-    while let Some(process) = processes.pop() {
-        for link in list_paths(process.join("fd")) {
-            // The link's permissions show the descriptor's access mode.
-            if let Some(target) = fs::read_link(&link).ok().filter(|it| it.starts_with(&directory))
-                && link.symlink_metadata().is_ok_and(|it| it.mode() & 0o200 != 0)
-            {
-                files.insert((link, target));
-            }
-        }
+/// Returns the user's threads outside calls with their counts of context switches, if all are blocked.
+fn list_blocked_threads(hold: &HookHold) -> Option<Vec<(PathBuf, String)>> {
+    let read_name = |path: &Path| fs::read_to_string(path.join("comm")).unwrap_or_default();
+    let (held_ids, main_name) = (hold.list_held_threads(), read_name(OWN_PROCESS.as_ref()));
+    let is_exempt = |thread: &PathBuf| {
+        // The hooks' threads inherit the name of the program, which may have the prefix too.
+        let name = read_name(thread);
+        thread.starts_with(OWN_PROCESS) && name.starts_with(THREAD_NAME_PREFIX) && name != main_name
+            || held_ids.iter().any(|id| thread.ends_with(id.to_string()))
+    };
+    let threads = list_processes().into_iter().flat_map(|process| list_paths(process.join("task")));
+    let check_thread = |thread: PathBuf| {
+        let call = fs::read_to_string(thread.join("syscall")).ok()?;
+        let status = fs::read_to_string(thread.join("status")).ok()?;
+        let counts = status.lines().filter(|line| line.contains("ctxt_switches")).collect();
+        // The number of the system call precedes its arguments, of which the fourth is the timeout.
+        let words = Vec::from_iter(call.split_whitespace());
+        let is_blocked =
+            matches!(words[..], [number, _, _, _, "0x0", ..] if number.parse() == Ok(SYS_futex));
+        is_blocked.then_some((thread, counts))
+    };
+    threads.filter(|thread| !is_exempt(thread)).map(check_thread).collect()
+}
+
+/// Returns the directories of this process and its descendants.
+fn list_processes() -> Vec<PathBuf> {
+    let (mut processes, mut index) = (vec![PathBuf::from(OWN_PROCESS)], 0);
+    while let Some(process) = processes.get(index) {
         for thread in list_paths(process.join("task")) {
             let children = fs::read_to_string(thread.join("children")).unwrap_or_default();
             processes.extend(children.split_whitespace().map(|id| Path::new("/proc").join(id)));
         }
+        index += 1;
     }
-    files
+    processes
 }
 
-fn lock_lasting_files() -> MutexGuard<'static, BTreeSet<OpenFile>> {
-    LASTING_FILES.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "the reopened file is ignored")]
-    fn file_that_has_outlasted_a_wait_is_new_once_it_is_reopened() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("report.txt");
-        let file = fs::File::create(&path).unwrap();
-        ignore_open_files(directory.path());
-        drop(file);
-        let _file = fs::File::create(&path).unwrap();
-        assert!(has_new_open_file(directory.path()), "the reopened file is ignored");
-    }
+fn list_paths(directory: PathBuf) -> impl Iterator<Item = PathBuf> {
+    fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path())
 }

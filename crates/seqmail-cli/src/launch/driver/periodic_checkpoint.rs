@@ -3,6 +3,7 @@
 //! The files are read before the cut, so they have nothing of later steps. The hooks are held from
 //! before that until the cut, so the files have all that preceded an acknowledgement or a send.
 
+use std::mem;
 use std::path::Path;
 
 use anyhow::Result;
@@ -13,6 +14,7 @@ use super::result_capture::{capture_files, read_tree_version};
 use super::snapshot_files::StoredTree;
 use crate::launch::hook_gate::HookHold;
 use crate::launch::latest_checkpoint::get_checkpoint_name;
+use crate::launch::records::StopRequest;
 use crate::launch::shared_file::read_text;
 
 impl Driver {
@@ -49,6 +51,10 @@ impl Driver {
             capture_files(&self.results.path, &self.launch.directory.writer, &hold, || {
                 self.results.store_checkpoint_files(earlier_files)
             })?;
+        if let Ok(Some(StopRequest { .. })) = self.launch.directory.read() {
+            // The stop continues this hold, so that it does not wait for the same writer again.
+            mem::forget(HookHold::start());
+        }
         let (mut hold, mut is_outdated) = (Some(hold), false);
         let result = client.write_checkpoint_with_check(path, || {
             if should_release && hold.take().is_none() {

@@ -7,13 +7,13 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{mem, thread};
 
 use anyhow::{Context, Result};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
-use super::open_files::{has_new_open_file, ignore_open_files};
+use super::open_files::{has_open_file, is_user_code_blocked};
 use super::results_directory::run_in_pool;
 use crate::launch::hook_gate::HookHold;
 use crate::launch::shared_file::Writer;
@@ -63,18 +63,14 @@ pub fn read_tree_version(directory: &Path) -> Result<TreeVersion> {
         .with_context(|| format!("cannot read {}", directory.display()))
 }
 
-/// Waits until the hooks' threads are in calls and no file is being written, or `directory` is idle.
+/// Waits until no thread or process can be writing, or `directory` is idle.
 pub fn wait_for_writes(directory: &Path, writer: &Writer, hold: &HookHold) -> Result<TreeVersion> {
-    let version = poll_writers(directory, writer, hold)?;
-    ignore_open_files(directory);
-    Ok(version)
-}
-
-fn poll_writers(directory: &Path, writer: &Writer, hold: &HookHold) -> Result<TreeVersion> {
     let may_write = || {
-        (hold.has_running_thread() || has_new_open_file(directory))
+        (hold.has_running_thread() || has_open_file(directory))
+            && !is_user_code_blocked(hold)
             && hold.measure_duration() < WRITE_TIMEOUT
     };
+    let mut has_logged = false;
     loop {
         if !may_write() {
             return read_tree_version(directory);
@@ -90,6 +86,11 @@ fn poll_writers(directory: &Path, writer: &Writer, hold: &HookHold) -> Result<Tr
         let end_time = Instant::now() + delay;
         while may_write() && Instant::now() < end_time {
             thread::sleep(POLL_INTERVAL);
+        }
+        if may_write() && !mem::replace(&mut has_logged, true) {
+            tracing::info!(
+                "waiting for the result files, which a thread or process may be writing"
+            );
         }
     }
 }
