@@ -13,3 +13,6 @@ Committed positions in the run directory were rejected: they trail the commits, 
 **Cost.** A relaunch without a dead host may need the flag.
 
 **Test.** `launch_declares_a_host_lost_only_on_request_and_fails_if_it_had_commits`.
+
+**A gap,** which a model suspected from reading. The driver's first call timed out before its monitor did, so the launch's error named only an unreachable address.
+Every failure of a driver now has the monitor's advice. See `failure_of_a_launch_names_the_awaited_host`.

@@ -120,6 +120,7 @@ impl DriveArguments {
             hook_activity: Arc::default(),
             plots: Plots::default(),
             repeated_pause: RepeatedPause::default(),
+            failure_advice: Mutex::default(),
             ending: Mutex::default(),
         })))
     }
@@ -139,6 +140,8 @@ pub struct Driver {
     repeated_pause: RepeatedPause,
     terms: Terms,
     pub term: u32,
+    /// While the cluster waits for a host, any thread's call may be the first to time out.
+    failure_advice: Mutex<Option<String>>,
     /// Held while the final checkpoint is written, so that no other thread exits meanwhile.
     ending: Mutex<()>,
 }
@@ -163,6 +166,10 @@ impl Driver {
                 exit_after_outage(&error)
             });
         }
+        let error = match &*self.lock_failure_advice() {
+            Some(advice) => anyhow!("{error:#}; {advice}"),
+            None => error,
+        };
         // Otherwise the launcher records the exit status.
         let _ = self.terms.record_failure(self.term, &format!("{error:#}"));
         Err(error)
@@ -476,6 +483,10 @@ impl Driver {
         create_directory(&target)?;
         let staging = directory.writer.create_temporary_directory(&target)?;
         Ok(write(&self.client, staging.path())?.link_into(&target)?)
+    }
+
+    pub fn lock_failure_advice(&self) -> MutexGuard<'_, Option<String>> {
+        self.failure_advice.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn lock_ending(&self) -> MutexGuard<'_, ()> {

@@ -104,10 +104,9 @@ impl Monitor {
             .filter_map(|node_id| Some((node_id, members.get(&node_id)?.machine.clone())))
             .partition(|(_, machine)| self.lost_hosts.contains_key(machine));
         let awaited_hosts = others.into_iter().map(|(_, machine)| machine).collect();
-        if mem::replace(&mut self.awaited_hosts, awaited_hosts) != self.awaited_hosts
-            && let Some(advice) = self.describe_awaited_hosts()
-        {
-            tracing::warn!("{advice}");
+        if mem::replace(&mut self.awaited_hosts, awaited_hosts) != self.awaited_hosts {
+            let advice = self.describe_awaited_hosts().inspect(|advice| tracing::warn!("{advice}"));
+            *self.driver.lock_failure_advice() = advice;
         }
         let (node_ids, hosts): (Vec<_>, BTreeSet<_>) = lost.into_iter().unzip();
         if node_ids.is_empty() {
@@ -147,8 +146,7 @@ impl Monitor {
         let timeout = self.driver.launch.config.get_launch_settings().client_timeout.0;
         ensure!(
             self.serving_time.elapsed() < timeout,
-            "the cluster was unavailable for launch.client_timeout ({timeout:?}): {cause}{}",
-            self.describe_awaited_hosts().map(|advice| format!("; {advice}")).unwrap_or_default()
+            "the cluster was unavailable for launch.client_timeout ({timeout:?}): {cause}"
         );
         Ok(())
     }

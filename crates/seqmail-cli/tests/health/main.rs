@@ -33,6 +33,7 @@ fn main() -> ExitCode {
         recovery::launch_declares_a_host_lost_only_on_request_and_fails_if_it_had_commits,
         recovery::declaration_needs_every_silent_address_of_the_cluster_file,
         recovery::previous_address_of_a_running_node_can_be_declared_lost,
+        recovery::failure_of_a_launch_names_the_awaited_host,
         recovery::declaration_of_a_launch_ends_when_its_host_returns,
         recovery::one_node_of_a_running_machine_can_be_declared_lost,
         recovery::copy_of_a_data_directory_joins_only_after_its_original_stops,

@@ -315,6 +315,24 @@ pub fn declaration_of_a_launch_ends_when_its_host_returns() {
     });
 }
 
+/// The driver's own calls time out before its monitor does.
+pub fn failure_of_a_launch_names_the_awaited_host() {
+    let workspace = prepare_launch("9400-9599");
+    let launchers = [0, 1, 2].map(|index| start_launcher(&workspace, index, &HOSTS, ""));
+    workspace.wait_for_status("healthy", 0);
+    let children = launchers.iter().flat_map(|it| list_children(it.get_id()));
+    children.for_each(|id| _ = kill(Pid::from_raw(id as i32), Signal::SIGSTOP));
+    drop(launchers);
+    let path = workspace.get_path("run/launch-1/config.toml");
+    let config = fs::read_to_string(&path).unwrap();
+    fs::write(path, config.replace("[launch]", "[launch]\nclient_timeout = 3")).unwrap();
+    for mut launcher in [0, 1].map(|index| start_launcher(&workspace, index, &HOSTS[..2], "")) {
+        wait_until("the launcher exits", || launcher.poll_exit().unwrap());
+    }
+    let outcome = fs::read_to_string(workspace.get_path("run/launch-1/outcome.json")).unwrap();
+    assert!(outcome.contains("`--declare-lost 127.0.0.4`"), "{outcome}");
+}
+
 const HOSTS: [&str; 3] = ["127.0.0.2", "127.0.0.3", "127.0.0.4"];
 
 /// `ports` must be below the default range, so that no other test takes one while its launcher is down.
