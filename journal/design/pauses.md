@@ -56,7 +56,7 @@ A round of tests by models found 15 bugs around pauses, after three earlier roun
 ## Not fixed
 
 - A snapshot can precede a start that [the hook makes much later](../bugs/steps/snapshot-precedes-component.md).
-- An old input log has only a digest of each limit, so a step type cannot be added to a run of version 4 whose hook has set limits.
+- An old input log has only a digest of each limit, so a step type cannot be removed from a run of version 4 whose hook has set limits.
 
 ## Test
 

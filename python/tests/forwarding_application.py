@@ -75,6 +75,12 @@ def start_model(run: Run) -> None:
 
 @app.on_continue
 def wait_for_gain(run: Run) -> None:
+    mode = Path("mode").read_text()
+    if mode == "pause":
+        run.pause_steps()
+        run.release_steps()
+    elif mode == "run_to_step":
+        run.run_to_step(run.read(Address(Cell, 0)).step_count + 20)
     run.wait_until(lambda: getattr(run.client.read(Address(Cell, 0)), "gain_steps", None))
     stop_launch()
 

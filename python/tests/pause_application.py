@@ -13,6 +13,7 @@ import signal
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -262,6 +263,8 @@ def run_calls(run: Run, hook_name: str) -> None:
                 run.wait_until(lambda: getattr(run.client.read(Address(Sensor, 0)), "marks", []))
             case ["request", name]:
                 run.request(Address(globals()[name], 0), None)
+            case ["request_in_thread", name]:
+                ThreadPoolExecutor().submit(run.request, Address(globals()[name], 0), None).result()
             case ["start_waiter", step_count]:
                 threads.append(start_waiter(run, step_count))
             case ["join"]:

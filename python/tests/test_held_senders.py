@@ -59,7 +59,11 @@ def test_continuation_holds_a_sensor_whose_relays_have_no_queue(tmp_path: Path) 
     assert sensors[1].marks == [sensors[0].frame_count]
 
 
-def test_forwarded_parameter_precedes_the_steps_of_a_continuation(tmp_path: Path) -> None:
+@pytest.mark.parametrize("mode", ["wait_until", "pause", "run_to_step"])
+def test_forwarded_parameter_precedes_the_steps_of_a_continuation(
+    tmp_path: Path, mode: str
+) -> None:
+    (tmp_path / "mode").write_text(mode)
     cells = []
     for name, *arguments in ["base"], ["later", "--from=base"]:
         command = [sys.executable, forwarding_application.__file__, "launch", f"--run-dir={name}"]

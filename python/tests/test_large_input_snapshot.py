@@ -4,8 +4,6 @@ import subprocess
 import sys
 from pathlib import Path
 
-import pytest
-
 SCRIPT = """
 import seqmail
 from seqmail import Address
@@ -43,7 +41,6 @@ app.main()
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the start phase outlasts the wait")
 def test_snapshot_does_not_wait_for_a_hook_that_waits_for_room(tmp_path: Path) -> None:
     (tmp_path / "model.py").write_text(SCRIPT)
     flags = "--run-dir=run", "--stop-at-step=1", "--set=launch.client_timeout=15s"

@@ -120,8 +120,9 @@ def test_wait_for_a_held_sender_fails_and_names_it(tmp_path: Path) -> None:
     assert "a message to actor Sensor/0 that was sent or caused in the pause" in output
 
 
-def test_request_to_a_held_sender_fails_and_names_it(tmp_path: Path) -> None:
-    workspace = PauseWorkspace(tmp_path, start=[["run_to_step", 20], ["request", "Sensor"]])
+@pytest.mark.parametrize("call", ["request", "request_in_thread"])
+def test_request_to_a_held_sender_fails_and_names_it(tmp_path: Path, call: str) -> None:
+    workspace = PauseWorkspace(tmp_path, start=[["run_to_step", 20], [call, "Sensor"]])
     for _ in range(2):
         output = workspace.launch_run("run", 1, "--set=sensor=chained")
         assert "a message to actor Sensor/0 that was sent or caused in the pause" in output
@@ -204,11 +205,16 @@ def test_advance_subcommand_refuses_a_limit_without_a_pause(tmp_path: Path) -> N
 
 
 @pytest.mark.parametrize("version", [4, 5])
-@pytest.mark.parametrize(("name", "gains"), [("base", {}), ("fork", {20: 5})])
+@pytest.mark.parametrize(
+    ("name", "gains", "adds_type"),
+    [("base", {}, False), ("base", {}, True), ("fork", {20: 5}, False)],
+)
 def test_pause_of_an_earlier_release_resumes(
-    tmp_path: Path, version: int, name: str, gains: dict[int, int]
+    tmp_path: Path, version: int, name: str, gains: dict[int, int], adds_type: bool
 ) -> None:
-    workspace = PauseWorkspace(tmp_path)
+    workspace, path = PauseWorkspace(tmp_path), tmp_path / "model.py"
+    if adds_type:
+        path.write_text(path.read_text().replace("@app.on_start", PROBE))
     archive = Path(__file__).parent / f"fixtures/pause-{version}.tar.gz"
     options = ["--extract", "--gzip", "--touch", "--no-same-owner", f"--file={archive}"]
     subprocess.run(["tar", *options], cwd=tmp_path, check=True)

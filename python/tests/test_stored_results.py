@@ -239,18 +239,41 @@ def test_killed_launch_continues_with_a_shorter_snapshot_interval(tmp_path: Path
     assert list_snapshots(tmp_path / "run") == [15, 30]
 
 
-def start_two_components(workspace: Workspace, delay_code: str) -> None:
+def start_two_components(workspace: Workspace, delay_code: str, is_plain: bool = False) -> None:
+    second_start = "run.start_model(Cell, [(2, 3), (3, 2)])"
+    if is_plain:
+        second_start = "[run.send(Address(Cell, key), 5 - key) for key in (2, 3)]"
     calls = f"""def train_model(run: Run) -> None:
     run.start_model(Cell, [(0, 1), (1, 0)])
     {delay_code}
-    run.start_model(Cell, [(2, 3), (3, 2)])
-    run.pause_steps()
+    {second_start}
+    run.run_to_step(20)
     return
 """
     workspace.edit_model("def train_model(run: Run) -> None:\n", calls)
+    plain_start = """if isinstance(parameters, int):
+            self.recipients = [parameters]
+            context.set_voters({Cell: [parameters]})
+            return context.send_vote(Cell, [parameters], 0)
+        self.parameters = Parameters(*parameters)"""
+    workspace.edit_model("self.parameters = Parameters(*parameters)", plain_start)
+    workspace.edit_model("KEYS, STEP_COUNT = range(3)", "KEYS, STEP_COUNT = range(4)")
     # This process cannot import the class from the copy of the model.
     workspace.edit_model("import time\n", "import time\nimport types\n")
     workspace.edit_model("0, Parameters()", "0, types.SimpleNamespace(**vars(Parameters()))")
+    parameters = "types.SimpleNamespace(**vars(Parameters(*parameters)))"
+    workspace.edit_model("Parameters(*parameters)", parameters)
+
+
+def read_cell_scores(path: Path) -> list[int]:
+    return [cell.score for cell in seqmail.Checkpoint(path, app).read_all(Cell).values()]
+
+
+def check_snapshot_and_fork(workspace: Workspace) -> None:
+    """The change of a fork applies to both components at the step of the snapshot."""
+    assert read_cell_scores(workspace.directory / "run/snapshots/step-5.seqmail") == [5] * 4
+    workspace.launch_run("fork", 0, "--from=run", "--from-step=5", "--set=rate=100")
+    assert read_cell_scores(workspace.directory / "fork/checkpoints") == [5 + 15 * 100] * 4
 
 
 SNAPSHOT_WAIT = """deadline = time.monotonic() + {}
@@ -263,16 +286,14 @@ def test_snapshot_has_a_component_that_the_hook_starts_later(tmp_path: Path, fla
     workspace = create_workspace(tmp_path)
     start_two_components(workspace, SNAPSHOT_WAIT.format(10))
     workspace.launch_run("run", 0, flag)
-    checkpoint = seqmail.Checkpoint(tmp_path / "run/snapshots/step-5.seqmail", app)
-    assert [cell.score for cell in checkpoint.read_all(Cell).values()] == [5] * 4
+    check_snapshot_and_fork(workspace)
 
 
 def test_step_limit_does_not_end_the_start_phase(tmp_path: Path) -> None:
     workspace = create_workspace(tmp_path)
-    start_two_components(workspace, f"run.set_step_limit(10)\n    {SNAPSHOT_WAIT.format(10)}")
+    start_two_components(workspace, f"run.set_step_limit(20)\n    {SNAPSHOT_WAIT.format(10)}")
     workspace.launch_run("run", 0, "--stop-at-step=5")
-    checkpoint = seqmail.Checkpoint(tmp_path / "run/snapshots/step-5.seqmail", app)
-    assert [cell.score for cell in checkpoint.read_all(Cell).values()] == [5] * 4
+    check_snapshot_and_fork(workspace)
 
 
 def test_snapshot_does_not_wait_for_a_hook_whose_thread_waits_for_steps(tmp_path: Path) -> None:
@@ -280,15 +301,41 @@ def test_snapshot_does_not_wait_for_a_hook_whose_thread_waits_for_steps(tmp_path
     code = """from concurrent.futures import ThreadPoolExecutor
     has_steps = lambda: getattr(run.client.read(Address(Cell, 0)), "score", 0) > 5
     ThreadPoolExecutor().submit(run.wait_until, has_steps, key="steps").result()"""
-    start_two_components(workspace, code)
+    start_two_components(workspace, f"run.set_step_limit(20)\n    {code}")
     assert "the steps have waited" not in workspace.launch_run("run", 0, "--snapshot-every=5")
+    assert read_cell_scores(tmp_path / "run/checkpoints") == [20] * 4
 
 
-@pytest.mark.parametrize("call", ["pass", "run.live_client.read(Address(Cell, 0))"])
-def test_changed_fork_refuses_a_snapshot_that_precedes_a_start(tmp_path: Path, call: str) -> None:
+@pytest.mark.parametrize(
+    ("call", "is_plain"),
+    [
+        ("pass", False),
+        ("run.live_client.read(Address(Cell, 0))", False),
+        ("[run.send(Address(Cell, 0), (1, 20)) for _ in range(20)]", True),
+    ],
+)
+def test_changed_fork_refuses_a_snapshot_that_precedes_a_start(
+    tmp_path: Path, call: str, is_plain: bool
+) -> None:
     workspace = create_workspace(tmp_path)
-    start_two_components(workspace, f"{call}\n    {SNAPSHOT_WAIT.format(200)}")
+    start_two_components(workspace, f"{call}\n    {SNAPSHOT_WAIT.format(200)}", is_plain)
     workspace.launch_run("run", 0, "--stop-at-step=5", "--set=launch.client_timeout=10s")
+    assert read_cell_scores(tmp_path / "run/snapshots/step-5.seqmail") == [5] * 2
     output = workspace.launch_run("fork", 1, "--from=run", "--from-step=5", "--set=rate=2")
-    assert "the snapshot of step 5 precedes" in output
+    assert "the snapshot of step 5 precedes the start of actor Cell/2" in output
     workspace.launch_run("equal", 0, "--from=run", "--from-step=5")
+    assert read_cell_scores(tmp_path / "equal/checkpoints") == [20] * 4
+
+
+def test_changed_fork_streams_input_to_started_actors(tmp_path: Path) -> None:
+    workspace = create_workspace(tmp_path)
+    stream = "[run.send(Address(Cell, 0), None) for _ in range(20)]"
+    start = "run.start_model(Cell, [(2, 3), (3, 2)])"
+    start_two_components(workspace, f"{stream}\n    {SNAPSHOT_WAIT.format(200)}")
+    workspace.edit_model(start, stream)
+    workspace.edit_model("[(0, 1), (1, 0)]", "[(0, 1), (1, 2), (2, 3), (3, 0)]")
+    workspace.edit_model(
+        "if isinstance(", "if parameters is None:\n            return\n        if isinstance("
+    )
+    workspace.launch_run("run", 0, "--stop-at-step=5")
+    check_snapshot_and_fork(workspace)

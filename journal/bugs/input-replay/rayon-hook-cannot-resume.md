@@ -11,3 +11,5 @@ The cost: such a hook's changed input is still an error, but it may be found aft
 Yielding to rayon cannot work, since the task may follow the waiting one in one sequential range. Releasing for every thread was rejected: input that has grown before a join looks the same, and Python's pool keeps its order.
 
 **Test.** `rayon_tasks_resume_in_another_order` in `crates/seqmail-cli/tests/launch/thread_pools.rs`.
+
+**Tokio** had the same stall, and its threads now count like rayon's (`tokio_tasks_resume_in_another_order`). Any other pool must keep its order, since nothing tells it from grown input.

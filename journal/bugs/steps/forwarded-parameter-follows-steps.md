@@ -9,7 +9,8 @@
 **Fix.** It ends in two stages. The retries run first, until they are done or wait for room again, which changes no step's votes. Then the steps run.
 After `launch.client_timeout` the steps run with a warning, since a chain of retries may never block.
 
-**What remains.** If `on_continue` pauses at once, its pause keeps those retries held, as for any sender that waited for room. Running them first would let that pause's messages reach a sensor at a varying frame.
+**A gap,** found by reading and then reproduced. If the hold ended with `run_to_step` or `pause_steps`, the hook's own limit took over the held retries, and released them together with the steps.
+Before a later step they now run first, as above. A pause at the current step keeps them held, so that its messages reach a sensor at a fixed frame, and they run first when it ends.
 
 **Cost.** With a blocked sensor, the first step waits until its queues are full again, and 1 s more.
 

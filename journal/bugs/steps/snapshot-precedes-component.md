@@ -18,11 +18,15 @@ After `launch.client_timeout` it is written with a warning. A fork with a change
 A read inside a call of the run now counts only for `run.read`. The hook's own use of `live_client` still ends the snapshot's wait, but the fork fails at a later start.
 See `test_step_limit_does_not_end_the_start_phase`, and the second case of the fork's test.
 
-**What remains.** A component that is started by plain sends after that timeout, or after a stream of input, gets no such error.
+**Plain sends** after a stream of input started a component without that error, so the fork was silently wrong. The check has moved from `start_model` to every new message to a step actor. A cut tells whether that actor has started.
+It takes one cut in such a fork, and refuses a message to an actor that a later step would have started, as ambiguous.
+
+**What remains.** A component that an actor without steps starts for the hook gets no such error. A lower bound on step numbers in the table would find it, but would also refuse a model whose actors start others at step 0.
 
 **Cost.** A hook that makes no call after its start and does not return delays the first snapshot by that timeout.
 
 **Tests.** `test_snapshot_has_a_component_that_the_hook_starts_later` and `test_changed_fork_refuses_a_snapshot_that_precedes_a_start`.
-They replace an expected failure whose hook waited 200 s for the snapshot. The first has its assertion and a wait of 10 s. The second has its wait.
+They replace an expected failure whose hook waited 200 s for the snapshot. The first has its assertion and a wait of 10 s. The second has its wait. Both now run a fork to step 20, and compare its scores.
 
-**Open.** A later test found a regression: a send that waits for room does not end the start phase, so large frames stall until the timeout. Ending it once a send waits while the steps are at the limit is untried. `test_large_input_snapshot.py` is an expected failure.
+**A regression,** found by a model that tested the fix. A hook that sent frames of 1 MiB waited for room before its 17th message, so the snapshot held the steps until the timeout.
+The wait now also ends once a cut shows input that waits for the held steps. A wait for room alone would not do, since a large start has those too. See `test_large_input_snapshot.py`.

@@ -60,6 +60,7 @@ fn main() -> ExitCode {
         slurm::racks_come_from_the_host_list_or_else_the_topology,
         recorded_reads::recorded_reads_keep_their_values_beside_timed_reports,
         thread_pools::rayon_tasks_resume_in_another_order,
+        thread_pools::tokio_tasks_resume_in_another_order,
         thread_pools::task_that_rayon_runs_within_a_record_has_its_own_record,
         thread_pools::recorded_error_is_equal_in_every_driver,
         tutorial::commands_of_the_tutorial_give_its_results,

@@ -1,4 +1,4 @@
-//! A hook whose tasks run on rayon, and in another order in a new driver.
+//! A hook whose tasks run on rayon or tokio, and in another order in a new driver.
 
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -46,6 +46,11 @@ fn run_hook(run: &Run) -> Result<()> {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build()?;
     match fs::read_to_string(MODE_FILE)?.as_str() {
         "train_agents" => pool.install(|| train_agents(run, is_first_driver))?,
+        "train_agents_on_tokio" => {
+            let (runtime, run) = (tokio::runtime::Runtime::new()?, run.clone());
+            runtime
+                .block_on(runtime.spawn_blocking(move || train_agents(&run, is_first_driver)))??
+        }
         "record_stolen_task" => pool.install(|| record_stolen_task(run))?,
         _ => retry_sensor(run)?,
     }
@@ -110,6 +115,10 @@ fn check_resumption(mode: &str) {
 
 pub fn rayon_tasks_resume_in_another_order() {
     check_resumption("train_agents");
+}
+
+pub fn tokio_tasks_resume_in_another_order() {
+    check_resumption("train_agents_on_tokio");
 }
 
 pub fn task_that_rayon_runs_within_a_record_has_its_own_record() {

@@ -32,6 +32,8 @@ pub struct Backlog {
     pub vote_count: u64,
     /// Each actor whose next step has all its votes, with the number of that step.
     pub ready_steps: Vec<(ActorId, u64)>,
+    /// The actors that have voters, or are beyond step 0.
+    pub started_actors: Vec<ActorId>,
     /// The actors with a `wake_when_room` timer.
     pub retrying_actors: Vec<ActorId>,
     /// For each of those timers, its actor and the recipient that it waits for.
@@ -206,6 +208,7 @@ impl<'a> BacklogCounter<'a> {
             required_votes: graph.list_required_votes(application),
             omitted_contributions: graph.list_omitted_contributions(&stray_contributions),
             stray_contributions,
+            started_actors: graph.list_started_actors(),
             ready_steps: graph.list_ready_steps(),
             next_steps: graph.find_next_steps(),
             step_counts: graph.count_steps(),

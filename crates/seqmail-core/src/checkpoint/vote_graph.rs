@@ -123,6 +123,12 @@ impl VoteGraph {
         self.vertices.iter().filter(is_ready).map(|it| (it.id, it.progress.next_step)).collect()
     }
 
+    /// Returns `Backlog::started_actors`.
+    pub fn list_started_actors(&self) -> Vec<ActorId> {
+        let is_started = |it: &&Vertex| it.progress.next_step > 0 || !it.voters.is_empty();
+        self.vertices.iter().filter(is_started).map(|it| it.id).collect()
+    }
+
     /// Returns `Backlog::next_steps`.
     pub fn find_next_steps(&self) -> BTreeMap<GroupId, RangeInclusive<u64>> {
         let mut ranges = BTreeMap::new();

@@ -12,6 +12,11 @@ pub trait CallGuard: Send + Sync {
     /// An error refuses the request.
     fn check_request(&self) -> Result<(), ClientError>;
 
+    /// Whether a read of the current thread waits for as long as the cluster needs.
+    fn disables_read_timeout(&self) -> bool {
+        false
+    }
+
     /// Must call `call` once, and may delay it or its return. It is a read, the send of a request,
     /// a wait for a message or an acknowledgement.
     fn run_call(&self, call: &mut dyn FnMut()) {

@@ -284,7 +284,12 @@ impl Client {
     ) -> Result<Vec<Option<Bytes>>, ClientError> {
         self.guard.as_ref().map_or(Ok(()), |guard| guard.check_read())?;
         let read = || {
-            let deadline = self.shared.start_deadline("read");
+            let deadline = match &self.guard {
+                Some(guard) if guard.disables_read_timeout() => {
+                    Deadline::new("read", Duration::MAX)
+                }
+                _ => self.shared.start_deadline("read"),
+            };
             self.shared.start_operation(|core| core.read(actors, kind)).wait(deadline)
         };
         match self.run_guarded(read)? {

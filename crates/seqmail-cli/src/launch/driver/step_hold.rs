@@ -256,13 +256,32 @@ impl StepHold {
         let start_time = self.lock_start_time();
         let [own_limits, hook_limits] =
             self.driver.client.list_run_limits([LimitOwner::Launch, LimitOwner::Hook])?;
-        let has_retries = own_limits.held_senders.is_some_and(|it| !it.retries.is_empty());
-        if start_time.is_none() || !has_retries || hook_limits.held_senders.is_some() {
+        if start_time.is_none() || !has_retries(&own_limits) || self.is_paused(&hook_limits)? {
             return Ok(());
         }
         self.driver.set_run_limits(&RunLimits::FROZEN)?;
+        self.run_retries(LimitOwner::Launch, hook_limits)
+    }
+
+    /// Whether the hook holds the senders for a pause at the current steps.
+    fn is_paused(&self, hook_limits: &RunLimits) -> Result<bool> {
+        let control = self.driver.control_steps(LimitOwner::Hook);
+        Ok(match control.get_step_limits()? {
+            _ if hook_limits.held_senders.is_none() => false,
+            Some(limits) if !hook_limits.is_frozen() => {
+                control.start_wait(WaitGoal::Steps(limits)).check_goal()?.is_some()
+            }
+            _ => true,
+        })
+    }
+
+    /// Releases the senders of `hook_limits`, and waits for them while `owner` holds the steps.
+    fn run_retries(&self, owner: LimitOwner, hook_limits: RunLimits) -> Result<()> {
+        let limits = RunLimits { held_senders: None, ..hook_limits };
+        self.driver.client.set_run_limits(LimitOwner::Hook, &limits)?;
         let timeout = self.driver.launch.config.get_launch_settings().client_timeout.0;
-        let (mut wait, release_time) = (self.start_wait(WaitGoal::Messages), Instant::now());
+        let mut wait = self.driver.control_steps(owner).start_wait(WaitGoal::Messages);
+        let release_time = Instant::now();
         while wait.poll_goal()?.is_none() {
             if release_time.elapsed() >= timeout {
                 tracing::warn!(
@@ -345,9 +364,23 @@ impl StepGate for StepHold {
         self.set_held(false)
     }
 
+    fn release_paused_retries(&self, limits: &StepCounts) -> Result<()> {
+        let hook_limits = self.driver.client.get_run_limits(LimitOwner::Hook)?;
+        let expected = self.driver.control_steps(LimitOwner::Hook).build_limits(Some(limits));
+        // Otherwise an earlier driver has ended the pause.
+        if has_retries(&hook_limits) && hook_limits.step_limits == expected.step_limits {
+            self.run_retries(LimitOwner::Hook, hook_limits)?;
+        }
+        Ok(())
+    }
+
     fn get_output_count(&self) -> u64 {
         self.lock_last_cut().output_count
     }
+}
+
+fn has_retries(limits: &RunLimits) -> bool {
+    limits.held_senders.as_ref().is_some_and(|senders| !senders.retries.is_empty())
 }
 
 /// Returns the retries that wait to send a vote, or a message that relays may turn into votes.

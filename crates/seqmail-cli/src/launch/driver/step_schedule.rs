@@ -189,7 +189,8 @@ impl Driver {
             if let Some(obstacle) = self.wait_for_steps(owner, limits, other_owners)? {
                 return Ok(Some(obstacle));
             }
-            run.wait_for_model_start()?;
+            let goal = WaitGoal::Steps(limits.clone());
+            run.wait_for_model_start(self.control_steps(owner).start_wait(goal))?;
         }
         self.wait_for_steps(owner, limits, other_owners)
     }

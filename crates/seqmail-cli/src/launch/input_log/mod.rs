@@ -265,6 +265,11 @@ impl InputLog {
         self.calls.peek_signature() == Some(signature)
     }
 
+    /// Whether `start_call` without a key would find an entry of another call.
+    pub fn has_other_call(&self, kind: CallKind, arguments: &[u8]) -> bool {
+        self.calls.peek_signature().is_some() && !self.has_stored_call(kind, arguments)
+    }
+
     /// Fails every later call, because the stored result of the last one shows a `difference`.
     pub fn reject_call(&mut self, difference: &str) -> Result<()> {
         self.keep_error(|_| bail!("{difference}. {CALL_ADVICE}"))

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use seqmail::{Actor, ActorId, Address, ClientError, GroupInfo, Payload};
+use seqmail::{Actor, ActorId, Address, GroupInfo, Payload};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -140,16 +140,12 @@ impl RecordedCall<'_> {
             let states: Vec<_> = states.iter().map(|state| state.as_deref().map(Bytes)).collect();
             Ok(postcard::to_stdvec(&states)?)
         };
-        // Any other error is no result of the actors.
-        let encode_timeout = |error: &anyhow::Error| {
-            matches!(error.downcast_ref(), Some(ClientError::Timeout { .. }))
-                .then(|| encode_failure(error))
-        };
         let arguments = postcard::to_stdvec(&(STATE_READ_TAG, actors))?;
         let call = (CallKind::Read, self.key.as_deref(), &arguments[..]);
         let recorder = &self.run.shared.recorder;
+        // An error is no result of the actors.
         let encoded =
-            run_call(|| recorder.record_call(call, None, read, encode_timeout, decode_failure))??;
+            run_call(|| recorder.record_call(call, None, read, |_| None, decode_failure))??;
         let states: Vec<Option<&[u8]>> =
             postcard::from_bytes(&encoded).context("a recorded read is invalid")?;
         Ok(states.into_iter().map(|state| state.map(<[u8]>::to_vec)).collect())

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use seqmail::StepCounts;
 
 use super::{ReplayStall, Run};
 use crate::launch::hook_gate::extend_timeout;
@@ -28,6 +29,10 @@ pub trait StepGate: Send + Sync {
     fn release_until_next_hook(&self, hook_index: usize) -> Result<()>;
 
     fn release_steps(&self) -> Result<()>;
+
+    /// Call at the end of a pause at `limits` that has ended the held part. It lets the retries that the
+    /// pause has kept held run before the steps.
+    fn release_paused_retries(&self, limits: &StepCounts) -> Result<()>;
 
     /// Returns how many messages the hooks can receive in total, unless the steps are released.
     fn get_output_count(&self) -> u64;
@@ -51,6 +56,12 @@ pub(super) struct HeldWait {
 #[derive(Default)]
 pub struct SendWait {
     start_times: Mutex<Vec<Instant>>,
+}
+
+impl HeldSteps {
+    fn get_held_gate(&self) -> Option<Arc<dyn StepGate>> {
+        self.held_hook.map(|_| self.gate.clone())
+    }
 }
 
 impl SendWait {
@@ -119,8 +130,12 @@ impl Run {
 
     /// Returns the gate within a held part, unless another thread is using it.
     pub(super) fn find_held_gate(&self) -> Option<Arc<dyn StepGate>> {
-        let held_steps = self.shared.held_steps.try_lock().ok()?;
-        held_steps.as_ref().filter(|it| it.held_hook.is_some()).map(|it| it.gate.clone())
+        self.shared.held_steps.try_lock().ok()?.as_ref()?.get_held_gate()
+    }
+
+    /// Like `find_held_gate`, for the hook's own thread.
+    pub(super) fn get_held_gate(&self) -> Option<Arc<dyn StepGate>> {
+        self.lock_held_steps().as_ref().and_then(HeldSteps::get_held_gate)
     }
 
     pub(in crate::launch) fn get_send_wait(&self) -> Arc<SendWait> {

@@ -175,7 +175,6 @@ impl Run {
         build_message: impl Fn(u64, seqmail::Start) -> M,
     ) -> Result<()> {
         plan.prepare_starts(self.get_client())?.try_for_each(|(actor, start)| {
-            self.check_start(actor)?;
             self.send_to::<A::Message>(actor, build_message(actor.key, start).borrow())
         })
     }
@@ -225,6 +224,7 @@ impl Run {
         run_call(|| {
             check_not_skippable()?;
             self.wait_for_stored_calls(recipient)?;
+            self.check_start(recipient)?;
             self.advance_fork_points(recipient);
             message.encode_with(|payload| {
                 self.send_content(recipient, MessageContent { payload, fingerprint })
@@ -381,7 +381,7 @@ impl Run {
         input.hold_notifier = Some(notifier);
         // The hook may not call again for a long time.
         let shared = Arc::downgrade(&self.shared);
-        thread::Builder::new().name("input-sync".to_owned()).spawn(move || {
+        thread::Builder::new().name("seqmail-input".to_owned()).spawn(move || {
             while notifications.recv().is_ok() {
                 let mut has_messages = true;
                 while has_messages {
@@ -463,13 +463,17 @@ impl Run {
         }
     }
 
-    /// Rayon starts its tasks in a random order, so one with accepted input can be queued behind those
+    /// Rayon and tokio start tasks in any order, so one with accepted input can be queued behind those
     /// that wait for it. If the replay stalls like that, new input no longer waits for its end.
     fn unblock_pool(&self, stall: &ReplayStall) -> Result<()> {
         let timeout = self.config.get_launch_settings().client_timeout.0;
         let timeout = extend_timeout(MAX_POOL_STALL_TIME.min(timeout / 2));
         let update = |log: &mut InputLog| log.allow_any_task_order(stall.idle_time, timeout);
-        if is_rayon_thread() && self.shared.recorder.update_log(update) == Some(true) {
+        let is_tokio_thread =
+            tokio::runtime::Handle::try_current().is_ok() && !self.shared.recorder.is_hook_thread();
+        if (is_rayon_thread() || is_tokio_thread)
+            && self.shared.recorder.update_log(update) == Some(true)
+        {
             self.lock_input().release_deferred()?;
         }
         Ok(())

@@ -119,6 +119,12 @@ impl CallGuard for Recorder {
         )
     }
 
+    /// A timeout would be stored as the call's result, and fail every later driver too. The driver's
+    /// monitor detects a lost cluster.
+    fn disables_read_timeout(&self) -> bool {
+        IS_SKIPPABLE.get() && !self.is_closed.load(Ordering::Relaxed) && self.lock_log().is_some()
+    }
+
     fn run_call(&self, call: &mut dyn FnMut()) {
         self.record_wait();
         run_call(call);
@@ -135,6 +141,10 @@ impl CallGuard for LiveGuard {
 
     fn check_request(&self) -> Result<(), ClientError> {
         Ok(())
+    }
+
+    fn disables_read_timeout(&self) -> bool {
+        self.0.disables_read_timeout()
     }
 
     fn run_call(&self, call: &mut dyn FnMut()) {

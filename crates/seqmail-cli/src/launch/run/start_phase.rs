@@ -2,16 +2,18 @@
 //!
 //! The input hook is *starting* the model until one of its threads waits or reads, or until it returns
 //! or streams input. No cut shows that another component follows, so a snapshot waits for that point.
+//! A later start can still miss the snapshot, and a fork with changed parameters then refuses it.
 
 use std::collections::HashSet;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, MutexGuard, PoisonError, TryLockError};
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError, TryLockError};
 use std::thread::{self, ThreadId};
 use std::time::Instant;
 
 use anyhow::Result;
-use seqmail::ActorId;
+use seqmail::{ActorId, PauseWait};
 
+use super::step_waits::WATCH_INTERVAL;
 use super::{Run, poll_until};
 use crate::launch::parameters::find_changed_parameter;
 
@@ -27,6 +29,10 @@ pub struct StartPhase {
     waited_threads: Mutex<HashSet<ThreadId>>,
     /// It is set once the phase has ended and its messages are accepted.
     pub is_accepted: AtomicBool,
+    /// In a fork, as of the last cut of `check_start`.
+    started_actors: Mutex<HashSet<ActorId>>,
+    /// In a fork, a parameter that differs from the origin's.
+    changed_key: OnceLock<Option<String>>,
 }
 
 impl StartPhase {
@@ -64,13 +70,20 @@ impl Run {
         self.shared.recorder.start_phase.is_accepted.load(Ordering::Relaxed)
     }
 
-    /// The hook may be waiting for steps in a way that it has not told, so this has a timeout.
-    pub(in crate::launch) fn wait_for_model_start(&self) -> Result<()> {
-        let start_time = Instant::now();
+    /// Call when the steps are at the goal of `wait`. The hook may be waiting for them in a way that it
+    /// has not told, so this has a timeout.
+    pub(in crate::launch) fn wait_for_model_start(&self, mut wait: PauseWait) -> Result<()> {
+        let (start_time, phase) = (Instant::now(), &self.shared.recorder.start_phase);
         poll_until(|| {
+            // Input that waits for the steps is a stream, however few its messages are.
+            if start_time.elapsed() >= WATCH_INTERVAL
+                && self.shared.find_blocked_input(&mut wait)?.is_some()
+            {
+                phase.is_accepted.store(true, Ordering::Relaxed);
+            }
             Ok(self.has_started_model() || start_time.elapsed() >= self.get_stall_timeout())
         })?;
-        if !self.shared.recorder.start_phase.is_accepted.swap(true, Ordering::Relaxed) {
+        if !phase.is_accepted.swap(true, Ordering::Relaxed) {
             tracing::warn!(
                 "the steps have waited for launch.client_timeout, and the input hook has neither \
                  returned nor called the run; the snapshot lacks any actors that it starts later"
@@ -79,23 +92,34 @@ impl Run {
         Ok(())
     }
 
-    /// For an interpreter: call it before each message of [`Run::start_model`]. Fails in a fork whose
-    /// snapshot has not waited for that start, since the changed parameters would apply from step 0.
-    #[doc(hidden)]
-    pub fn check_start(&self, recipient: ActorId) -> Result<()> {
+    /// Call before each input message. It fails in a fork if the message may start an actor that the
+    /// snapshot has not waited for, since the changed parameters would apply to that from step 0.
+    pub(super) fn check_start(&self, recipient: ActorId) -> Result<()> {
         let Some(step) = self.get_fork_step().filter(|step| *step > 0) else { return Ok(()) };
-        let key =
-            self.earlier_configs.last().and_then(|it| find_changed_parameter(it, &self.config));
-        let is_new = || !self.lock_input().skip_counts.contains_key(&recipient);
-        let has_waited = self.shared.recorder.start_phase.follows_wait();
-        let Some(key) = key.filter(|_| !has_waited && is_new()) else {
+        let (app, phase) = (&self.shared.app, &self.shared.recorder.start_phase);
+        let has_steps =
+            app.get_group(recipient.group).is_some_and(|it| !it.voter_groups.is_empty());
+        if !has_steps || phase.follows_wait() {
             return Ok(());
-        };
+        }
+        let find_key = || find_changed_parameter(self.earlier_configs.last()?, &self.config);
+        let Some(key) = phase.changed_key.get_or_init(find_key) else { return Ok(()) };
+        if self.lock_input().skip_counts.contains_key(&recipient) {
+            return Ok(());
+        }
+        let mut started_actors =
+            phase.started_actors.lock().unwrap_or_else(PoisonError::into_inner);
+        if !started_actors.contains(&recipient) {
+            started_actors.extend(self.get_live_client().measure_backlog(app)?.started_actors);
+        }
+        if started_actors.contains(&recipient) {
+            return Ok(());
+        }
         Err(self.shared.fail_launch(format!(
             "the snapshot of step {step} precedes the start of actor {}, which would have the new \
              application.{key} from step 0. Call run.pause_steps before the hook's first message and \
              run.release_steps after its last start, and run the origin again",
-            self.shared.app.format_address(recipient)
+            app.format_address(recipient)
         )))
     }
 }

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::failure::{decode_failure, encode_failure};
 use super::recorder::check_not_skippable;
-use super::{INPUT_TIMEOUT, Run, Shared};
+use super::{INPUT_TIMEOUT, Run, Shared, StepGate};
 use crate::launch::hook_gate::run_call;
 use crate::launch::input_log::{CallKind, CallResult, LiveCall};
 use crate::launch::records::{Status, StopRequest};
@@ -44,7 +44,9 @@ pub(super) struct LimitState {
     pub pause: Option<BlockedWork>,
     /// Also true while the hook repeats an earlier pause.
     is_paused: bool,
-    marker_count: u64,
+    pub marker_count: u64,
+    /// Set in a pause that has ended the held part of `on_continue`.
+    held_gate: Option<Arc<dyn StepGate>>,
     /// The limits of the last pause with a stored result.
     repeated_pause: Option<StepCounts>,
     failed_advance: Option<Advance>,
@@ -183,11 +185,16 @@ impl Run {
             };
             let (is_last, marker_count) =
                 (self.count_skipped_markers() <= 1, state.marker_count + 1);
+            // Other threads check the pause, and must not take this one for that of a replay's last marker.
+            self.shared.lock_limit().pause = None;
             self.send_marker()?;
             let (call, stored_pause) = self.start_change_call(&limits, should_wait)?;
             let repeated_pause =
                 stored_pause.as_ref().map_or(state.repeated_pause, |_| limits.clone());
+            let is_same_pause = should_wait && limits == state.limits;
+            let held_gate = self.get_held_gate().filter(|_| should_wait);
             *self.shared.lock_limit() = LimitState {
+                held_gate: held_gate.or(state.held_gate.clone().filter(|_| is_same_pause)),
                 limits: limits.clone(),
                 is_paused: should_wait,
                 marker_count,
@@ -202,6 +209,11 @@ impl Run {
                 self.shared.limit.repeated_pause.get().map(|it| it.get_or_init(|| repeated_pause));
                 if let Some(limits) = limits.as_ref().filter(|_| !is_checked) {
                     self.shared.control_steps().check_limits(limits)?;
+                }
+                if let Some((gate, limits)) = state.held_gate.zip(state.limits)
+                    && !is_same_pause
+                {
+                    gate.release_paused_retries(&limits)?;
                 }
                 is_held = self.apply_change(limits.as_ref(), should_wait, stored_pause.as_ref())?;
                 self.acknowledge_markers(marker_count)?;
@@ -289,14 +301,14 @@ impl Run {
         limits: &Option<StepCounts>,
         should_wait: bool,
     ) -> Result<(StartedCall, Option<BlockedWork>)> {
-        let call = match self.take_version_4_result(&(limits, should_wait))? {
+        let call = match self.take_version_4_change(limits, should_wait)? {
             Some(Ok(bytes)) => {
                 let pause =
                     postcard::from_bytes::<Option<BlockedWorkVersion4>>(&bytes)?.map(Into::into);
                 Ok(Ok(postcard::to_stdvec(&ChangeResult { limits: limits.clone(), pause })?))
             }
             Some(failure) => Ok(failure),
-            None => self.start_limit_call(&("after the marker", limits.is_some(), should_wait))?,
+            None => self.start_limit_call(&build_change_arguments(limits, should_wait))?,
         };
         let Ok(Ok(bytes)) = &call else { return Ok((call, None)) };
         let stored: ChangeResult = postcard::from_bytes(bytes)?;
@@ -310,6 +322,34 @@ impl Run {
             self.shared.recorder.update_log(|log| log.reject_call(&difference)).transpose()?;
         }
         Ok((call, stored.pause))
+    }
+
+    /// Format version 4 has only a digest of the limits, which lack the types that were added since.
+    /// So this tries each subset of the types.
+    fn take_version_4_change(
+        &self,
+        limits: &Option<StepCounts>,
+        should_wait: bool,
+    ) -> Result<Option<CallResult>> {
+        let arguments = postcard::to_stdvec(&build_change_arguments(limits, should_wait))?;
+        let is_other =
+            |log: &mut super::InputLog| log.has_other_call(CallKind::StepLimit, &arguments);
+        if self.shared.recorder.update_log(is_other) != Some(true) {
+            return Ok(None);
+        }
+        let type_count = limits.as_ref().map_or(0, StepCounts::len);
+        for added_mask in 0..1_u32 << type_count.min(MAX_ADDED_TYPE_COUNT) {
+            let old_limits = limits.as_ref().map(|limits| {
+                let limits = (0..)
+                    .zip(limits.iter().rev())
+                    .filter(|(index, _)| added_mask.unbounded_shr(*index) & 1 == 0);
+                StepCounts::from_iter(limits.map(|(_, (group, limit))| (*group, *limit)))
+            });
+            if let Some(result) = self.take_version_4_result(&(old_limits, should_wait))? {
+                return Ok(Some(result));
+            }
+        }
+        Ok(None)
     }
 
     /// Returns the result of the next call, if format version 4 has stored it with `arguments`.
@@ -414,9 +454,16 @@ impl Shared {
     }
 }
 
+/// Of a change's second call.
+fn build_change_arguments(limits: &Option<StepCounts>, should_wait: bool) -> impl Serialize {
+    ("after the marker", limits.is_some(), should_wait)
+}
+
 fn decode_result<T: DeserializeOwned>(result: CallResult) -> Result<T> {
     Ok(postcard::from_bytes(&result.map_err(|bytes| decode_failure(&bytes))?)?)
 }
 
+/// A type that is added to a run of format version 4 must be among this many highest groups.
+const MAX_ADDED_TYPE_COUNT: usize = 20;
 const HOOK_THREAD_ERROR: &str =
     "only on_start and on_continue can change the step limit, on the hook's own thread";

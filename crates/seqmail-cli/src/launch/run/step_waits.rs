@@ -1,5 +1,6 @@
 //! The input hook's waits under its step limit. One that cannot end fails the launch with its cause.
 
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
@@ -7,7 +8,9 @@ use std::time::Duration;
 use anyhow::Result;
 use seqmail::{ActorId, BlockedWork, LimitOwner, PauseWait, StepCounts, StepError, WaitGoal};
 
+use super::step_limits::LimitState;
 use super::{Run, Shared, poll_with_client};
+use crate::launch::hook_gate::run_call;
 use crate::launch::output_log::list_stream_names;
 
 /// A send or a request that has waited for this long is checked for a deadlock.
@@ -52,19 +55,31 @@ impl Run {
         }
     }
 
-    /// Call while the hook waits. Fails if its pause holds an actor that it has sent a message.
+    /// Call while a thread waits. Fails if the pause holds an actor that the hook has sent a message.
+    /// `wait` has the `marker_count` of its pause, since the hook's thread may end that at any time.
     pub(super) fn check_held_recipients<'a>(
         &'a self,
-        wait: &mut Option<PauseWait<'a>>,
+        wait: &mut Option<(PauseWait<'a>, u64)>,
     ) -> Result<()> {
-        let pause = self.shared.lock_limit().pause.clone();
-        if let Some(earlier_work) = pause.filter(|it| it.build_held_senders() != Arc::default())
-            && self.shared.recorder.is_hook_thread()
-            && self.count_skipped_markers() == 0
+        let LimitState { limits, pause, marker_count, .. } = self.shared.lock_limit().clone();
+        let pause = pause.filter(|it| it.build_held_senders() != Arc::default());
+        let Some((limits, earlier_work)) = limits.zip(pause) else { return Ok(()) };
+        if self.count_skipped_markers() > 0
+            || self.shared.recorder.is_closed.load(Ordering::Relaxed)
         {
-            let start_wait = || self.shared.control_steps().start_wait(WaitGoal::Messages);
-            let work = wait.get_or_insert_with(start_wait).poll_goal()?;
-            work.map_or(Ok(()), |work| self.check_blocked_work(&work, &earlier_work))?;
+            return Ok(());
+        }
+        wait.take_if(|(_, count)| *count != marker_count);
+        // Unlike `Messages`, this goal changes no limit.
+        let start_wait = || self.shared.control_steps().start_wait(WaitGoal::Steps(limits));
+        let (wait, _) = wait.get_or_insert_with(|| (start_wait(), marker_count));
+        wait.poll_goal()?;
+        let is_current = |it: &LimitState| it.pause.is_some() && it.marker_count == marker_count;
+        if wait.is_blocked()?
+            && is_current(&self.shared.lock_limit())
+            && let Some(backlog) = wait.get_backlog()
+        {
+            self.check_blocked_work(&backlog.into(), &earlier_work)?;
         }
         Ok(())
     }
@@ -76,7 +91,7 @@ impl Run {
         }
         let shared = Arc::downgrade(&self.shared);
         let timeout = self.config.get_launch_settings().client_timeout.0;
-        let builder = thread::Builder::new().name("step-limit".to_owned());
+        let builder = thread::Builder::new().name("seqmail-limit".to_owned());
         builder.spawn(move || watch_sends(&shared, timeout))?;
         Ok(())
     }
@@ -122,16 +137,22 @@ impl Run {
 }
 
 impl Shared {
+    /// Polls `wait`, whose goal is `Steps`. Returns an actor whose input waits for later steps.
+    pub(super) fn find_blocked_input(&self, wait: &mut PauseWait) -> Result<Option<ActorId>> {
+        let own_id = ActorId::for_client(&self.input_name);
+        match wait.poll_goal()?.and_then(|it| it.find_new_recipient(None, |id| id == own_id)) {
+            Some(recipient) if wait.is_blocked()? => Ok(Some(recipient)),
+            _ => Ok(None),
+        }
+    }
+
     /// Fails the launch if a send waits for room, and the steps that would make it are at the limit.
     fn check_send_wait(&self, timeout: Duration) -> Result<()> {
         let limits = self.lock_limit().limits.clone();
         let Some(limits) = limits else { return Ok(()) };
         let mut wait = self.control_steps().start_wait(WaitGoal::Steps(limits));
         while self.send_wait.has_lasted(WATCH_INTERVAL.max(wait.get_stall_time())) {
-            let own_id = ActorId::for_client(&self.input_name);
-            if let Some(work) = wait.poll_goal()?
-                && let Some(recipient) = work.find_new_recipient(None, |sender| sender == own_id)
-                && wait.is_blocked()?
+            if let Some(recipient) = self.find_blocked_input(&mut wait)?
                 && self.send_wait.has_lasted(wait.get_stall_time())
             {
                 return Err(self.fail_launch(format!(
@@ -153,7 +174,9 @@ impl Shared {
 }
 
 fn watch_sends(shared: &Weak<Shared>, timeout: Duration) {
-    while let Some(result) = shared.upgrade().map(|shared| shared.check_send_wait(timeout)) {
+    // Outside a call, its reads would count as the hook's.
+    let check = |shared: Arc<Shared>| run_call(|| shared.check_send_wait(timeout));
+    while let Some(result) = shared.upgrade().map(check) {
         if let Err(error) = result {
             tracing::warn!("{error:#}");
         }
