@@ -1,4 +1,4 @@
-# A discarded turn runs on beside the actor's next turn (open)
+# A discarded turn ran on beside the actor's next turn
 
 **Found by** a model that tested the core.
 
@@ -6,12 +6,14 @@
 
 **Cause.** A thread cannot be stopped, and a shard that starts knows nothing of its predecessor's turns.
 
-**Why it stays.** No fix was built, because each one breaks another promise:
+**Fix.** A node keeps the actors that a stopped primary was running (`node/discarded_turns.rs`). In a later primary they count as running until the old turn returns.
 
-- A handler may block for any time. If the returned shard waited for the old turn, one hung call would stop its actor on that node for good, although another node has long committed that message.
-  With a timeout, the turns overlap as before.
-- The same overlap exists across machines, between a node that is paused or cut off and its successor. To exclude that, a failover would have to wait for the failed node.
+**Wrong guess.** That waiting breaks a promise, because one hung call then stops its actor although another node has committed that message. The same call stops the
+actor if its shard never moves, and `status` names it in the same way. A move frees it, since moves do not wait for such a turn.
 
-So a handler's direct side effects need their own fence in any case. The old turn has its own copy of the actor, and the test shows that it changes neither the state nor the replies.
+**Limit.** A failover cannot wait for a node that is paused or cut off, so turns on two nodes can overlap. A call with several turns is abandoned after `timeouts.batch_call`,
+discarded or not, or one hung actor would stop the others.
 
-**Test.** The expected failure `returned_shard_waits_for_its_discarded_turn`.
+**Cost.** A stopping primary visits its actors once more.
+
+**Tests.** `returned_shard_waits_for_its_discarded_turn` and `discarded_batch_is_abandoned_like_any_other`.

@@ -146,6 +146,7 @@ impl Node {
                 }
             }
         }
+        self.abandon_discarded_batches();
         self.start_resave_conversions();
         self.check_portability();
         self.early_lanes.discard_old_sections(now, self.config.timeouts.failure);

@@ -9,6 +9,7 @@ mod clocks;
 mod crashes;
 mod creation;
 mod delays;
+mod discarded_turns;
 mod dispatch;
 pub(crate) mod divergence;
 mod early_lanes;
@@ -76,7 +77,7 @@ use crate::format::client::RequestId;
 use crate::format::code::NodeCode;
 use crate::format::handshake::{Hello, NodeHello};
 use crate::gossip::TableCopy;
-use crate::id::{ConnectionId, Epoch, Incarnation, NodeId, ShardId, Slot};
+use crate::id::{ActorId, ConnectionId, Epoch, Incarnation, NodeId, ShardId, Slot};
 use crate::io::{Frame, FrameBytes, NetworkCommand, NetworkEvent};
 use crate::journal::{JournalWrite, SegmentSource};
 use crate::link::{LinkEvent, Links, Origin};
@@ -85,7 +86,7 @@ use crate::outbox::Outbox;
 use crate::placement::{RunState, Table};
 use crate::rate_limit::RateLimit;
 use crate::replication::{Evidence, Replica, WitnessRequests};
-use crate::shard::WindowBudget;
+use crate::shard::{DiscardedTurn, WindowBudget};
 use crate::speed::SpeedMonitor;
 use crate::status::NodeStatus;
 use crate::storage::Storage;
@@ -163,6 +164,7 @@ pub struct Node {
     detector: FailureDetector,
     load: LoadMeter,
     crashes: Crashes,
+    discarded_turns: BTreeMap<(ShardId, ActorId), DiscardedTurn>,
     is_report_due: bool,
     sessions: BTreeMap<ConnectionId, (ShardId, Slot)>,
     client_context: TurnContext,
@@ -264,6 +266,7 @@ impl Node {
             detector: FailureDetector::new(config.timeouts.failure),
             load: LoadMeter::default(),
             crashes: Crashes::recover(now.monotonic, recovered.crashes),
+            discarded_turns: BTreeMap::new(),
             is_report_due: true,
             sessions: BTreeMap::new(),
             client_context: TurnContext::default(),
@@ -429,10 +432,14 @@ impl Node {
                 });
             }
             mut owner => {
+                let has_owner = owner.is_some();
                 for turn in batch.get_turns() {
                     summaries.push(TurnSummary::new(turn, None));
                     turn.behavior = None;
                     owner.iter_mut().for_each(|(host, _)| host.discard_turn(turn));
+                }
+                if !has_owner {
+                    self.finish_discarded_turns(batch);
                 }
             }
         }

@@ -60,6 +60,9 @@ impl Node {
         let mut host =
             ShardHost::new(shard, primary_epoch, table.version, application, self.now, log);
         host.set_window_budget(self.window_budget);
+        for ((_, actor), turn) in self.discarded_turns.iter().filter(|(key, _)| key.0 == shard) {
+            host.add_discarded_turn(*actor, turn);
+        }
         host.defer_first_steps(self.wall_time, log);
         host.start_resaves(table, log, has_events);
         self.early_lanes.transfer_lanes(&mut host, self.config.limits.get_min_window_bytes(), log);

@@ -98,6 +98,9 @@ impl Node {
             let primary_epoch = local.replica.get_primary_epoch();
             if let Some(host) = local.host.take_if(|host| Some(host.primary_epoch) != primary_epoch)
             {
+                let turns =
+                    host.iter_unfinished_turns().map(|(actor, turn)| ((shard, actor), turn));
+                self.discarded_turns.extend(turns);
                 host.stop(&mut self.links.sender);
                 self.outbox.remove_source(shard);
             }

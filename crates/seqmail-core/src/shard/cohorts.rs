@@ -251,10 +251,11 @@ impl ShardHost {
     pub(super) fn pop_ready_actor(&mut self, log: &ShardLog) -> Option<Slot> {
         loop {
             let slot = self.scheduler.pop_ready_actor(&self.runtimes)?;
-            if !self.try_hold_step(slot, log) {
+            if self.try_hold_step(slot, log) {
+                self.runtimes[slot].schedule.state = TurnState::Idle;
+            } else if !self.try_await_discarded_turn(slot) {
                 return Some(slot);
             }
-            self.runtimes[slot].schedule.state = TurnState::Idle;
         }
     }
 

@@ -3,10 +3,10 @@
 //! A move discards the running turns, and the next primary starts them again at once. If moves then
 //! wait for those, a turn that is longer than the time between two moves still ends.
 
+use std::mem;
 use std::time::Duration;
 
 use super::ShardHost;
-use super::scheduler::TurnState;
 use crate::id::Slot;
 use crate::time::{Instant, WallTime};
 
@@ -31,20 +31,20 @@ impl ShardHost {
 
     /// Call once for each tick.
     pub fn check_long_turns(&mut self, now: Instant) {
-        let LongTurns { running_turns, has_long_turn, next_check_at } = &mut self.long_turns;
-        if now < *next_check_at {
+        if now < self.long_turns.next_check_at {
             return;
         }
-        *next_check_at = now + CHECK_INTERVAL;
+        let mut running_turns = mem::take(&mut self.long_turns.running_turns);
         let find_running_turn = |slot: Slot| {
-            let schedule = &self.runtimes[slot].schedule;
-            (schedule.state == TurnState::Running).then_some((slot, schedule.started_at))
+            self.has_own_turn(slot).then_some((slot, self.runtimes[slot].schedule.started_at))
         };
         running_turns.retain(|turn| find_running_turn(turn.0) == Some(*turn));
-        *has_long_turn = !running_turns.is_empty();
+        let has_long_turn = !running_turns.is_empty();
         if now - self.started_at < SEARCH_DURATION {
             let slots = Slot::enumerate(&self.runtimes).map(|(slot, _)| slot);
-            *running_turns = slots.filter_map(find_running_turn).collect();
+            running_turns = slots.filter_map(find_running_turn).collect();
         }
+        let next_check_at = now + CHECK_INTERVAL;
+        self.long_turns = LongTurns { running_turns, has_long_turn, next_check_at };
     }
 }

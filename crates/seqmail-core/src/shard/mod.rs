@@ -11,6 +11,7 @@ mod cut;
 mod delays;
 mod delivery;
 mod direct_delivery;
+mod discarded_turns;
 mod drain_rate;
 mod failures;
 mod flow;
@@ -57,6 +58,7 @@ use rustc_hash::FxHashMap;
 use self::blockers::Blockers;
 pub(crate) use self::cohorts::{CohortId, CohortState, Rank};
 pub(crate) use self::delays::DelayContext;
+pub(crate) use self::discarded_turns::DiscardedTurn;
 pub(crate) use self::group_summaries::{may_have_consumer, summarize_groups};
 pub(crate) use self::inspection::VoteWaiter;
 pub(crate) use self::pacing::SendCredit;
@@ -115,6 +117,8 @@ pub(crate) struct ShardHost {
     scheduler: Scheduler,
     pointee_prefetcher: PointeePrefetcher,
     running_batches: Vec<RunningBatch>,
+    /// The start of each turn that this node still runs for an earlier primary.
+    discarded_turns: BTreeMap<ActorId, WallTime>,
     pub cohorts: Cohorts,
     rate_waiters: RateWaiters,
     voterless_actors: VoterlessActors,
@@ -211,6 +215,7 @@ impl ShardHost {
             scheduler: Scheduler::default(),
             pointee_prefetcher: PointeePrefetcher::default(),
             running_batches: Vec::new(),
+            discarded_turns: BTreeMap::new(),
             cohorts: Cohorts::default(),
             rate_waiters: RateWaiters::new(),
             voterless_actors: VoterlessActors::new(),

@@ -47,6 +47,13 @@ impl ShardHost {
         });
     }
 
+    /// Returns the actors of the running calls that have several turns.
+    pub(super) fn iter_shared_call_members(&self) -> impl Iterator<Item = Slot> {
+        (self.running_batches.iter())
+            .filter(|batch| batch.members.len() > 1 && batch.watch.strong_count() > 0)
+            .flat_map(|batch| batch.members.iter().map(|(slot, _)| *slot))
+    }
+
     pub(super) fn abandon_overdue_batches(&mut self, now: Instant, timeouts: &Timeouts) {
         let mut batches = std::mem::take(&mut self.running_batches);
         batches.retain_mut(|batch| {
