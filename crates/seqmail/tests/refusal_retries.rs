@@ -26,7 +26,7 @@ struct Producer {
 enum Task {
     /// Emits to the monitor, and catches its refusal.
     Report,
-    /// Reports, and then panics.
+    /// Reports, and then panics in any case. It names the refusal, so only a dry run finds that.
     Panic,
     /// Reports, and then unwraps outputs for the worker that exceed the outbox.
     Burst,
@@ -36,6 +36,8 @@ enum Task {
     PanicOnRefusal,
     /// Emits to the monitor until it is refused, and then continues as `Burst`.
     Drain,
+    /// Panics with the `Display` form of the monitor's refusal.
+    WrapRefusal,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -55,12 +57,13 @@ impl Producer {
         self.is_monitor_full = result == Err(SendError::RecipientBacklogged);
         match task {
             Task::Report => {}
-            Task::Panic => panic!("an error of the handler"),
+            Task::Panic => panic!("an error of the handler after {result:?}"),
             Task::Burst => {
                 (0..2).for_each(|_| context.emit(WORKER, &vec![0_u8; 2 * OUTBOX_BYTES]).unwrap());
             }
             Task::RequireMonitor => result.unwrap(),
             Task::PanicOnRefusal => result.unwrap_or_else(|_| panic!("an error of the handler")),
+            Task::WrapRefusal => result.unwrap_or_else(|error| panic!("no report: {error}")),
             Task::Drain => {
                 while context.emit(MONITOR, &"x".repeat(1 << 20)).is_ok() {}
                 return self.run_task(context, Task::Burst);
@@ -142,9 +145,7 @@ fn panic_after_a_caught_refusal_suspends_the_actor() {
     }
 }
 
-/// A known issue: a panic has no type, so this one counts as the `unwrap` of the refusal.
 #[test]
-#[should_panic(expected = "the failed turn waits for room")]
 fn panic_in_the_error_branch_of_a_refusal_suspends_the_actor() {
     let (_cluster, client) = start_cluster_with_full_monitor();
     client.send(PRODUCER, &Command::Run(Task::PanicOnRefusal)).unwrap();
@@ -154,6 +155,16 @@ fn panic_in_the_error_branch_of_a_refusal_suspends_the_actor() {
         read_faults(&client).next()
     });
     assert!(format!("{fault:?}").contains("an error of the handler"), "{fault:?}");
+}
+
+#[test]
+fn panic_that_names_a_refusal_waits_for_room() {
+    let (_cluster, client) = start_cluster_with_full_monitor();
+    client.send(PRODUCER, &Command::Run(Task::WrapRefusal)).unwrap();
+    wait_until("the turn waits for room", || {
+        assert_eq!(read_faults(&client).next(), None);
+        (client.inspect(PRODUCER).unwrap()?.activity == Activity::WaitingForRoom).then_some(())
+    });
 }
 
 #[test]

@@ -139,8 +139,10 @@ impl TurnBatch {
             let (result, call_count) = (catch_panic(|| (handler.handle)(&mut calls)), calls.len());
             let outcomes: Vec<_> = calls.into_iter().map(|call| call.into_outcome()).collect();
             for (turn, outcome) in turns.iter_mut().filter(is_member).zip(outcomes) {
-                turn.failed_batch_length = if result.is_ok() { 0 } else { call_count };
-                match result.clone().and(outcome) {
+                turn.failed_batch_length = if result == Ok(Ok(())) { 0 } else { call_count };
+                let result =
+                    result.clone().unwrap_or_else(|panic| Err(turn.describe_panic(&panic)));
+                match result.and(outcome) {
                     Ok(handled_count) => turn.handled_count = handled_count,
                     Err(error) => turn.error = Some(error),
                 }

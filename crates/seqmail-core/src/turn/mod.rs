@@ -202,8 +202,23 @@ impl Turn {
     #[inline(always)]
     fn run_stage(&mut self, stage: impl FnOnce(&mut Self) -> Result<(), String>) {
         if self.error.is_none() {
-            self.error = catch_panic(|| stage(self)).err();
+            self.error = match catch_panic(|| stage(self)) {
+                Ok(result) => result.err(),
+                Err(panic) => Some(self.describe_panic(&panic)),
+            };
         }
+    }
+
+    /// A panic has no type, so only one whose `message` names a refusal waits for room.
+    #[cold]
+    fn describe_panic(&mut self, message: &str) -> String {
+        let error = format!("the handler panicked: {message}");
+        if self.context.backlogged_recipients.is_empty() || SendError::is_backlog_named_in(message)
+        {
+            return error;
+        }
+        self.context.clear_refusals();
+        error + " (after a refused send; to wait for room instead, unwrap the send's result)"
     }
 
     /// A half-updated actor's destructor must neither run under the node's lock nor unwind into it.
@@ -303,9 +318,8 @@ pub fn get_panic_message(panic: &(dyn std::any::Any + Send)) -> &str {
     message.unwrap_or("no message")
 }
 
+/// Returns the message of a panic as the error.
 #[inline(always)]
-fn catch_panic(run: impl FnOnce() -> Result<(), String>) -> Result<(), String> {
-    catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|panic| {
-        Err(format!("the handler panicked: {}", get_panic_message(&*panic)))
-    })
+fn catch_panic<T>(run: impl FnOnce() -> T) -> Result<T, String> {
+    catch_unwind(AssertUnwindSafe(run)).map_err(|panic| get_panic_message(&*panic).to_owned())
 }

@@ -39,4 +39,36 @@ impl SendError {
     pub fn is_backlog(self) -> bool {
         matches!(self, Self::OutboxFull | Self::ShardBacklogged(_) | Self::RecipientBacklogged)
     }
+
+    /// Whether `message` has the `Debug` or `Display` form of an error that [`Self::is_backlog`].
+    pub(crate) fn is_backlog_named_in(message: &str) -> bool {
+        const EXCERPTS: [&str; 6] = [
+            "OutboxFull",
+            "ShardBacklogged",
+            "RecipientBacklogged",
+            "the sender's outbox is full",
+            "the shard is overloaded or unavailable",
+            "the recipient's backlog is full",
+        ];
+        EXCERPTS.iter().any(|excerpt| message.contains(excerpt))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::SendError::{self, *};
+    use crate::id::ShardId;
+
+    #[test]
+    fn backlog_is_recognized_in_both_formats() {
+        for error in [OutboxFull, ShardBacklogged(ShardId(3)), RecipientBacklogged, TooLarge(1)] {
+            for message in [format!("unwrap: {error:?}"), format!("failed: {error}")] {
+                assert_eq!(
+                    SendError::is_backlog_named_in(&message),
+                    error.is_backlog(),
+                    "{message}"
+                );
+            }
+        }
+    }
 }
