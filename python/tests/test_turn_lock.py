@@ -61,6 +61,11 @@ def compute_until_stopped(directory: Path) -> list[Interval]:
     return intervals
 
 
+def loop_on_one_line(directory: Path) -> None:
+    (directory / "started").touch()
+    while True: pass  # noqa: E701  # fmt: skip
+
+
 @pytest.fixture
 def node() -> Iterator[Node]:
     with LocalCluster(app, 2) as cluster:
@@ -98,6 +103,13 @@ def test_endless_turn_shares_the_node_only_between_its_native_calls(
     intervals = run_calls(node, compute_twice, key + 1)
     (tmp_path / "stopped").touch()
     assert_disjoint(intervals + request.wait())
+
+
+def test_loop_of_one_instruction_shares_the_node(node: Node, tmp_path: Path) -> None:
+    client, key = node.cluster.connect(), node.find_key(Caller)
+    client.start_request(Address(Caller, key), (loop_on_one_line, tmp_path))
+    node.cluster.wait_until((tmp_path / "started").exists)
+    assert client.request(Address(Caller, node.find_key(Caller, key + 1)), (abs, -1)) == 1
 
 
 @app.actor(2)

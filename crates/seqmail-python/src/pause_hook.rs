@@ -46,6 +46,7 @@ impl PauseHook {
     pub fn install(&self, py: Python<'_>) -> bool {
         self.is_installed.store(true, Ordering::Relaxed);
         if py.version_info() < (3, 12) {
+            self.trace_opcodes(py);
             return self.set_trace_function(py, Some(handle_trace_event));
         }
         import_cached!(py, "seqmail._pause_hook", "monitor_thread")
@@ -65,6 +66,17 @@ impl PauseHook {
             let _ = release.call1((self.thread_id,));
         }
         self.process_id == process::id()
+    }
+
+    /// A loop of one instruction, such as `while True: pass`, has no other event. Any other frame
+    /// runs only after a call or a return, which is one.
+    fn trace_opcodes(&self, py: Python<'_>) {
+        let state = ptr::with_exposed_provenance_mut(self.thread_state);
+        // SAFETY: the thread state is alive, this thread is attached, and the reference is new.
+        let frame =
+            unsafe { Bound::from_owned_ptr_or_opt(py, ffi::PyThreadState_GetFrame(state).cast()) };
+        // A failure leaves the other events.
+        let _ = frame.map(|frame| frame.setattr("f_trace_opcodes", true));
     }
 
     /// Python 3.11 has no `sys.monitoring`, and only this function for another thread.
