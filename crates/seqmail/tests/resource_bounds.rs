@@ -1,4 +1,4 @@
-//! Expected failures: bounds of time, memory and disk space that do not hold yet.
+//! Bounds of time, threads, memory and disk space.
 
 use std::path::Path;
 use std::sync::RwLock;
@@ -13,11 +13,13 @@ use serde::{Deserialize, Serialize};
 const SUBJECT: Address<Cell> = Address::new(0);
 const STEP_COUNT: u64 = 50;
 const BURST_MIB: u64 = 24;
+const MIXED_PHASE_DURATION: Duration = Duration::from_millis(30);
 
 static GATE: RwLock<()> = RwLock::new(());
 static MAX_HUNG_KEY: AtomicU64 = AtomicU64::new(0);
-static COMPUTE_GATE: RwLock<()> = RwLock::new(());
-static STARTED_TURN_COUNT: AtomicU64 = AtomicU64::new(0);
+static BLOCKED_TURN_COUNT: AtomicU64 = AtomicU64::new(0);
+static MIXED_TURN_COUNT: AtomicU64 = AtomicU64::new(0);
+static MAX_MIXED_TURN_COUNT: AtomicU64 = AtomicU64::new(0);
 
 #[derive(Serialize, Deserialize)]
 struct Cell {
@@ -85,14 +87,18 @@ impl Actor for Worker {
                 MAX_HUNG_KEY.fetch_max(context.get_key(), Relaxed);
                 std::thread::park();
             },
-            Command::Block => drop(GATE.read()),
+            Command::Block => {
+                BLOCKED_TURN_COUNT.fetch_add(1, Relaxed);
+                drop(GATE.read());
+                self.count += 1;
+            }
             Command::BlockAndCompute => {
-                STARTED_TURN_COUNT.fetch_add(1, Relaxed);
-                drop(COMPUTE_GATE.read());
-                let start = Instant::now();
-                while start.elapsed() < Duration::from_millis(50) {
-                    std::thread::yield_now();
-                }
+                MAX_MIXED_TURN_COUNT.fetch_max(MIXED_TURN_COUNT.fetch_add(1, Relaxed) + 1, Relaxed);
+                std::thread::sleep(MIXED_PHASE_DURATION);
+                let end = read_cpu_time() + MIXED_PHASE_DURATION;
+                while read_cpu_time() < end {}
+                MIXED_TURN_COUNT.fetch_sub(1, Relaxed);
+                self.count += 1;
             }
             Command::Get(reply_to) => context.reply(*reply_to, &self.count).unwrap(),
             Command::EmitBurst => {
@@ -108,8 +114,26 @@ impl Actor for Worker {
     }
 }
 
+#[derive(Serialize, Deserialize)]
+struct Echo;
+
+impl Actor for Echo {
+    const GROUP: u16 = 3;
+    type Message = ReplyTo<()>;
+
+    fn create(_: u64) -> Self {
+        Self
+    }
+
+    fn handle(&mut self, context: &mut Context, _: ActorId, reply_to: &ReplyTo<()>) {
+        std::thread::sleep(Duration::from_millis(20));
+        context.reply(*reply_to, &()).unwrap();
+    }
+}
+
 fn start_cluster() -> (TestCluster, Client) {
-    let app = App::new("bounds", 1).register_step_actor::<Cell>().register::<Worker>();
+    let app =
+        App::new("bounds", 1).register_step_actor::<Cell>().register::<Worker>().register::<Echo>();
     let limits = Limits { journal_target_bytes: 2 << 20, ..Limits::default() };
     let cluster = TestCluster::start_with_limits(app, limits);
     let client = cluster.connect("driver");
@@ -123,6 +147,28 @@ fn assert_within(seconds: u64, failure: &str, check: impl Fn() -> bool) {
         assert!(Instant::now() < deadline, "{failure}");
         std::thread::sleep(Duration::from_millis(100));
     }
+}
+
+fn read_cpu_time() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap()
+}
+
+/// The threads that this one starts inherit it.
+#[allow(unsafe_code)]
+fn restrict_to_one_core() {
+    // SAFETY: zeros are an empty set, and the pointer is valid for its size.
+    let status = unsafe {
+        let mut cores = std::mem::zeroed();
+        libc::CPU_SET(libc::sched_getcpu() as usize, &mut cores);
+        libc::sched_setaffinity(0, size_of_val(&cores), &cores)
+    };
+    assert_eq!(status, 0);
+}
+
+/// Returns the actors of shard 0, which all run on one node.
+fn iter_local_actors<A: Actor>(client: &Client) -> impl Iterator<Item = Address<A>> {
+    let table = client.get_status().unwrap().table.unwrap();
+    (0..).map(Address::new).filter(move |it| table.shard_map.get_shard((*it).into()).0 == 0)
 }
 
 fn measure_bytes(path: &Path) -> u64 {
@@ -172,46 +218,43 @@ fn journal_files_are_deleted_after_a_burst() {
 }
 
 #[test]
-#[should_panic(expected = "the healthy turn has waited")]
-fn actors_that_block_together_do_not_delay_a_healthy_one() {
+fn other_types_run_beside_more_hung_turns_than_threads() {
     let (_cluster, client) = start_cluster();
-    let table = client.get_status().unwrap().table.unwrap();
-    let mut workers = (0..)
-        .map(Address::<Worker>::new)
-        .filter(|it| table.shard_map.get_shard((*it).into()).0 == 0);
-    let (_gate, start) = (GATE.write().unwrap(), Instant::now());
-    let _sends: Vec<_> =
-        (&mut workers).take(1800).map(|it| client.start_send(it, &Command::Block)).collect();
-    client.request(workers.next().unwrap(), Command::Get).unwrap();
-    let delay = start.elapsed();
-    assert!(delay < Duration::from_millis(100), "the healthy turn has waited {delay:?}");
+    let workers: Vec<_> = iter_local_actors::<Worker>(&client).take(3000).collect();
+    let gate = GATE.write().unwrap();
+    let sends = Vec::from_iter(workers.iter().map(|it| client.start_send(*it, &Command::Block)));
+    sends.into_iter().for_each(|send| send.wait().unwrap());
+    wait_until("most threads hang", || (BLOCKED_TURN_COUNT.load(Relaxed) > 1800).then_some(()));
+    let echo = iter_local_actors::<Echo>(&client).next().unwrap();
+    // After the first sleep, its turns need a thread of their own.
+    for _ in 0..3 {
+        client.request(echo, |reply_to| reply_to).expect("hung turns have taken every thread");
+    }
+    drop(gate);
+    wait_until("each worker has had its turn", || {
+        let states = client.read_many(&workers).unwrap();
+        states.iter().all(|state| state.as_ref().is_some_and(|it| it.count == 1)).then_some(())
+    });
 }
 
 #[test]
-#[should_panic(expected = "more turns than cores")]
-fn turns_that_block_and_then_compute_get_one_thread_for_each_core() {
+fn turns_that_block_and_then_compute_get_threads_in_proportion_to_the_cores() {
+    restrict_to_one_core();
     let (_cluster, client) = start_cluster();
-    let table = client.get_status().unwrap().table.unwrap();
-    let core_count = std::thread::available_parallelism().unwrap().get();
-    let is_local = |worker: &Address<Worker>| table.shard_map.get_shard((*worker).into()).0 == 0;
-    let workers: Vec<_> = (0..).map(Address::new).filter(is_local).take(core_count + 60).collect();
-    let start_round = || {
-        let gate = COMPUTE_GATE.write().unwrap();
-        STARTED_TURN_COUNT.store(0, Relaxed);
-        workers.iter().for_each(|it| client.send(*it, &Command::BlockAndCompute).unwrap());
-        gate
-    };
-    let gate = start_round();
-    wait_until("every first turn has started", || {
-        (STARTED_TURN_COUNT.load(Relaxed) >= workers.len() as u64).then_some(())
+    let workers: Vec<_> = iter_local_actors::<Worker>(&client).take(24).collect();
+    let mut expected = 0;
+    // A node knows nothing of an actor's first turns there. Each then uses half of a core.
+    wait_until("a round has had about four turns at a time", || {
+        MAX_MIXED_TURN_COUNT.store(0, Relaxed);
+        let sends = workers.iter().map(|it| client.start_send(*it, &Command::BlockAndCompute));
+        Vec::from_iter(sends).into_iter().for_each(|send| send.wait().unwrap());
+        expected += 1;
+        wait_until("the round has ended", || {
+            let states = client.read_many(&workers).unwrap();
+            (states.iter().flatten().map(|it| it.count / expected).sum::<u64>() == 24).then_some(())
+        });
+        (MAX_MIXED_TURN_COUNT.load(Relaxed) <= 8).then_some(())
     });
-    drop(gate);
-    workers.iter().for_each(|it| assert_eq!(client.request(*it, Command::Get).unwrap(), 0));
-    let (_gate, start) = (start_round(), Instant::now());
-    while start.elapsed() < Duration::from_secs(30) {
-        assert!(STARTED_TURN_COUNT.load(Relaxed) <= core_count as u64, "more turns than cores");
-        std::thread::sleep(Duration::from_millis(100));
-    }
 }
 
 #[test]

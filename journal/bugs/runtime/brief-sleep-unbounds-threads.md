@@ -8,5 +8,4 @@
   [except in Python](sleeping-turn-stops-quick-actors.md).
 - **Rejected.** Freeing that core during the sleep: turns that compute again afterwards would accumulate.
 - **Cost.** Other slow turns that compute wait for such a sleep, for up to 2 s, as they did before the earlier fix.
-- **Open.** A turn that first blocks and then computes counts as blocking. `turns_that_block_and_then_compute_get_one_thread_for_each_core` is an expected failure.
 - **Tests.** `actor_that_computes_and_then_sleeps_is_recorded_as_computing` and `turn_keeps_its_assigned_core_while_it_sleeps` in `node/scheduler.rs`.

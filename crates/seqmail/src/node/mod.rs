@@ -5,6 +5,7 @@
 
 mod checkpoint_files;
 mod cpu_sampler;
+mod cpu_share;
 mod creation;
 mod io_pass;
 mod io_thread;
@@ -23,6 +24,7 @@ mod runtime;
 mod scheduler;
 mod spare_cores;
 mod state_loads;
+mod thread_quotas;
 mod turn_markers;
 mod turn_source;
 mod unchecked_turns;

@@ -2,7 +2,8 @@
 //!
 //! Normally one thread runs the loop: I/O passes and turns, alternately. The turns of an actor that
 //! has stalled the loop run on other threads until one of them is quick again. Actors often block
-//! together, so after a turn has blocked, the next few also start on threads of their own.
+//! together, so after a turn has blocked, the next few also start on threads of their own, and the
+//! number of those can double with each period of the watchdog.
 //!
 //! While that thread is saturated, or cores are idle and many turns are ready, other threads borrow
 //! shards (`lending.rs`).
@@ -15,10 +16,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use seqmail_core::id::ActorId;
+use seqmail_core::id::{ActorId, GroupId};
 use seqmail_core::node::ReadyWork;
 use seqmail_core::turn::TurnBatch;
 
+use super::cpu_share::FULL_CPU_SHARE;
+use super::thread_quotas::ThreadQuotas;
 use super::watchdog::PERIOD;
 use super::worker::Slice;
 
@@ -54,8 +57,12 @@ const MAX_EXCESS_COMPUTING_COUNT: usize = 16;
 /// Each turn that blocks unexpectedly has this many further turns offloaded from the loop.
 const OFFLOADS_PER_STALL: usize = 3;
 
-/// The most offloaded turns that have neither ended nor stalled. All of them might compute.
+/// The most offloaded turns that have neither ended nor stalled, unless more turns have just blocked.
+/// All of them might compute.
 const MAX_OFFLOADED_COUNT: usize = 32;
+
+/// Mixed turns get this much for each core. They often block together, which would idle the core.
+const MIXED_CPU_SHARE_PER_CORE: usize = 2 * FULL_CPU_SHARE;
 
 /// Past this, slow actors are forgotten, so that those that never run again do not accumulate.
 const MAX_SLOW_ACTOR_COUNT: usize = 1 << 16;
@@ -79,6 +86,13 @@ pub(super) struct Scheduler {
     roles: Vec<Option<Role>>,
     /// Indexed by worker: whether its task is one of the turns that get one thread per core.
     has_assigned_core: Vec<bool>,
+    /// Indexed by worker: the group of its slow, offloaded or stalled turn.
+    groups: Vec<Option<GroupId>>,
+    quotas: ThreadQuotas<DeferredTurn>,
+    /// Indexed by worker: the share of its mixed turn, until that is overdue.
+    cpu_shares: Vec<usize>,
+    /// Includes the dispatched tasks.
+    total_cpu_share: usize,
     /// The dispatched and running tasks of each role.
     role_counts: [usize; 8],
     /// This many more turns start outside the loop.
@@ -87,8 +101,10 @@ pub(super) struct Scheduler {
     has_turn_ended: bool,
     slow_actors: SlowActors,
     /// Started turns of slow actors that wait for a thread, for each workload.
-    deferred_turns: [VecDeque<Box<TurnBatch>>; 2],
+    deferred_turns: [VecDeque<DeferredTurn>; 3],
 }
+
+type DeferredTurn = (Box<TurnBatch>, Workload);
 
 pub(super) enum Task {
     Loop,
@@ -103,6 +119,10 @@ pub(super) enum Workload {
     /// It sleeps or waits, so it needs a thread and no core.
     Blocking,
     Computing,
+    /// It blocks first, and then computes.
+    Mixed {
+        cpu_share: usize,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -159,10 +179,18 @@ impl Scheduler {
         let task = self.tasks.pop_front()?;
         self.roles[worker] = Some(task.get_role());
         self.has_assigned_core[worker] = task.get_role() == Role::Computing;
+        (self.groups[worker], self.cpu_shares[worker]) = (task.get_group(), task.get_cpu_share());
         Some(task)
     }
 
     pub fn end_task(&mut self, worker: usize) {
+        self.total_cpu_share -= std::mem::take(&mut self.cpu_shares[worker]);
+        if let Some(group) = self.groups[worker].take() {
+            self.quotas.remove_thread(group);
+        }
+        for turn in self.quotas.release_turns(self.get_busy_count() - 1) {
+            self.deferred_turns[turn.1.get_queue_index()].push_back(turn);
+        }
         self.set_role(worker, None);
     }
 
@@ -189,11 +217,13 @@ impl Scheduler {
         self.slow_actors.clone()
     }
 
-    /// Takes a batch that starts with a slow actor, for another thread. Returns false for any other.
+    /// Takes a batch that starts with a slow actor, or whose type has no thread left, for another
+    /// thread. Returns false for any other.
     #[inline]
     pub fn try_defer_turns(&mut self, batch: &mut TurnBatch) -> bool {
-        let workload = self.get_workload(batch.get_first_actor());
-        workload
+        let actor = batch.get_first_actor();
+        (self.get_workload(actor))
+            .or_else(|| self.is_quota_exhausted(actor.group).then_some(Workload::Blocking))
             .map(|workload| self.defer_turn(Box::new(std::mem::take(batch)), workload))
             .is_some()
     }
@@ -217,6 +247,7 @@ impl Scheduler {
             && !self.has_long_turns
             && !self.has_global_lock
             && self.allows_loop_turns()
+            && !self.quotas.is_binding(self.get_busy_count())
     }
 
     #[cfg(test)]
@@ -275,7 +306,7 @@ impl Scheduler {
     }
 
     fn defer_turn(&mut self, turn: Box<TurnBatch>, workload: Workload) {
-        self.deferred_turns[workload as usize].push_back(turn);
+        self.deferred_turns[workload.get_queue_index()].push_back((turn, workload));
         self.dispatch_deferred_turns();
     }
 
@@ -320,6 +351,21 @@ impl Scheduler {
         }
     }
 
+    /// Call after `handle_slow_turn_end`, if the turn has computed.
+    pub fn record_cpu_share(&mut self, actor: ActorId, cpu_share: usize) {
+        if self.get_workload(actor) == Some(Workload::Blocking) {
+            Arc::make_mut(&mut self.slow_actors).insert(actor, Workload::Mixed { cpu_share });
+        }
+    }
+
+    /// Call before `handle_stall`, if `worker` is in a turn of `group`.
+    pub fn record_stalled_group(&mut self, worker: usize, group: GroupId) {
+        if self.groups[worker].is_none() {
+            self.groups[worker] = Some(group);
+            self.quotas.add_thread(group);
+        }
+    }
+
     /// Makes the next turn of `actor` start in the loop.
     pub fn forget_slow_actor(&mut self, actor: ActorId) {
         Arc::make_mut(&mut self.slow_actors).remove(&actor);
@@ -358,6 +404,7 @@ impl Scheduler {
 
     /// `worker` has been stalled for seconds.
     pub fn handle_overdue(&mut self, worker: usize) {
+        self.total_cpu_share -= std::mem::take(&mut self.cpu_shares[worker]);
         match self.roles[worker] {
             Some(Role::Computing | Role::Sleeping) => self.set_role(worker, Some(Role::Overdue)),
             Some(Role::Blocking) => self.set_role(worker, Some(Role::OverdueBlocking)),
@@ -376,6 +423,10 @@ impl Scheduler {
             tasks: VecDeque::new(),
             roles: vec![None; MAX_WORKER_COUNT],
             has_assigned_core: vec![false; MAX_WORKER_COUNT],
+            groups: vec![None; MAX_WORKER_COUNT],
+            quotas: ThreadQuotas::new(MAX_WORKER_COUNT - RESERVED_WORKER_COUNT),
+            cpu_shares: vec![0; MAX_WORKER_COUNT],
+            total_cpu_share: 0,
             role_counts: [0; 8],
             pending_offload_count: 0,
             has_turn_ended: true,
@@ -387,7 +438,7 @@ impl Scheduler {
     fn add_offloads(&mut self) {
         // A wait for a global lock also looks like blocking, and more threads would lengthen it.
         let max_count = match (self.has_global_lock, std::mem::take(&mut self.has_turn_ended)) {
-            (false, _) => MAX_OFFLOADED_COUNT,
+            (false, _) => MAX_OFFLOADED_COUNT.max(self.get_count(Role::Blocking)),
             (true, false) => OFFLOADS_PER_STALL,
             (true, true) => 0,
         };
@@ -424,34 +475,58 @@ impl Scheduler {
     /// Turns that start in the loop can occupy every core indefinitely. So when one stops computing,
     /// a deferred turn replaces it, unless another already has an assigned core.
     fn dispatch_starved_turn(&mut self) {
-        let workload = Workload::Computing;
-        if self.deferred_turns[workload as usize].is_empty() || !self.has_unreserved_worker() {
+        let index = Workload::Computing.get_queue_index();
+        if self.deferred_turns[index].is_empty() || !self.has_unreserved_worker() {
             return;
         }
         let unassigned_count = (self.roles.iter().zip(&self.has_assigned_core))
             .filter(|&(role, is_assigned)| *role == Some(Role::Computing) && !is_assigned)
             .count();
         if unassigned_count == self.get_count(Role::Computing)
-            && let Some(turn) = self.deferred_turns[workload as usize].pop_front()
+            && let Some(turn) = self.deferred_turns[index].pop_front()
         {
-            self.dispatch(Task::SlowTurn(turn, workload));
+            self.dispatch_slow_turn(turn);
         }
     }
 
     fn dispatch_deferred_turns(&mut self) {
-        for workload in [Workload::Computing, Workload::Blocking] {
-            while self.has_unreserved_worker()
-                && (workload == Workload::Blocking
-                    || self.get_count(Role::Computing) < self.core_count)
-                && let Some(turn) = self.deferred_turns[workload as usize].pop_front()
+        for index in 0..self.deferred_turns.len() {
+            while self.deferred_turns[index].front().is_some_and(|turn| self.has_capacity(turn.1))
+                && let Some(turn) = self.deferred_turns[index].pop_front()
             {
-                self.dispatch(Task::SlowTurn(turn, workload));
+                self.dispatch_slow_turn(turn);
             }
         }
     }
 
+    fn has_capacity(&self, workload: Workload) -> bool {
+        self.has_unreserved_worker()
+            && match workload {
+                Workload::Blocking => true,
+                Workload::Computing => self.get_count(Role::Computing) < self.core_count,
+                Workload::Mixed { .. } => {
+                    self.total_cpu_share < self.core_count * MIXED_CPU_SHARE_PER_CORE
+                }
+            }
+    }
+
+    fn dispatch_slow_turn(&mut self, (batch, workload): DeferredTurn) {
+        match find_group(&batch).filter(|group| self.is_quota_exhausted(*group)) {
+            Some(group) => self.quotas.hold_turn(group, (batch, workload)),
+            None => self.dispatch(Task::SlowTurn(batch, workload)),
+        }
+    }
+
+    #[inline]
+    fn is_quota_exhausted(&self, group: GroupId) -> bool {
+        let busy_count = self.get_busy_count();
+        self.quotas.is_binding(busy_count) && self.quotas.is_exhausted(group, busy_count)
+    }
+
     fn dispatch(&mut self, task: Task) {
         self.role_counts[task.get_role() as usize] += 1;
+        self.total_cpu_share += task.get_cpu_share();
+        task.get_group().into_iter().for_each(|group| self.quotas.add_thread(group));
         match task {
             Task::Loop => self.tasks.push_front(task),
             Task::Loans | Task::SlowTurn(..) | Task::OffloadedTurn(_) => self.tasks.push_back(task),
@@ -480,12 +555,38 @@ impl Task {
             Self::OffloadedTurn(_) => Role::Offloaded,
         }
     }
+
+    fn get_group(&self) -> Option<GroupId> {
+        match self {
+            Self::Loop | Self::Loans => None,
+            Self::SlowTurn(batch, _) | Self::OffloadedTurn(batch) => find_group(batch),
+        }
+    }
+
+    fn get_cpu_share(&self) -> usize {
+        if let Self::SlowTurn(_, Workload::Mixed { cpu_share }) = self { *cpu_share } else { 0 }
+    }
+}
+
+impl Workload {
+    /// The queues are served in this order.
+    fn get_queue_index(self) -> usize {
+        match self {
+            Self::Computing => 0,
+            Self::Mixed { .. } => 1,
+            Self::Blocking => 2,
+        }
+    }
+}
+
+fn find_group(batch: &TurnBatch) -> Option<GroupId> {
+    batch.iter_actors().next().map(|actor| actor.group)
 }
 
 impl From<Workload> for Role {
     fn from(workload: Workload) -> Self {
         match workload {
-            Workload::Blocking => Self::Blocking,
+            Workload::Blocking | Workload::Mixed { .. } => Self::Blocking,
             Workload::Computing => Self::Computing,
         }
     }
@@ -791,7 +892,8 @@ mod tests {
             }
             while scheduler.try_offload_turns(&mut TurnBatch::default()) {}
             let workers = started_count..started_count + scheduler.tasks.len();
-            assert!(scheduler.allows_loop_turns() && workers.len() <= 1 + MAX_OFFLOADED_COUNT);
+            let max_count = 1 + MAX_OFFLOADED_COUNT.max(started_count);
+            assert!(scheduler.allows_loop_turns() && workers.len() <= max_count);
             if workers.end > blocked_count {
                 return pass_count;
             }
@@ -803,7 +905,9 @@ mod tests {
 
     #[test]
     fn actors_that_block_together_share_the_passes_of_the_watchdog() {
-        assert!(count_watchdog_passes(Scheduler::new(2), 400) <= 15);
+        for (blocked_count, max_pass_count) in [(200, 6), (400, 7), (800, 8)] {
+            assert!(count_watchdog_passes(Scheduler::new(2), blocked_count) <= max_pass_count);
+        }
         assert!(count_watchdog_passes(Scheduler::with_global_lock(), 400) <= 102);
     }
 
@@ -822,27 +926,29 @@ mod tests {
         assert_eq!(scheduler.get_workload(ACTOR), None);
     }
 
-    fn check_hung_turns(hung_count: usize) {
+    #[test]
+    fn quick_and_slow_turns_run_beside_1500_hung_ones() {
         let mut scheduler = start_scheduler(2);
-        for worker in 0..hung_count {
+        for worker in 0..1500 {
             scheduler.handle_stall(worker, Workload::Blocking);
             scheduler.handle_overdue(worker);
             take_loop_task(&mut scheduler, worker + 1);
             assert!(scheduler.allows_loop_turns(), "hung turns have taken every thread");
         }
         scheduler.defer_turn(Box::default(), Workload::Computing);
-        assert!(matches!(scheduler.take_task(hung_count + 1), Some(Task::SlowTurn(..))));
+        assert!(matches!(scheduler.take_task(1501), Some(Task::SlowTurn(..))));
     }
 
     #[test]
-    fn quick_and_slow_turns_run_beside_1500_hung_ones() {
-        check_hung_turns(1500);
-    }
-
-    /// An expected failure: each hung turn keeps a thread.
-    #[test]
-    #[should_panic(expected = "hung turns have taken every thread")]
-    fn turns_run_beside_any_number_of_hung_ones() {
-        check_hung_turns(10_000);
+    fn mixed_turns_get_threads_by_their_cpu_shares_and_delay_no_blocking_one() {
+        let mut scheduler = start_scheduler(2);
+        let workload = Workload::Mixed { cpu_share: FULL_CPU_SHARE / 2 };
+        (0..100).for_each(|_| scheduler.defer_turn(Box::default(), workload));
+        scheduler.defer_turn(Box::default(), Workload::Blocking);
+        assert_eq!((1..).take_while(|worker| scheduler.take_task(*worker).is_some()).count(), 9);
+        scheduler.end_task(1);
+        scheduler.handle_overdue(2);
+        scheduler.end_task(2);
+        assert_eq!(scheduler.tasks.len(), 2);
     }
 }

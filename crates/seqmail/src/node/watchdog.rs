@@ -263,6 +263,9 @@ fn check_worker(runtime: &Arc<Runtime>, index: usize, sample: &mut Sample) -> Re
     {
         sample.period_count = 0;
     } else if monitor.try_request_yield(slice_number) {
+        if let Some(actor) = runtime.markers.get_worker_marker(index).get_actor() {
+            state.scheduler.record_stalled_group(index, actor.group);
+        }
         match workload {
             Some(workload) => state.scheduler.handle_stall(index, workload),
             None => state.scheduler.handle_overdue(index),

@@ -157,6 +157,10 @@ impl Marker {
         self.state.store(0, Relaxed);
     }
 
+    pub fn get_actor(&self) -> Option<ActorId> {
+        self.read().map(|(actor, ..)| actor)
+    }
+
     /// Returns the running actor, if there is one, and whether it is the first of a batch.
     fn record_signal(&self, signal: u8) -> Option<(ActorId, bool)> {
         let (actor, ..) = self.read()?;

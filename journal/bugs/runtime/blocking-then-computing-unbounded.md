@@ -1,0 +1,13 @@
+# Turns that blocked and then computed all got threads
+
+- **Found by** a model that tested voting.
+- **Symptom.** Up to 448 such turns computed at once on any number of cores. In Python, a healthy turn queued behind all of them at the turn lock.
+- **Cause.** The watchdog samples a turn's state once, after 4 to 8 ms.
+- **Fix.** A blocking turn with 1 ms of CPU time records its share of a core: its CPU time over its duration, without the waits for a core or the turn lock (`node/cpu_share.rs`).
+  Such turns start while their shares sum to less than two for each core.
+- **Rejected.** Sampling periodically, and counting any turn that is seen to compute as computing. Turns that wait 1 s and compute for 5 ms would run one at a time on each core.
+  Counting samples also depends on the load: 448 such turns are runnable most of the time.
+- **Limit.** An actor's first turns on a node are not measured yet.
+- **Cost.** Up to two reads of `/proc` for each slow turn.
+- **Tests.** `turns_that_block_and_then_compute_get_threads_in_proportion_to_the_cores`. It replaces an expected failure that no scheduler could pass without breaking a promise: it
+  required a bound on turns that hang for 30 s. `mixed_turns_get_threads_by_their_cpu_shares_and_delay_no_blocking_one` has the arithmetic.
