@@ -17,7 +17,7 @@ In one run on a loaded VM, the second call took a block of 256 `int32` values wi
 1,000 elements. `np.maximum` on 1,000 elements went from 0.7 to 6 ms. `np.add` and floats did not change.
 
 In Rust, `combine` is compiled with the application's profile, and the runtime sees only its result. In a release build, `left + right` is the same machine code
-as an intended `wrapping_add`, so the user declares the latter with `ALLOWS_WRAPPING`. [The bug's entry](../bugs/steps/rust-reduction-wraps.md) has the check.
+as an intended `wrapping_add`, so a reduction of integers requires a build with overflow checks. [The bug's entry](../bugs/steps/rust-reduction-wraps.md) has the check.
 
 ## Contributors that are not members
 

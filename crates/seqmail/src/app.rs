@@ -14,8 +14,9 @@ use crate::actor::{Role, load_behavior};
 use crate::dynamic::{DynamicRole, build_batch_handler, load_dynamic_behavior};
 use crate::export::OutputTypes;
 use crate::group::remove_module_paths;
+use crate::overflow_checks::has_overflow_checks;
 use crate::recorder::RecorderEntry;
-use crate::reduction::{build_combine_function, get_groups};
+use crate::reduction::{build_combine_function, check_overflow_setting, get_groups};
 use crate::render::convert_to_plain_json;
 use crate::render::render_value;
 use crate::schema::expect_schema;
@@ -182,16 +183,20 @@ impl App {
     ///
     /// # Panics
     ///
-    /// If its `GROUP` is taken, or its `Recipient` is not registered as a step actor.
+    /// If its `GROUP` is taken, its `Recipient` is not registered as a step actor, or the build
+    /// lacks the [overflow checks](Reduction::REQUIRES_OVERFLOW_CHECKS) that it requires.
     #[must_use]
     #[track_caller]
     pub fn register_reduction<R: Reduction>(self) -> Self {
         let schema = expect_schema(R::Value::trace_payload_schema());
+        if let Err(error) = check_overflow_setting::<R>(&schema, has_overflow_checks::<R>) {
+            panic!("{error}");
+        }
         let name = remove_module_paths(type_name::<R>());
         expect_registered(self.register_dynamic_reduction(
             name,
             get_groups::<R>(),
-            build_combine_function::<R>(&schema),
+            build_combine_function::<R>(),
         ))
         .set_reduction_format(get_groups::<R>(), schema)
     }

@@ -4,11 +4,12 @@ use std::any::type_name;
 use std::borrow::Borrow;
 use std::cell::Cell;
 
-use seqmail_core::format::try_append_value;
+use seqmail_core::format::ValueSink;
 use seqmail_core::turn::Schema;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::canonical_encoding::CanonicalEncoding;
 use crate::schema::{check_sharing, check_value, trace_schema};
 
 /// A message type: any `serde` type, encoded with `postcard`, or `[u8]`, passed without a copy.
@@ -23,6 +24,12 @@ pub trait Payload {
 
     /// Decodes a message that fills `bytes`.
     fn decode(bytes: &[u8]) -> Result<Self::Decoded<'_>, CodecError>;
+
+    /// Returns an encoding that does not depend on the order of a `HashMap` or `HashSet`.
+    #[doc(hidden)]
+    fn encode_canonically(&self) -> Result<Vec<u8>, CodecError> {
+        self.encode_with(<[u8]>::to_vec)
+    }
 
     /// An implementation by hand is trusted to read the stored messages.
     #[doc(hidden)]
@@ -115,6 +122,11 @@ impl<T: Serialize + DeserializeOwned> Payload for T {
         decode_value(bytes)
     }
 
+    fn encode_canonically(&self) -> Result<Vec<u8>, CodecError> {
+        let mut encoding = CanonicalEncoding::default();
+        append_value(self, &mut encoding).map(|()| encoding.0)
+    }
+
     fn trace_payload_schema() -> Result<Schema, CodecError> {
         trace_schema::<T>()
     }
@@ -157,10 +169,9 @@ thread_local! {
 }
 
 #[inline]
-fn append_value<T: Serialize>(value: &T, buffer: &mut Vec<u8>) -> Result<(), CodecError> {
+fn append_value<T: Serialize>(value: &T, sink: &mut impl ValueSink) -> Result<(), CodecError> {
     check_value(value)?;
-    try_append_value(buffer, value)
-        .map_err(|error| describe_error("encode", type_name::<T>(), &error))
+    sink.visit_member(value).map_err(|error| describe_error("encode", type_name::<T>(), &error))
 }
 
 #[inline]

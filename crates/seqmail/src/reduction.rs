@@ -1,18 +1,19 @@
 //! Reductions and broadcasts over many step actors.
 
 use std::any::type_name;
-use std::panic::catch_unwind;
 use std::sync::Arc;
 
 use seqmail_core::id::{ActorId, GroupId};
 use seqmail_core::reduction::{
     CombineFunction, ReducerState, ReductionError, ReductionGroups, get_distributor_key,
 };
+use seqmail_core::turn::SchemaKind;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::context::expect_encoded;
-use crate::reduction_overflow::OverflowCheck;
+use crate::overflow_checks::catch_expected_panic;
+use crate::schema::iter_samples;
 use crate::{
     Actor, App, Backlog, CodecError, Context, Payload, Queue, Schema, SendError, StartError,
     StartSends, StepActor,
@@ -27,9 +28,10 @@ pub trait Reduction: 'static {
     /// Like [`Actor::GROUP`], for the actors that the runtime uses to combine the values.
     const GROUP: u16;
 
-    /// Whether an integer sum or product may wrap around, as a checksum does. Otherwise that suspends
-    /// the reducer, also in a build without overflow checks.
-    const ALLOWS_WRAPPING: bool = false;
+    /// If `Value` has an integer, the crate that registers the reduction must be built with
+    /// `overflow-checks = true`, since `+` would otherwise wrap around without an error. Set this to
+    /// `false` if `combine` cannot overflow, or uses only methods such as `checked_add`.
+    const REQUIRES_OVERFLOW_CHECKS: bool = true;
 
     type Contributor: Actor;
     type Recipient: StepActor;
@@ -38,11 +40,10 @@ pub trait Reduction: 'static {
     /// Must be deterministic, and associative apart from rounding. The default is for a *broadcast*,
     /// in which at most one contributor has a value in each step.
     ///
-    /// A panic suspends the reducer. So does a sum or a product that has wrapped around, unless it is
-    /// only an intermediate value: compute those with `checked_add` or `checked_mul`.
+    /// A panic, as at an overflow, suspends the reducer.
     fn combine(left: Self::Value, right: Self::Value) -> Self::Value {
         let _ = (left, right);
-        panic!("{} got two values in one step, and has no combine function", type_name::<Self>())
+        panic!("{}", describe_missing_combine::<Self>())
     }
 
     /// Returns the voter that the recipient `key` must name in [`Context::set_voters`].
@@ -192,24 +193,124 @@ pub(crate) fn get_groups<R: Reduction>() -> ReductionGroups {
     ReductionGroups { reducers: R::GROUP, contributors, recipients }
 }
 
-pub(crate) fn build_combine_function<R: Reduction>(schema: &Schema) -> Arc<CombineFunction> {
-    let check = OverflowCheck::new(schema).filter(|_| !R::ALLOWS_WRAPPING);
-    // It gets made-up values, at which `combine` may panic.
-    let probe = |values: &[&[u8]]| catch_unwind(|| combine_values::<R>(values)).ok()?.ok();
-    Arc::new(move |values| {
-        let result = combine_values::<R>(values).map_err(|error| error.to_string())?;
-        match check.as_ref().and_then(|check| check.find_overflow(values, &result, probe)) {
-            None => Ok(result),
-            Some(overflow) => Err(format!(
-                "in {}, {overflow}; use a wider type, or set ALLOWS_WRAPPING = true",
-                type_name::<R>()
-            )),
-        }
+fn describe_missing_combine<R: ?Sized>() -> String {
+    format!("{} got two values in one step, and has no combine function", type_name::<R>())
+}
+
+/// Fails if an integer of `R` could wrap around without an error. `schema` is that of its value.
+pub(crate) fn check_overflow_setting<R: Reduction>(
+    schema: &Schema,
+    has_overflow_checks: fn() -> bool,
+) -> Result<(), String> {
+    if !R::REQUIRES_OVERFLOW_CHECKS
+        || !may_have_integer(schema)
+        || has_overflow_checks()
+        || is_broadcast::<R>(schema)
+    {
+        return Ok(());
+    }
+    Err(format!(
+        "the reduction {} combines integers, and this build would let them wrap around without an \
+         error. Add these lines to the workspace's Cargo.toml:\n\n\
+         [profile.release]\noverflow-checks = true\npackage.\"*\".overflow-checks = false\n\n\
+         If its `combine` cannot overflow, or uses only methods such as `checked_add` or \
+         `wrapping_add`, you may set `const REQUIRES_OVERFLOW_CHECKS: bool = false` instead",
+        type_name::<R>()
+    ))
+}
+
+fn may_have_integer(schema: &Schema) -> bool {
+    schema.nodes.iter().any(|node| {
+        matches!(&node.kind, SchemaKind::Scalar(name) if name.starts_with(['i', 'u']))
+            || node.members.iter().any(|member| member.node_index.is_none())
     })
+}
+
+/// Returns whether `R` has the default `combine`, which only a call shows.
+fn is_broadcast<R: Reduction>(schema: &Schema) -> bool {
+    iter_samples(schema).any(|sample| {
+        let panic = catch_expected_panic(|| combine_values::<R>(&[&sample, &sample])).err();
+        panic.is_some_and(|it| it.downcast_ref() == Some(&describe_missing_combine::<R>()))
+    })
+}
+
+pub(crate) fn build_combine_function<R: Reduction>() -> Arc<CombineFunction> {
+    Arc::new(|values| combine_values::<R>(values).map_err(|error| error.to_string()))
 }
 
 fn combine_values<R: Reduction>(values: &[&[u8]]) -> Result<Vec<u8>, CodecError> {
     let add_value = |result, bytes: &&[u8]| Ok(R::combine(result, R::Value::decode(bytes)?));
     let result = values[1..].iter().try_fold(R::Value::decode(values[0])?, add_value);
     result.and_then(|result| result.encode_with(<[u8]>::to_vec))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::marker::PhantomData;
+
+    use serde::Deserialize;
+
+    use super::*;
+    use crate::Votes;
+
+    #[derive(Serialize, Deserialize)]
+    struct Cell;
+
+    impl Actor for Cell {
+        const GROUP: u16 = 1;
+        type Message = ();
+
+        fn create(_: u64) -> Self {
+            Self
+        }
+
+        fn handle(&mut self, _: &mut Context, _: ActorId, (): &()) {}
+    }
+
+    impl StepActor for Cell {
+        type Vote = ();
+
+        fn handle_step(&mut self, _: &mut Context, _: &mut Votes<'_, ()>) {}
+    }
+
+    struct First<T, const REQUIRES_CHECKS: bool = true>(PhantomData<T>);
+
+    impl<T: Serialize + DeserializeOwned + 'static, const REQUIRES_CHECKS: bool> Reduction
+        for First<T, REQUIRES_CHECKS>
+    {
+        const GROUP: u16 = 2;
+        const REQUIRES_OVERFLOW_CHECKS: bool = REQUIRES_CHECKS;
+        type Contributor = Cell;
+        type Recipient = Cell;
+        type Value = T;
+
+        fn combine(left: T, _: T) -> T {
+            left
+        }
+    }
+
+    struct Broadcast;
+
+    impl Reduction for Broadcast {
+        const GROUP: u16 = 2;
+        type Contributor = Cell;
+        type Recipient = Cell;
+        type Value = (std::num::NonZeroU32, Vec<i64>);
+    }
+
+    fn is_accepted<R: Reduction>(has_overflow_checks: fn() -> bool) -> bool {
+        let schema = R::Value::trace_payload_schema().unwrap();
+        check_overflow_setting::<R>(&schema, has_overflow_checks).is_ok()
+    }
+
+    #[test]
+    fn combining_integers_requires_overflow_checks_or_a_declaration() {
+        type SparseCounts = Vec<(char, u16)>;
+        assert!(!is_accepted::<First<SparseCounts>>(|| false));
+        assert!(!is_accepted::<First<(f32, Option<i128>)>>(|| false));
+        assert!(is_accepted::<First<SparseCounts>>(|| true));
+        assert!(is_accepted::<First<SparseCounts, false>>(|| false));
+        assert!(is_accepted::<First<(Vec<f32>, String, bool)>>(|| false));
+        assert!(is_accepted::<Broadcast>(|| false));
+    }
 }

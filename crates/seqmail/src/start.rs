@@ -200,7 +200,9 @@ impl Client {
     ) -> Result<(), StartError> {
         let mut sends = StartSends::new(self);
         for (actor, start) in plan.prepare_starts(self)? {
-            sends.start_send::<A::Message>(actor, build_message(actor.key, start).borrow())?;
+            // An actor recognizes a repeated start by its bytes.
+            let payload = build_message(actor.key, start).borrow().encode_canonically();
+            sends.start_send(actor, &expect_encoded(payload)[..])?;
         }
         Ok(sends.wait_for_all()?)
     }

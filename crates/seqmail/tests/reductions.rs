@@ -273,7 +273,6 @@ fn contribution_of_an_actor_that_is_not_a_member_suspends_the_reducer() {
     }
 }
 
-/// Its `combine` is what `+` compiles to in a release build.
 struct Count;
 
 impl Reduction for Count {
@@ -283,7 +282,7 @@ impl Reduction for Count {
     type Value = u16;
 
     fn combine(left: u16, right: u16) -> u16 {
-        left.wrapping_add(right)
+        left + right
     }
 }
 
@@ -318,5 +317,5 @@ fn sum_that_wraps_around_suspends_the_reducer() {
     let client = cluster.connect("driver");
     (0..2).for_each(|key| client.send(Address::<Counter>::new(key), &()).unwrap());
     client.start_reduction(&ReductionPlan::new::<Count>(0..2, 0..2, 1).unwrap()).unwrap();
-    check_suspended(&client, "a sum of u16 has wrapped around to 14464");
+    check_suspended(&client, "attempt to add with overflow");
 }

@@ -133,7 +133,6 @@ fn equal_start_has_no_effect_in_the_same_batch_or_after_a_restart() {
 }
 
 #[test]
-#[should_panic(expected = "an equal start has suspended an actor")]
 fn equal_start_with_a_hash_set_has_no_effect() {
     let (app, topology) = (build_app(), build_ring());
     let cluster = TestCluster::start(app.clone());

@@ -57,7 +57,6 @@ struct Sum;
 
 impl Reduction for Sum {
     const GROUP: u16 = 2;
-    const ALLOWS_WRAPPING: bool = true;
     type Contributor = Cell;
     type Recipient = Cell;
     type Value = u64;

@@ -11,6 +11,11 @@ A shared constant passes, since its copies behave alike. A serializer sees only 
 
 **Rejected.** Restoring the sharing: serde's `Deserialize` of `Arc` always allocates, and has no hook. Refusing the types: a sole owner of an `Arc<Mutex<T>>` loads correctly.
 
-**What remains.** A pointer directly inside a `Box`, a lock or a `#[serde(transparent)]` type never reaches a serializer as a member. Sharing with a global or another actor is not visible in one state.
+**Wrappers.** The first fix missed a pointer directly inside a `Box`, a lock, a cell or another pointer, such as `RefCell<Weak<Node>>`, because serde passes through those without a call of the serializer.
+The check now follows them by the member's type name (`schema/pointers.rs`).
 
-**Test.** `state_whose_pointers_would_load_with_another_meaning_is_refused`.
+**What remains.** A `#[serde(transparent)]` type or a `Serialize` by hand hides the pointer. `Handle(Arc<Mutex<u64>>)` and `Handle(Arc<u64>)` then have the same name, size and serializer calls,
+and only the first loads wrongly, so no check can accept exactly the right one. Refusing two equal first words would read padding, and refuse interned strings. Refusing a lock that occurs twice at one
+address would miss that example, and refuse the temporaries of `serde(into)`. Sharing with a global or another actor is not visible in one state.
+
+**Tests.** `state_whose_pointers_would_load_with_another_meaning_is_refused`, `pointer_directly_inside_a_box_a_lock_or_another_pointer_is_checked`, and the expected failure `pointer_in_a_transparent_type_is_checked`.

@@ -9,6 +9,6 @@
 **Fix.** A pickler finds the NumPy values in any container. The block is also reduced with wider copies and with checked arrays, and the results are compared.
 Checking each call of `combine` would pickle a growing list 255 times.
 
-**Cost.** One pickle of a block's values, and two more reductions if they hold NumPy integers. In Rust the runtime sees only the result of `combine`, which the application's profile compiles, so `checked_add` stays necessary.
+**Cost.** One pickle of a block's values, and two more reductions if they hold NumPy integers.
 
 **Test.** `test_overflow_in_a_container_is_an_error` in `python/tests/test_reductions.py`.

@@ -10,7 +10,7 @@
 
 **Cost.** 24 bytes in each start message, and one fingerprint of the parameters for each call.
 
-**Open.** A Rust start message with a `HashMap` or `HashSet` still differs. Serde presents a set as a sequence, so no digest can tell whether its order matters.
-`equal_start_with_a_hash_set_has_no_effect` in `crates/seqmail/tests/repeated_starts.rs` is the expected failure.
+**Rust.** A start message with a `HashMap` or `HashSet` differed too. A first attempt concluded that serde presents a set like a list. But it passes the collection itself to `collect_seq`,
+so its type name is known behind any wrapper. `Client::start_model` now sorts the entries of those two types by their bytes.
 
-**Test.** `test_equal_start_can_have_another_pickle` in `python/tests/test_simulation.py`.
+**Tests.** `test_equal_start_can_have_another_pickle` in `python/tests/test_simulation.py`, `equal_start_with_a_hash_set_has_no_effect` and `only_the_order_of_hash_tables_is_ignored`.

@@ -6,16 +6,19 @@
 
 **Cause.** `combine` has the application's profile, and the runtime saw only its result.
 
-**Fix.** The reducer reads the values and the result by their schema, and matches integers by field, index, variant and map key. An integer is suspect if it has the low bits of the exact sum or product, and not its value.
-`combine` is then called once with the type's maximum and 3 in that position. If that wraps too, the reducer is suspended. `ALLOWS_WRAPPING` turns the check off.
+**Fix.** `register_reduction` panics if the value has an integer and the registering crate has no overflow checks. The compiler then finds every overflow,
+also in intermediate values. A broadcast is exempt, and so is a reduction that sets `REQUIRES_OVERFLOW_CHECKS = false`.
 
-| Rejected | Why |
+No stable `cfg` has the setting. But `u8::add` follows the setting of the crate that generates its code, so a generic function adds 1 to 255 and catches the panic.
+
+| Option | Outcome |
 |-|-|
-| The comparison without the second call | For 8 bits, one block in 256 of `max` or `saturating_add` has those low bits by chance. `128 ^ 128` equals the wrapped sum. |
-| Refusing a build without `overflow-checks` | A program with `checked_add` is right without it, and the setting slows its handlers too |
+| Compare each integer of the result with the exact sum and product, and confirm with a second call | Built first, in `0661213c`. It missed `(a + b) % m`, 128 bits, and a merge of sparse lists, which a model that tested it showed. It also refused an intended `wrapping_add`. |
+| Refuse only operands above the square root of the type's range | It stops a correct `max` of hashes in the middle of a run, and misses `a * b * c`. |
+| Accept a `combine` that panics at made-up maximal values | One checked field would excuse an unchecked one. |
+| Checked combiners in the library | A function of the user's own stays unchecked. |
 
-**What remains.** An intermediate value that wraps, as in `(a + b) % m`, leaves a result that some intended function also has. A model that tested the fix showed the same for a merge of sparse lists, whose sums have no fixed position. Integers of 128 bits are not checked.
+**Cost.** A program with `checked_add` that was right without the setting needs one more line, and the error names it. The setting is read in the crate that
+registers the reduction, so the error advises it for the whole workspace. The reducer no longer reads its values twice.
 
-**Cost.** One more pass over the values of a type that has integers. It was not timed. A type of floats has none.
-
-**Tests.** `sum_that_wraps_around_suspends_the_reducer`, and those in `reduction_overflow.rs`.
+**Tests.** `combining_integers_requires_overflow_checks_or_a_declaration`, `setting_is_that_of_the_application_and_nothing_is_printed`, and `sum_that_wraps_around_suspends_the_reducer`.

@@ -6,7 +6,8 @@ mod value_writer;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::value_writer::try_append_value;
+use self::value_writer::try_append_value;
+pub use self::value_writer::{ValueSink, ValueWriter};
 
 /// The version of the data directory. `docs/internals/journal-format.md` has the rule for changing it.
 pub const FORMAT_VERSION: u32 = 5;

@@ -12,17 +12,57 @@ use super::codec::Writer;
 
 /// Appends the `postcard` encoding of `value`. After an error, `buffer` may have a part of it.
 #[inline]
-pub fn try_append_value(buffer: &mut Vec<u8>, value: &(impl Serialize + ?Sized)) -> Result<()> {
+pub(super) fn try_append_value(
+    buffer: &mut Vec<u8>,
+    value: &(impl Serialize + ?Sized),
+) -> Result<()> {
     value.serialize(ValueWriter(buffer))
 }
 
-struct ValueWriter<'a>(&'a mut Vec<u8>);
+/// Gets the encoding of a value, or inspects its parts.
+pub trait ValueSink: Sized {
+    /// Returns `None` to discard the encoding.
+    fn get_buffer(&mut self) -> Option<&mut Vec<u8>>;
 
-impl ValueWriter<'_> {
+    #[inline(always)]
+    fn visit_variant(&mut self, _enum_name: Name, _index: u32, _name: Name) -> Result<()> {
+        Ok(())
+    }
+
+    /// Gets each field, element, entry and wrapped value.
+    #[inline(always)]
+    fn visit_member<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<()> {
+        value.serialize(ValueWriter(self))
+    }
+
+    /// Gets the content of a collection of the type `C`, after its length.
+    #[inline(always)]
+    fn visit_entries<C>(&mut self, mut entries: impl Iterator<Item: Serialize>) -> Result<()> {
+        entries.try_for_each(|entry| self.visit_member(&entry))
+    }
+}
+
+impl ValueSink for Vec<u8> {
+    #[inline(always)]
+    fn get_buffer(&mut self) -> Option<&mut Vec<u8>> {
+        Some(self)
+    }
+}
+
+pub struct ValueWriter<'a, S>(pub &'a mut S);
+
+type Name = &'static str;
+
+impl<S: ValueSink> ValueWriter<'_, S> {
+    #[inline(always)]
+    fn write_with(self, write: impl FnOnce(&mut Vec<u8>)) -> Result<()> {
+        self.0.get_buffer().map(write);
+        Ok(())
+    }
+
     #[inline(always)]
     fn write_varint(self, value: u64) -> Result<Self> {
-        self.0.write_varint(value);
-        Ok(self)
+        ValueWriter(self.0).write_with(|buffer| buffer.write_varint(value)).map(|()| self)
     }
 
     #[inline(always)]
@@ -30,9 +70,15 @@ impl ValueWriter<'_> {
         self.write_varint(length.ok_or(Error::SerializeSeqLengthUnknown)? as u64)
     }
 
+    #[inline(always)]
+    fn write_variant(self, enum_name: Name, index: u32, name: Name) -> Result<Self> {
+        self.0.visit_variant(enum_name, index, name)?;
+        self.write_varint(index.into())
+    }
+
     /// Leaves a rare type to `postcard`.
     fn write_rare_value(self, value: impl Serialize) -> Result<()> {
-        postcard::to_io(&value, self.0).map(drop)
+        self.0.get_buffer().map_or(Ok(()), |buffer| postcard::to_io(&value, buffer).map(drop))
     }
 }
 
@@ -54,7 +100,7 @@ macro_rules! define_methods {
     )*};
 }
 
-impl Serializer for ValueWriter<'_> {
+impl<S: ValueSink> Serializer for ValueWriter<'_, S> {
     type Ok = ();
     type Error = Error;
     type SerializeSeq = Self;
@@ -72,51 +118,67 @@ impl Serializer for ValueWriter<'_> {
         serialize_i32(self, value: i32) -> () = self.serialize_i64(value.into());
         serialize_i64(self, value: i64) -> () = self.serialize_u64((value << 1 ^ value >> 63) as u64);
         serialize_i128(self, value: i128) -> () = self.write_rare_value(value);
-        serialize_u8(self, value: u8) -> () = { self.0.push(value); Ok(()) };
+        serialize_u8(self, value: u8) -> () = self.write_with(|it| it.push(value));
         serialize_u16(self, value: u16) -> () = self.serialize_u64(value.into());
         serialize_u32(self, value: u32) -> () = self.serialize_u64(value.into());
         serialize_u64(self, value: u64) -> () = self.write_varint(value).map(drop);
         serialize_u128(self, value: u128) -> () = self.write_rare_value(value);
-        serialize_f32(self, value: f32) -> () = { self.0.extend_from_slice(&value.to_le_bytes()); Ok(()) };
-        serialize_f64(self, value: f64) -> () = { self.0.extend_from_slice(&value.to_le_bytes()); Ok(()) };
+        serialize_f32(self, value: f32) -> () = self.write_with(|it| it.extend_from_slice(&value.to_le_bytes()));
+        serialize_f64(self, value: f64) -> () = self.write_with(|it| it.extend_from_slice(&value.to_le_bytes()));
         serialize_char(self, value: char) -> () = self.write_rare_value(value);
         serialize_str(self, value: &str) -> () = self.serialize_bytes(value.as_bytes());
-        serialize_bytes(self, value: &[u8]) -> () = { self.0.write_bytes(value); Ok(()) };
+        serialize_bytes(self, value: &[u8]) -> () = self.write_with(|it| it.write_bytes(value));
         serialize_none(self) -> () = self.serialize_u8(0);
         serialize_unit(self) -> () = Ok(());
-        serialize_unit_struct(self, _: &'static str) -> () = Ok(());
-        serialize_unit_variant(self, _: &'static str, index: u32, _: &'static str) -> () =
-            self.serialize_u32(index);
+        serialize_unit_struct(self, _: Name) -> () = Ok(());
+        serialize_unit_variant(self, enum_name: Name, index: u32, name: Name) -> () =
+            self.write_variant(enum_name, index, name).map(drop);
         serialize_seq(self, length: Option<usize>) -> Self = self.write_length(length);
         serialize_map(self, length: Option<usize>) -> Self = self.write_length(length);
         serialize_tuple(self, _: usize) -> Self = Ok(self);
-        serialize_tuple_struct(self, _: &'static str, _: usize) -> Self = Ok(self);
-        serialize_struct(self, _: &'static str, _: usize) -> Self = Ok(self);
-        serialize_tuple_variant(self, _: &'static str, index: u32, _: &'static str, _: usize) -> Self =
-            self.write_varint(index.into());
-        serialize_struct_variant(self, _: &'static str, index: u32, _: &'static str, _: usize) -> Self =
-            self.write_varint(index.into());
+        serialize_tuple_struct(self, _: Name, _: usize) -> Self = Ok(self);
+        serialize_struct(self, _: Name, _: usize) -> Self = Ok(self);
+        serialize_tuple_variant(self, enum_name: Name, index: u32, name: Name, _: usize) -> Self =
+            self.write_variant(enum_name, index, name);
+        serialize_struct_variant(self, enum_name: Name, index: u32, name: Name, _: usize) -> Self =
+            self.write_variant(enum_name, index, name);
     }
 
     #[inline]
     fn serialize_some<T: Serialize + ?Sized>(self, value: &T) -> Result<()> {
-        value.serialize(self.write_varint(1)?)
+        self.write_varint(1)?.0.visit_member(value)
     }
 
     #[inline]
     fn serialize_newtype_struct<T: Serialize + ?Sized>(self, _: &str, value: &T) -> Result<()> {
-        value.serialize(self)
+        self.0.visit_member(value)
     }
 
     #[inline]
     fn serialize_newtype_variant<T: Serialize + ?Sized>(
         self,
-        _: &str,
+        enum_name: Name,
         index: u32,
-        _: &str,
+        name: Name,
         value: &T,
     ) -> Result<()> {
-        value.serialize(self.write_varint(index.into())?)
+        self.write_variant(enum_name, index, name)?.0.visit_member(value)
+    }
+
+    #[inline]
+    fn collect_seq<C: IntoIterator<Item: Serialize>>(self, collection: C) -> Result<()> {
+        let entries = collection.into_iter();
+        let (minimum, maximum) = entries.size_hint();
+        self.write_length(maximum.filter(|it| *it == minimum))?.0.visit_entries::<C>(entries)
+    }
+
+    /// A map has the encoding of a sequence of pairs.
+    #[inline]
+    fn collect_map<K: Serialize, V: Serialize, C: IntoIterator<Item = (K, V)>>(
+        self,
+        collection: C,
+    ) -> Result<()> {
+        self.collect_seq(collection)
     }
 
     fn collect_str<T: Display + ?Sized>(self, value: &T) -> Result<()> {
@@ -132,14 +194,14 @@ impl Serializer for ValueWriter<'_> {
 /// Implements the traits of compound values, whose members follow each other without names.
 macro_rules! implement_compounds {
     ($($trait:ident: $($method:ident($($name_type:ty)?)),+;)*) => {$(
-        impl ser::$trait for ValueWriter<'_> {
+        impl<S: ValueSink> ser::$trait for ValueWriter<'_, S> {
             type Ok = ();
             type Error = Error;
 
             $(
                 #[inline(always)]
                 fn $method<T: Serialize + ?Sized>(&mut self, $(_: $name_type,)? value: &T) -> Result<()> {
-                    value.serialize(ValueWriter(self.0))
+                    self.0.visit_member(value)
                 }
             )+
 
@@ -157,8 +219,8 @@ implement_compounds! {
     SerializeTupleStruct: serialize_field();
     SerializeTupleVariant: serialize_field();
     SerializeMap: serialize_key(), serialize_value();
-    SerializeStruct: serialize_field(&'static str);
-    SerializeStructVariant: serialize_field(&'static str);
+    SerializeStruct: serialize_field(Name);
+    SerializeStructVariant: serialize_field(Name);
 }
 
 #[cfg(test)]

@@ -23,7 +23,8 @@ pub mod waits;
 use std::ops::RangeInclusive;
 
 pub use crate::encoding::{
-    DecodeError, FORMAT_VERSION, append_value, codec, decode_value, encode_value, try_append_value,
+    DecodeError, FORMAT_VERSION, ValueSink, ValueWriter, append_value, codec, decode_value,
+    encode_value,
 };
 
 /// The versions of the data directory that this program opens.

@@ -1,5 +1,6 @@
 //! Derives the [`Schema`] of a `serde` type. `journal/design/type-formats.md` has the design.
 
+mod pointers;
 mod probe;
 mod sharing_check;
 #[cfg(test)]
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use self::probe::{Access, Findings, Probe, Request};
 pub(crate) use self::sharing_check::check_sharing;
 pub(crate) use self::value_check::check_value;
+pub(crate) use self::variant_check::iter_samples;
 use crate::group::remove_module_paths;
 use crate::{CodecError, Payload};
 

@@ -4,12 +4,11 @@ use std::any::type_name;
 use std::sync::OnceLock;
 
 use rustc_hash::FxHashMap;
+use seqmail_core::format::ValueSink;
 use seqmail_core::turn::Schema;
 use serde::Serialize;
-use serde::de::value::Error;
-use serde::ser::Error as _;
 
-use super::value_walk::{ValueVisitor, walk_value};
+use super::value_walk::{Failure, walk_value};
 use super::variant_check::describe_shift;
 use crate::CodecError;
 
@@ -58,16 +57,31 @@ impl UnverifiedType {
         let Some(entry) = entries.find(|it| it.type_name == type_name::<T>()) else {
             return Ok(());
         };
-        walk_value(value, entry)
+        walk_value(value, VariantCheck { entry, failure: Failure::default() })
     }
 }
 
-impl ValueVisitor for UnverifiedType {
-    fn visit_variant(&self, enum_name: &str, index: u32, name: &str) -> Result<(), Error> {
-        let variants = self.variants.get(enum_name).into_iter().flatten();
+struct VariantCheck<'a> {
+    entry: &'a UnverifiedType,
+    failure: Failure,
+}
+
+impl From<VariantCheck<'_>> for Failure {
+    fn from(check: VariantCheck<'_>) -> Self {
+        check.failure
+    }
+}
+
+impl ValueSink for VariantCheck<'_> {
+    fn get_buffer(&mut self) -> Option<&mut Vec<u8>> {
+        None
+    }
+
+    fn visit_variant(&mut self, enum_name: &str, index: u32, name: &str) -> postcard::Result<()> {
+        let variants = self.entry.variants.get(enum_name).into_iter().flatten();
         let mut indexes = variants.filter(|it| it.0 == name).map(|it| it.1).peekable();
         if indexes.peek().is_some() && !indexes.any(|decoded_index| decoded_index == index) {
-            return Err(Error::custom(describe_shift(self.type_name, name)));
+            return self.failure.end_walk(describe_shift(self.entry.type_name, name));
         }
         Ok(())
     }

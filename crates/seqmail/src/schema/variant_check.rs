@@ -12,6 +12,7 @@ use crate::CodecError;
 
 /// Beyond this depth outside its path, a sample has empty containers, so that recursion ends.
 const MAX_FILLED_DEPTH: usize = 4;
+const FILLERS: [u8; 2] = [0, 1];
 const MAX_DEPTH: usize = 64;
 const MAX_SAMPLE_BYTES: usize = 1 << 20;
 
@@ -34,8 +35,7 @@ pub(super) fn check_variants(
     let encode_again = |bytes: &[u8]| catch_unwind(|| encode_again(bytes)).ok().flatten();
     // Returns `None` if the sample is inconclusive, or else the name of the shifted variant, if any.
     let check_sample = |path: &[usize], filler| {
-        let mut sample = Sample { schema, filler, bytes: Vec::new(), variants: Vec::new() };
-        sample.append_value(Some(0), path, 0)?;
+        let sample = Sample::build(schema, path, filler)?;
         let bytes = encode_again(&sample.bytes)?;
         if bytes == sample.bytes {
             return Some(Ok(()));
@@ -47,11 +47,16 @@ pub(super) fn check_variants(
     };
     let mut is_verified = true;
     for path in list_last_variant_paths(schema) {
-        let result = [0, 1].into_iter().find_map(|filler| check_sample(&path, filler));
+        let result = FILLERS.into_iter().find_map(|filler| check_sample(&path, filler));
         let result = result.transpose();
         is_verified &= result.map_err(|name| describe_shift(&schema.type_name, name))?.is_some();
     }
     Ok(is_verified)
+}
+
+/// Iterates over the encodings of made-up values, which the type may reject.
+pub(crate) fn iter_samples(schema: &Schema) -> impl Iterator<Item = Vec<u8>> {
+    FILLERS.into_iter().filter_map(|filler| Some(Sample::build(schema, &[], filler)?.bytes))
 }
 
 pub(super) fn describe_shift(type_name: &str, variant_name: &str) -> CodecError {
@@ -79,7 +84,12 @@ fn list_last_variant_paths(schema: &Schema) -> Vec<Vec<usize>> {
     paths
 }
 
-impl Sample<'_> {
+impl<'a> Sample<'a> {
+    fn build(schema: &'a Schema, path: &[usize], filler: u8) -> Option<Self> {
+        let mut sample = Self { schema, filler, bytes: Vec::new(), variants: Vec::new() };
+        sample.append_value(Some(0), path, 0).map(|()| sample)
+    }
+
     fn append_value(&mut self, index: Option<u32>, path: &[usize], depth: usize) -> Option<()> {
         let is_bounded = depth < MAX_DEPTH && self.bytes.len() < MAX_SAMPLE_BYTES;
         let SchemaNode { kind, members } = self.schema.get_node(index).filter(|_| is_bounded)?;

@@ -1,5 +1,7 @@
+use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::rc::Rc;
+use std::sync::{Arc, Mutex, RwLock};
 
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -189,31 +191,61 @@ fn buffer_that_is_saved_twice_or_by_two_actors_stays_correct() {
     }
 }
 
+fn find_save_error(state: impl State) -> String {
+    StateSaver::default().save_state(&state, true, &mut Vec::new()).err().unwrap_or_default()
+}
+
 #[test]
 fn state_whose_pointers_would_load_with_another_meaning_is_refused() {
-    use std::cell::RefCell;
-    use std::rc::Rc;
-    use std::sync::Mutex;
-
     #[derive(Serialize, Deserialize)]
     struct Handle(Rc<Counter>);
     #[derive(Default, Serialize, Deserialize)]
     struct Counter {
         count: RefCell<u64>,
     }
-    fn find_error(state: impl State) -> String {
-        StateSaver::default().save_state(&state, true, &mut Vec::new()).err().unwrap_or_default()
-    }
     let (lock, counter) = (Arc::new(Mutex::new(0_u64)), Rc::new(Counter::default()));
-    assert!(find_error((Some(lock.clone()), vec![lock.clone()])).contains("twice"));
-    assert!(find_error([(); 2].map(|()| Handle(counter.clone()))).contains("twice"));
+    assert!(find_save_error((Some(lock.clone()), vec![lock.clone()])).contains("twice"));
+    assert!(find_save_error([(); 2].map(|()| Handle(counter.clone()))).contains("twice"));
     let locks: Arc<[Mutex<u8>]> = Arc::new([Mutex::new(0)]);
-    assert!(find_error((locks.clone(), vec![locks])).contains("twice"));
-    assert!(find_error(vec![Rc::downgrade(&counter)]).contains("Weak"));
+    assert!(find_save_error((locks.clone(), vec![locks])).contains("twice"));
+    assert!(find_save_error(vec![Rc::downgrade(&counter)]).contains("Weak"));
     let constant = Arc::new(vec![1_u8]);
     let separate_locks = [(); 2].map(|()| Arc::<[Mutex<u8>]>::from([Mutex::new(0)]));
     let dangling = std::rc::Weak::<u8>::new();
-    assert_eq!(find_error((dangling, constant.clone(), constant, lock, separate_locks)), "");
+    assert_eq!(find_save_error((dangling, constant.clone(), constant, lock, separate_locks)), "");
+}
+
+#[test]
+fn pointer_directly_inside_a_box_a_lock_or_another_pointer_is_checked() {
+    let (lock, constant) = (Arc::new(Mutex::new(0_u64)), Arc::<str>::from("name"));
+    let find_sharing_error = |state| find_save_error((lock.clone(), state));
+    let no_wrappers = || (None, None, None, None, None);
+    for wrappers in [
+        (Some(Box::new(lock.clone())), None, None, None, None),
+        (None, Some(Mutex::new(lock.clone())), None, None, None),
+        (None, None, Some(RwLock::new(Box::new(lock.clone()))), None, None),
+        (None, None, None, Some(RefCell::new(lock.clone())), None),
+        (None, None, None, None, Some(Rc::new(Mutex::new(lock.clone())))),
+    ] {
+        assert!(find_sharing_error(wrappers).contains("twice"));
+    }
+    assert_eq!(find_sharing_error(no_wrappers()), "");
+    assert!(find_save_error(RefCell::new(Arc::downgrade(&lock))).contains("Weak"));
+    assert_eq!(find_save_error([(); 2].map(|()| Mutex::new(constant.clone()))), "");
+    let build_separate_lock = |()| Arc::new(RwLock::new(Arc::new(Mutex::new(0_u128))));
+    assert_eq!(find_save_error([(); 2].map(build_separate_lock)), "");
+}
+
+#[test]
+#[should_panic(expected = "the sharing is missed")]
+fn pointer_in_a_transparent_type_is_checked() {
+    #[derive(Serialize, Deserialize)]
+    #[serde(transparent)]
+    struct Handle(Arc<Mutex<u64>>);
+
+    let lock = Arc::new(Mutex::new(0));
+    let error = find_save_error([(); 2].map(|()| Handle(lock.clone())));
+    assert!(error.contains("twice"), "the sharing is missed");
 }
 
 #[derive(PartialEq)]
