@@ -113,7 +113,7 @@ class _MissStreams(Streams):
             return False
         if not _has_unseeded_generators(self) or self.owner:
             return True
-        # `jumped` and others create a generator without a seed, and overwrite its state. With fixed
+        # A library may create a generator without a seed, and never use it. With fixed
         # numbers, a discrete result that agrees once would agree for every argument.
         snapshot = ArgumentSnapshot(self._arguments)
         with StreamScope(Streams(self.seed, (secrets.token_hex(),))):
@@ -130,7 +130,7 @@ def _has_global_draws(streams: Streams) -> bool:
 
 
 def _has_unseeded_generators(streams: Streams) -> bool:
-    return sum(streams.entropy_counts.values()) > streams.solver_request_count
+    return streams.count_used_requests() > streams.solver_request_count
 
 
 def select_caches(found: list[Global]) -> list[Global]:

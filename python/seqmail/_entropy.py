@@ -3,10 +3,14 @@
 Each call stack has its own sequence of seeds, because a cache may skip a call on some nodes.
 """
 
+import contextvars
+import ctypes
 import functools
+import gc
 import hashlib
 import itertools
 import operator
+import pickle
 import random
 import secrets
 import sys
@@ -22,6 +26,8 @@ _FORWARDING_MODULES = "random", "seqmail._streams"
 # These call the user's code with its own streams.
 _SCOPE_MODULES = "seqmail._cached_functions", "seqmail._call_records"
 _original_seed = random.Random.seed
+# The generator whose `jumped` is running, and the arguments
+_jump_source = contextvars.ContextVar[Any]("seqmail.jump_source", default=None)
 
 
 def install_entropy_hooks() -> None:
@@ -31,12 +37,63 @@ def install_entropy_hooks() -> None:
     hooked_numpy = SimpleNamespace(**vars(np) | {"asarray": _convert_philox_counter})
     vars(sys.modules["numpy.random._common"])["np"] = hooked_numpy
     random.Random.seed = _seed_generator  # type: ignore[method-assign]
+    for name in "MT19937", "PCG64", "PCG64DXSM", "Philox":
+        _wrap_native_method(getattr(np.random, name), "jumped", _jump_generator)
+    _wrap_native_method(np.random.RandomState, "seed", _seed_legacy_generator)
+    _wrap_native_method(np.random.RandomState, "get_state", _get_legacy_state)
+
+
+def _wrap_native_method(native_class: type, name: str, wrapper: Any) -> None:
+    """`wrapper` gets the original method before its arguments."""
+    members = gc.get_referents(vars(native_class))[0]
+    method = members[name]
+    members[name] = functools.wraps(method)(
+        lambda *arguments, **options: wrapper(method, *arguments, **options)
+    )
+    ctypes.pythonapi.PyType_Modified(ctypes.py_object(native_class))
+
+
+def _jump_generator(method: Any, generator: Any, *arguments: Any, **options: Any) -> Any:
+    """`jumped` creates a generator without a seed, whose entropy only `spawn` uses."""
+    token = _jump_source.set((generator.state, arguments, options))
+    try:
+        return method(generator, *arguments, **options)
+    finally:
+        _jump_source.reset(token)
+
+
+def _seed_legacy_generator(method: Any, generator: Any, seed: Any = None) -> None:
+    """The entropy of `RandomState()` is no draw if `seed` replaces it before its first number."""
+    if seed is not None and (streams := _find_new_generator_streams(generator)) is not None:
+        bit_generator = generator._bit_generator
+        initial_state = np.random.MT19937(bit_generator.seed_seq).state
+        if pickle.dumps(bit_generator.state) == pickle.dumps(initial_state):
+            # An earlier turn may have saved the request's count, so that stays.
+            streams.discarded_request_count += 1
+    method(generator, seed)
+
+
+def _get_legacy_state(method: Any, generator: Any, *arguments: Any, **options: Any) -> Any:
+    if (streams := _find_new_generator_streams(generator)) is not None:
+        streams.last_entropy = None
+    return method(generator, *arguments, **options)
+
+
+def _find_new_generator_streams(generator: Any) -> Any:
+    """Returns the running actor's streams, if their last entropy has seeded `generator`."""
+    streams = get_streams(should_create=False)
+    if streams is None or not streams.last_entropy:
+        return None
+    entropy = getattr(generator._bit_generator.seed_seq, "entropy", None)
+    return streams if entropy is streams.last_entropy[1] else None
 
 
 def _draw_numpy_entropy(bit_count: int) -> int:
     """For `default_rng()` without a seed, which SciPy's solvers and samplers call."""
     caller = sys._getframe().f_back
     module_name = str(caller and caller.f_globals.get("__name__"))
+    if (source := _jump_source.get()) is not None:
+        return int.from_bytes(hashlib.shake_128(pickle.dumps(source)).digest(bit_count // 8))
     # A copy or a load overwrites the state at once.
     if module_name == "numpy.random._pickle" or (streams := get_streams()) is None:
         return secrets.randbits(bit_count)

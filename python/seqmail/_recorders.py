@@ -78,7 +78,7 @@ def convert_attribute(name: str, value: Any) -> NDArray[Any]:
 
 def check_streams(streams: Streams) -> None:
     """`streams` were new when the attributes were read."""
-    if streams or any(streams.entropy_counts.values()):
+    if streams or streams.count_used_requests():
         raise RuntimeError(
             "a recorded property has drawn from a global or unseeded generator. Draw in the step "
             "handler, and record the attribute that it sets"

@@ -140,7 +140,7 @@ def list_values(values: Any, count: int) -> list[Any]:
 
 def check_unused_streams(streams: Streams, old_settings: dict[str, Any] | None) -> None:
     """Streams and changes of settings belong to one actor, which a stack does not have."""
-    if streams or any(streams.entropy_counts.values()):
+    if streams or streams.count_used_requests():
         raise RuntimeError(
             "handle_steps has used a global or unseeded random generator, whose numbers would "
             "depend on which actors share the call; use context[i].random, or pass a seed"

@@ -44,7 +44,7 @@ class Streams(dict[str, Any]):
 
     __slots__ = (
         *("actor", "entropy_counts", "last_entropy", "owner", "revision", "seed", "settings"),
-        "solver_request_count",
+        *("discarded_request_count", "solver_request_count"),
     )
 
     def __init__(self, seed: int, owner: tuple[Any, ...]) -> None:
@@ -59,6 +59,12 @@ class Streams(dict[str, Any]):
         self.last_entropy: tuple[Any, int, bytes] | None = None
         # The requests for a solver's start vector, which objects may share. It is not saved.
         self.solver_request_count = 0
+        # The requests whose generator has got a seed before its first number. It is not saved.
+        self.discarded_request_count = 0
+
+    def count_used_requests(self) -> int:
+        """Counts the requests for entropy on which a number may depend, in streams of one call."""
+        return sum(self.entropy_counts.values()) - self.discarded_request_count
 
     def draw_entropy(self, bit_count: int, library: str, stack_digest: bytes) -> int:
         """Returns the seed for a generator of `library` that has been given none."""

@@ -91,6 +91,7 @@ def test_cached_method_may_leave_a_generator_unused(unused_nodes: Iterator[Node]
         "import_solvers().eigsh(np.diag([1.0, 2, 3, 4]), 1, v0=np.ones(4))[0][0]",
         "import_solvers().svds(np.diag([1.0, 2, 3, 4]), 1, v0=np.ones(4))[1][0]",
         "np.random.PCG64(0).jumped().random_raw()",
+        "np.random.PCG64() and 1",
     ):
         assert node.evaluate_expression(Module, f"self.get_value({call!r}, object())") > 0
 
@@ -106,7 +107,7 @@ def test_discrete_draw_for_other_objects_is_refused(unused_nodes: Iterator[Node]
 def test_cached_method_without_a_result_may_leave_a_generator_unused(
     unused_nodes: Iterator[Node],
 ) -> None:
-    call = "np.random.PCG64(0).jumped() and None"
+    call = "np.random.PCG64() and None"
     node = next(unused_nodes)
     client, address = node.cluster.connect(), seqmail.Address(Module, node.find_key(Module))
     client.start_request(address, f"self.get_value({call!r}, object())")
@@ -130,8 +131,8 @@ def test_cached_method_with_a_solver_runs_once(
 @pytest.mark.parametrize(
     "effect",
     [
-        "np.random.PCG64(0).jumped() and self.weights.fill(self.weights[0] + 1)",
-        "np.random.PCG64(0).jumped() and setattr(self, 'count', getattr(self, 'count', 0) + 1)",
+        "np.random.PCG64() and self.weights.fill(self.weights[0] + 1)",
+        "np.random.PCG64() and setattr(self, 'count', getattr(self, 'count', 0) + 1)",
         "setattr(self, 'weights', np.random.default_rng().random(3))",
     ],
 )
@@ -141,7 +142,6 @@ def test_side_effect_of_a_second_run_is_refused(unused_nodes: Iterator[Node], ef
     assert "Module.get_value draws random numbers" in error
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a documented limit")
 @pytest.mark.parametrize("reseed", ["PCG64(0).jumped()", "RandomState().seed(3)"])
 def test_cached_method_that_reseeds_may_store_an_array(
     unused_nodes: Iterator[Node], reseed: str

@@ -6,6 +6,7 @@ import pickle
 import subprocess
 import sys
 import threading
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -104,6 +105,55 @@ def test_view_that_the_garbage_collector_misses_follows_its_attribute(
         simulation.start_model(Viewer, LOOPS[:2])
         simulation.run_to_step(3)
         assert simulation.request(Address(Viewer, 0), None) == 3
+
+
+CACHED_VIEWS = weakref.WeakKeyDictionary[Any, Any]()
+CACHED_WEIGHTS: dict[int, Any] = {}
+seqmail.declare_cache("CACHED_VIEWS", "CACHED_WEIGHTS")
+
+
+@app.actor(20, vote=VOTE, stacked=["weights"])
+class HiddenViewer:
+    """Its key selects the holder of its view, the call that creates it, and the initial weights."""
+
+    def __init__(self, key: int) -> None:
+        self.is_cached, is_eager, has_cached_weights = key & 1, key & 2, key & 4
+        self.weights = np.zeros(6)
+        if has_cached_weights:
+            self.weights = CACHED_WEIGHTS.setdefault(6, self.weights)
+            self.unrelated = create_opaque_view(np.zeros(1))
+        elif is_eager:
+            self.get_view()
+
+    def __getstate__(self) -> Any:
+        return {"is_cached": self.is_cached, "weights": self.weights}
+
+    def get_view(self) -> Any:
+        if self.is_cached:
+            return CACHED_VIEWS.setdefault(self, self.weights[:1])
+        return vars(self).setdefault("view", create_opaque_view(self.weights))
+
+    def handle_start(self, context: Context, start: Start) -> float:
+        return 1.0
+
+    def handle_request(self, context: Context, reply_to: Any, message: None) -> None:
+        context.reply(reply_to, float(np.asarray(self.get_view())[0]))
+
+    handle_steps = vars(Viewer)["handle_steps"]
+
+
+def create_opaque_view(weights: Any) -> Any:
+    return pytest.importorskip("pyarrow").array(weights)
+
+
+@pytest.mark.parametrize("key", range(6))
+def test_view_in_a_cache_or_an_opaque_object_follows_its_attribute(key: int) -> None:
+    with Simulation(app) as simulation:
+        simulation.start_model(HiddenViewer, [(key, key)])
+        for step in 2, 5:
+            simulation.run_to_step(step)
+            assert simulation.request(Address(HiddenViewer, key), None) == step
+    assert not any(weights.any() for weights in CACHED_WEIGHTS.values())
 
 
 @app.actor(2, vote=VOTE, stacked=["total", "is_raising"])
@@ -401,15 +451,39 @@ def test_keyed_generator_passes_and_unseeded_one_fails(monkeypatch: pytest.Monke
         run_cells(monkeypatch, draw_unseeded)
 
 
-@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="jumped draws entropy and discards it")
-def test_jumped_generator_passes(monkeypatch: pytest.MonkeyPatch) -> None:
-    def draw_number(key: int) -> float:
-        return np.random.Generator(np.random.PCG64(key).jumped()).random()
+def draw_reseeded_number(key: int, use: Any = lambda generator: None) -> float:
+    use(generator := np.random.RandomState())
+    generator.seed(key)
+    return generator.random()
 
-    def draw_jumped(context: StackContext, state: Any, votes: StackedVotes) -> None:
+
+@pytest.mark.parametrize(
+    "draw_number",
+    [
+        lambda key: np.random.Generator(np.random.PCG64(key).jumped()).random(),
+        lambda key: np.random.Generator(np.random.MT19937(key % 3).jumped(jumps=1)).random(),
+        lambda key: np.random.Generator(np.random.Philox(1).jumped(key).spawn(1)[0]).random(),
+        draw_reseeded_number,
+    ],
+)
+def test_jumped_or_reseeded_generator_passes(
+    monkeypatch: pytest.MonkeyPatch, draw_number: Any
+) -> None:
+    def draw_numbers(context: StackContext, state: Any, votes: StackedVotes) -> None:
         state.value[:] = [draw_number(int(key)) for key in context.keys]
 
-    assert run_cells(monkeypatch, draw_jumped) == list(map(draw_number, KEYS))
+    assert run_cells(monkeypatch, draw_numbers) == list(map(draw_number, KEYS))
+
+
+@pytest.mark.parametrize("method", ["random", "get_state", "__reduce__"])
+def test_generator_that_is_used_before_its_seed_fails(
+    monkeypatch: pytest.MonkeyPatch, method: str
+) -> None:
+    def draw_number(context: StackContext, state: Any, votes: StackedVotes) -> None:
+        draw_reseeded_number(1, lambda generator: getattr(generator, method)())
+
+    with pytest.raises(RuntimeError, match="global or unseeded"):
+        run_cells(monkeypatch, draw_number)
 
 
 def test_mixed_mask_of_an_output_is_found(monkeypatch: pytest.MonkeyPatch) -> None:
