@@ -55,6 +55,8 @@ def test_punctuated_commented_header_has_weights(tmp_path: Path, header: str) ->
         "# from: second, to: first\n5 7\n",
         "# edges point to the first id\n5 7\n",
         "# edges go from right to left\n5 7\n",
+        "# left hemisphere, edges go from right to left\n5 7\n",
+        "# cortical columns, the first column gets the votes\n5 7\n",
         "# target neuron: 1\n5 7\n",
         "# target/source\n5 7\n",
         "# source_index: -1\n5 7\n",
@@ -95,6 +97,9 @@ def test_later_header_that_moves_the_weight_is_refused_with_columns(
     "comment",
     [
         "source,target\n# cortical column 1",
+        "# from left to right hemisphere",
+        "# projections from the right eye to the left thalamus",
+        "# 100 cortical columns, seed 3",
         "#src/make_graph.py --out x",
         "# target degree: 25",
         "u,v\n# u v",

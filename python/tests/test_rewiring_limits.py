@@ -128,6 +128,47 @@ def test_early_edge_of_a_joiner_fails_its_turn(request_step: int) -> None:
         run_joiner(3, 3, 22, request_step)
 
 
+@pytest.mark.parametrize("request_step", [0, 1])
+@pytest.mark.parametrize("edge_step", [22, 23])
+def test_edge_of_a_joiner_with_earlier_steps_is_checked(edge_step: int, request_step: int) -> None:
+    app = seqmail.App("running-joiner")
+
+    @app.actor(1)
+    class Node:
+        def __init__(self, key: int) -> None:
+            self.recipients, self.voter_keys = [key], list[int]()
+
+        def handle(self, context: Context, sender: Address, vote_delay: int) -> None:
+            context.set_vote_delay(Node, vote_delay)
+            context.set_voters({Node: [context.key]}, reductions=[] if context.key else [wiring])
+            context.send_vote(Node, self.recipients, 0)
+
+        def handle_step(self, context: Context, votes: Batch) -> None:
+            self.voter_keys = votes.keys.tolist()
+            if (context.key, context.step) == (0, request_step):
+                context.connect(wiring, 1, 0, step=edge_step)
+            if (context.key, context.step) == (0, 1):
+                context.join(wiring, Address(Node, 1), step=20)
+            if (context.key, context.step) == (1, 19):
+                context.set_voters({Node: [1]}, reductions=[wiring])
+            if context.key == 0 or context.step >= 20:
+                context.contribute(wiring, None)
+                self.recipients = context.update_edges(wiring, self.recipients)
+            context.send_vote(Node, self.recipients, 0)
+
+    wiring = app.add_broadcast(2, Node, Node)
+    with Simulation(app) as simulation:
+        simulation.client.start_reduction(wiring, [0], delay=8, key_limit=2)
+        simulation.send(Address(Node, 0), 1)
+        simulation.send(Address(Node, 1), 3)
+        if edge_step < 23:
+            with pytest.raises(Exception, match=r"^actor Node/1: .*vote delay \(3\).*join"):
+                simulation.run_to_step(25)
+        else:
+            simulation.run_to_step(25)
+            assert simulation.read(Address(Node, 0)).voter_keys == [0, 1]
+
+
 def test_change_that_is_late_for_a_voter_that_does_not_contribute_fails_its_turn() -> None:
     def request(context: Context, wiring: Reduction) -> None:
         if (context.key, context.step) == (3, 4):

@@ -10,4 +10,7 @@
 
 **Cost.** About 25 bytes in each multicast of a result. A requester that gets no results, and an edge of a non-member, still suspend a reducer: only reducers know the members.
 
+**Why those stay.** A requester without results has no input from the reduction, and whether a key is a member at the named step depends on other actors' requests of the same or a later step.
+So the error can be known only after the request's commit. The reducer can then stop, or drop an accepted request and compute another model without an error. It stops, and names the request.
+
 **Test.** `test_invalid_request_fails_its_requester` in `python/tests/test_rewiring_limits.py`.

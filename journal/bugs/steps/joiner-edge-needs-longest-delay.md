@@ -8,6 +8,7 @@
 
 **Fix.** It requires that only for the shortest delay. A voter whose own notice was due before its first step fails its turn when it gets a later one.
 
-**Cost.** An actor that has run steps before it joins cannot tell that it has missed its notice. Its early edge, which is invalid, then stops the recipient.
+**A joiner with earlier steps** could not tell that it had missed its notice, so its early edge stopped the recipient without an error. A model found that by reading.
+The distributor now marks the notice in an actor's first result as the first of its countdown, and the actor fails its turn if its own delay is longer.
 
-**Test.** `test_joiner_has_edges_after_its_own_vote_delay` and `test_early_edge_of_a_joiner_fails_its_turn` in `python/tests/test_rewiring_limits.py`.
+**Test.** `test_joiner_has_edges_after_its_own_vote_delay`, `test_early_edge_of_a_joiner_fails_its_turn` and `test_edge_of_a_joiner_with_earlier_steps_is_checked` in `python/tests/test_rewiring_limits.py`.

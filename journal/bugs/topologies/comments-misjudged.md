@@ -9,3 +9,6 @@
 **Second test.** Another model then loaded `# source_index: -1`, `# dst/src/weight.tsv` and a later `# V U weight` reversed. Small integers are now no quantities, a path with both directions counts, and names match in any case.
 
 **Third fix.** A later `# v u` after `# u v weight` was ignored, because only a comment with as many names as the rows counted as a header. Now any comment with the two names of the ids side by side in the other order is refused, and so is `# v u` in a file without a header.
+
+**Anatomy.** `# from left to right hemisphere` and `# 100 cortical columns` were refused. Those positions and columns no longer count before a listed anatomical noun, or after such an adjective.
+Any other noun may mean a column's node, as in `from the right cell to the left cell`, and the bytes cannot tell. So that stays an error that names `columns`.

@@ -193,8 +193,9 @@ impl RewirableReducer {
                 settings.send_root_votes(context, step, vote, notices).map(|()| has_changed)
             }
             Role::Distributor { keys } => {
-                let (members, edges): (Vec<_>, _) =
+                let (members, mut edges): (Vec<_>, _) =
                     notices.into_iter().partition(|it| it.kind == NoticeKind::ResultRecipient);
+                mark_first_notices(&mut edges, keys);
                 members.iter().for_each(|notice| apply_notice(keys, notice));
                 vote.extension =
                     EnvelopeExtension { vote_leads, rules: Some(settings.get_rules()) };
@@ -322,6 +323,15 @@ fn apply_notice(keys: &mut BTreeSet<u64>, notice: &Notice) {
     } else {
         keys.remove(&notice.key)
     };
+}
+
+/// An actor that is not yet among `member_keys` has missed the earlier notices of a countdown.
+fn mark_first_notices(notices: &mut [Notice], member_keys: &BTreeSet<u64>) {
+    for notice in notices.iter_mut().filter(|it| it.is_added && !member_keys.contains(&it.key)) {
+        if let NoticeKind::CountdownRecipient { is_first, .. } = &mut notice.kind {
+            *is_first = true;
+        }
+    }
 }
 
 fn group_notices(notices: Vec<Notice>, get_key: fn(u64) -> u64) -> BTreeMap<u64, Vec<Notice>> {

@@ -244,7 +244,8 @@ impl TurnContext {
             } else if is_late {
                 self.rewiring.error = Some(format!(
                     "the change of the edge to key {key} does not allow for this actor's vote delay \
-                     ({own_lead}). Give its requester that delay, with set_vote_delay"
+                     ({own_lead}). Give its requester that delay, with set_vote_delay. After a \
+                     join, an actor can have edges from that step plus its vote delay"
                 ));
             } else if vote_lead == own_lead {
                 recipient_changes.push((key, is_added));
