@@ -11,6 +11,7 @@
 | Repeat each arithmetic ufunc in `float64` | Chosen. A wrapped result differs by a multiple of 2^bits, far more than the rounding. An `ndarray` subclass carries the check through any function. |
 | Also repeat the whole `combine` with wider values | Added after a tester passed the subclass by scalars, `np.dot`, `np.where` and masked arrays. It cannot replace the subclass: `a * b % m` is off by less than 2^bits. |
 | Close the subclass with `__array_function__` and 0-d arrays | Not built. Indexing and methods such as `a.dot` still leave it. |
+| Python integers where `float64` has no such operation | Not built, for `np.lcm` of 64 bits. A `uint64` hash such as `a ^ (b << 1)` then differs by 2^64 too, and would be refused. A cast or a `dtype` argument gives equal bits for any wider input, so no repetition can see it. |
 
 The two results are not required to be equal, only to differ by less than 2^bits. A sum that saturates at `np.iinfo(a.dtype).max` would otherwise be an error.
 In one run on a loaded VM, the second call took a block of 256 `int32` values with `lambda a, b: a + b` from 0.05 to 2 ms for scalars, and from 4 to 11 ms for

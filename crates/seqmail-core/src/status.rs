@@ -105,6 +105,21 @@ pub struct ShardStatus {
     /// once in `Timeouts::standby_interval`. A failover must first bring the standby up to date.
     pub standby_lag: Duration,
     pub faults: Vec<ActorFault>,
+    /// The actors whose recorded events do not replay, so that a running turn has the only value.
+    pub pinning_actors: Vec<ActorId>,
+}
+
+/// Describes each of the nodes' [`ShardStatus::pinning_actors`].
+pub fn describe_pins<'a>(statuses: impl Iterator<Item = &'a NodeStatus>) -> Vec<String> {
+    let shards = statuses.flat_map(|status| &status.shards);
+    let pins = shards.flat_map(|it| it.pinning_actors.iter().map(|actor| (it.shard, actor)));
+    let descriptions = pins.map(|(shard, actor)| {
+        format!(
+            "shard {shard} neither moves nor is repaired until the turn of actor {actor} ends, \
+             because its recorded events do not replay"
+        )
+    });
+    descriptions.collect()
 }
 
 /// An actor that makes no progress until an operator acts. Its messages are retained.

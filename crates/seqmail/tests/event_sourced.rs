@@ -401,6 +401,10 @@ fn a_drain_moves_a_shard_only_after_its_states_with_events_are_saved_again() {
     wait_until("the primary has tried to convert the state", || {
         (LAST_INCREMENTS[3].load(Ordering::SeqCst) == 7).then_some(())
     });
+    let pins = wait_until("the status names a pin", || {
+        Some(client.get_status().unwrap().describe_pins()).filter(|pins| !pins.is_empty())
+    });
+    assert!(matches!(&pins[..], [pin] if pin.contains(&format!("actor {actor} "))), "{pins:?}");
     std::thread::scope(|scope| {
         let drain = scope.spawn(|| client.drain(primary.unwrap()));
         let table = wait_until("the node's other shards have left it", || {

@@ -8,6 +8,7 @@
   so a save that began before the last change of replicas is discarded, and its turn runs again. A counter that each turn reads decides that.
 - **Not chosen.** Discarding every converted actor's turn is simpler, but a backup's restart would then repeat a turn of an hour.
 - **Cost.** One more turn for each actor with events after a change of replicas, and a copy of a converted state until the actor's next save.
-- **Remaining.** If the events do not replay, the hung turn has the only copy of the value, so the pin stays. The node's log names the actor.
+- **If the events do not replay,** the hung turn has the only copy of the value, so any move would lose it, and the pin stays. At first only the node's log said so.
+  Now `status`, and the timeouts of `drain` and `wait_until_redundant`, name the actor.
 - **Tests.** `a_new_replica_replaces_the_events_of_a_blocked_actor_and_keeps_its_turn`, `a_save_after_a_conversion_is_rebased_and_must_be_for_the_current_replicas`,
   `a_drain_moves_a_shard_only_after_its_states_with_events_are_saved_again`.

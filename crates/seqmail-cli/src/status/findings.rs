@@ -20,7 +20,7 @@ use crate::launch::LaunchState;
 const MIN_SLOW_SECONDS: f64 = 2.0;
 
 /// A cause precedes its effects.
-const CHECKS: [fn(&Report, &ClusterStatus) -> Vec<Finding>; 19] = [
+const CHECKS: [fn(&Report, &ClusterStatus) -> Vec<Finding>; 20] = [
     check_run_phase,
     check_step_limits,
     check_conflicts,
@@ -31,6 +31,7 @@ const CHECKS: [fn(&Report, &ClusterStatus) -> Vec<Finding>; 19] = [
     check_unavailable_shards,
     check_suspended_actors,
     check_unknown_steps,
+    check_pins,
     check_slow_machines,
     check_delays,
     check_nodes,
@@ -109,6 +110,10 @@ fn check_existence(
         ),
     };
     Some(finding.with_details(describe_nodes(report.nodes.iter())))
+}
+
+fn check_pins(_: &Report, cluster: &ClusterStatus) -> Vec<Finding> {
+    cluster.describe_pins().into_iter().map(|text| Finding::new(Health::Degraded, text)).collect()
 }
 
 fn check_run_phase(report: &Report, _: &ClusterStatus) -> Vec<Finding> {

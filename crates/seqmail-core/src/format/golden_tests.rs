@@ -721,6 +721,7 @@ fn build_status() -> NodeStatus {
         uncommitted_records: 7,
         standby_lag: DURATION,
         faults: vec![],
+        pinning_actors: vec![],
     };
     NodeStatus {
         awaited_voters: vec![OTHER_NODE],

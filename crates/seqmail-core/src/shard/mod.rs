@@ -401,6 +401,7 @@ impl ShardHost {
             parked_bytes: log.image.get_inbox_bytes() as u64,
             uncommitted_records: log.get_covering_index().0 - commit_index.get_record_index().0,
             standby_lag,
+            pinning_actors: self.list_pinning_actors(),
             faults: (self.iter_suspensions().chain(self.iter_unknown_steps(log)))
                 .chain(self.gaps.values().cloned())
                 .collect(),

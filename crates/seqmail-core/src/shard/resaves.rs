@@ -87,6 +87,15 @@ impl ShardHost {
         !self.resaves.slots.is_empty() || self.resaves.index.is_some()
     }
 
+    /// Returns the actors whose running turns the resaves must wait for.
+    pub(super) fn list_pinning_actors(&self) -> Vec<ActorId> {
+        let failures = self.resaves.conversions.iter().filter(|it| *it.1 == Conversion::Failed);
+        let schedules = failures.map(|(slot, _)| &self.runtimes[*slot].schedule);
+        let running =
+            schedules.filter(|it| it.state == TurnState::Running && it.resave != Resave::None);
+        running.map(|schedule| schedule.id).collect()
+    }
+
     /// Does nothing if `table` has the same replicas as the last one.
     pub fn start_resaves(
         &mut self,

@@ -12,7 +12,7 @@ use seqmail_core::placement::DISCARD_REQUEST_LIFETIME;
 
 use super::diagnosis::{describe_controller, describe_node_failures, join_limited};
 use super::driver::{Deadline, Operation};
-use super::status::{Answer, POLL_INTERVAL, is_controller_settled};
+use super::status::{Answer, POLL_INTERVAL, append_pins, is_controller_settled};
 use super::{Client, ClientError, ClusterStatus};
 use crate::{ActorId, ClusterFile, CopyCount, Member, NodeId, NodeStatus, Table};
 
@@ -209,9 +209,11 @@ impl Client {
             let statuses = answers.iter().filter_map(|answer| answer.status.as_ref().ok());
             let Some(table) = table else { return Some("no node has a table".to_owned()) };
             is_cancelled = is_drain_cancelled(table, node_id, &member.address);
-            let roles = list_roles(table, statuses, node_id);
-            (!roles.is_empty() && !is_cancelled)
-                .then(|| format!("node {node_id} still has {}", join_limited(roles.into_iter())))
+            let roles = list_roles(table, statuses.clone(), node_id);
+            (!roles.is_empty() && !is_cancelled).then(|| {
+                let roles = join_limited(roles.into_iter());
+                append_pins(format!("node {node_id} still has {roles}"), statuses)
+            })
         })?;
         if is_cancelled { Err(ClientError::DrainConflict(node_id)) } else { Ok(()) }
     }

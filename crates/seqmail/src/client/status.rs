@@ -11,7 +11,9 @@ use seqmail_core::format::{decode_value, encode_value};
 use seqmail_core::metrics::{Slowness, resolve_conditional_delays};
 use seqmail_core::placement::get_generation;
 pub(super) use seqmail_core::status::is_controller_settled;
-use seqmail_core::status::{MissingRedundancy, ShardStatus, find_missing_redundancy};
+use seqmail_core::status::{
+    MissingRedundancy, ShardStatus, describe_pins, find_missing_redundancy,
+};
 
 use super::diagnosis::{
     describe_controller, describe_missing_table, describe_shards, join_limited,
@@ -88,6 +90,11 @@ impl ClusterStatus {
             Some((*node_id, latest.get(node_id).copied().flatten().or(earlier)?))
         };
         members.filter(|(_, member)| member.is_up).filter_map(find_slowness).collect()
+    }
+
+    /// Describes each running turn that keeps its shard from moving.
+    pub fn describe_pins(&self) -> Vec<String> {
+        describe_pins(self.nodes.iter().filter_map(|node| node.status.as_ref()))
     }
 
     /// Whether the controller's Raft group has caught up with the table's members. Until it has, the
@@ -464,7 +471,7 @@ impl Client {
             return Some(describe_missing_table(&state.core, seed_addresses));
         };
         let statuses = answers.iter().filter_map(|answer| answer.status.as_ref().ok());
-        Some(match find_missing_redundancy(table, statuses)? {
+        let description = match find_missing_redundancy(table, statuses.clone())? {
             MissingRedundancy::Replicas(shards) => {
                 let description = describe_shards(&state.core, &shards, seed_addresses);
                 format!("{} shards lack a replica: {description}", shards.len())
@@ -477,7 +484,19 @@ impl Client {
                 format!("required nodes are unreachable or not joined: {}", join_limited(names))
             }
             MissingRedundancy::Tolerance(description) => description,
-        })
+        };
+        Some(append_pins(description, statuses))
+    }
+}
+
+/// Adds the turns that keep shards from moving to the `description` of a wait.
+pub(super) fn append_pins<'a>(
+    description: String,
+    statuses: impl Iterator<Item = &'a NodeStatus>,
+) -> String {
+    match describe_pins(statuses) {
+        pins if pins.is_empty() => description,
+        pins => format!("{description}; {}", join_limited(pins.into_iter())),
     }
 }
 

@@ -23,7 +23,7 @@ use crate::{CodecError, State};
 
 /// Gaps below this size are never worth writing every buffer again.
 const MIN_COMPACTED_GAP_BYTES: usize = 64 << 10;
-/// Room for events is not added to a larger state, which then stays clear of its limit.
+/// A larger state gets room for events only once, and only for a large value.
 const MAX_EXTENDED_STATE_BYTES: usize = MAX_STATE_BYTES / 4 * 3;
 
 /// The region that held a buffer's bytes, apart from those written since.
@@ -242,10 +242,23 @@ impl Collector {
         self.add_entry(Entry { region, is_retained: old.is_some(), changes, has_event_log })
     }
 
-    /// Returns how many of `byte_count` more bytes the state has room for.
-    pub fn reserve_log_bytes(&mut self, byte_count: usize) -> usize {
+    /// Returns how many of `byte_count` more bytes the state has room for, after a value of
+    /// `value_bytes` whose log has `capacity`.
+    pub fn reserve_log_bytes(
+        &mut self,
+        byte_count: usize,
+        value_bytes: usize,
+        capacity: usize,
+    ) -> usize {
         let used_bytes = self.previous_regions_end + self.reserved_log_bytes;
-        let byte_count = byte_count.min(MAX_EXTENDED_STATE_BYTES.saturating_sub(used_bytes));
+        let mut room_bytes = MAX_EXTENDED_STATE_BYTES.saturating_sub(used_bytes);
+        // Near the limit, that may rewrite the whole state, which such a value soon repays.
+        if capacity == 0 && value_bytes >= used_bytes / 8 {
+            let tail_bytes = self.previous.as_ref().map_or(0, |layout| layout.tail.len());
+            room_bytes =
+                room_bytes.max(MAX_STATE_BYTES.saturating_sub(used_bytes + tail_bytes) / 2);
+        }
+        let byte_count = byte_count.min(room_bytes);
         self.reserved_log_bytes += byte_count;
         byte_count
     }

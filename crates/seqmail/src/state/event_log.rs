@@ -223,7 +223,11 @@ impl EventLog {
         match trust {
             Trust::Never => self.capacity = 0,
             Trust::Verified if capacity > 2 * self.capacity => {
-                self.capacity += collector.reserve_log_bytes(capacity - self.capacity);
+                self.capacity += collector.reserve_log_bytes(
+                    capacity - self.capacity,
+                    value_bytes,
+                    self.capacity,
+                );
                 self.phase = allocate_phase();
             }
             // The values of a node stay unverified for the same steps.

@@ -290,6 +290,19 @@ fn a_slow_function_gets_a_snapshot_before_its_log_is_full() {
 }
 
 #[test]
+fn state_near_its_limit_records_events() {
+    let mut host = Host::new(&[4 << 20]);
+    host.actor.buffer.resize(MAX_STATE_BYTES - (24 << 20), 0);
+    let mut apply_event = || {
+        let output_bytes = host.apply_and_save(&[1]);
+        host.check_samples();
+        output_bytes
+    };
+    assert!((0..8).any(|_| apply_event() < 1000), "each save has the whole value");
+    host.reload();
+}
+
+#[test]
 fn room_for_events_does_not_take_a_state_over_its_limit() {
     let mut host = Host::start_logging(&[1 << 20], &[1; 100_000]);
     host.actor.buffer.resize(MAX_STATE_BYTES - (5 << 20), 0);
