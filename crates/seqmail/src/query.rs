@@ -72,8 +72,8 @@ pub(crate) enum StateQuery {
     CheckReplay(SampleQuery),
     /// Answered by the result of loading the events that live actors have recorded, as `postcard`.
     CheckEvents,
-    /// Answered by the result of replacing the state's events with plain values, as `postcard`.
-    ConvertState(ActorId, Bytes),
+    /// Answered by each state with plain values, or `None` if it does not load, as `postcard`.
+    ConvertStates(Vec<(ActorId, Bytes)>),
 }
 
 /// A saved state of `group` with events of the function.

@@ -175,6 +175,25 @@ fn a_client_with_other_results_reads_the_values_of_the_nodes() {
 }
 
 #[test]
+fn plain_states_load_with_another_function_also_beside_a_stopped_node() {
+    let mut cluster = TestCluster::start(build_app::<0>());
+    let client = cluster.connect("test");
+    run_until_most_actors_log(&client);
+    let actors = Vec::from_iter((0..=ACTOR_COUNT).map(|key| ActorId { group: 1, key }));
+    for should_stop_node in [false, true] {
+        if should_stop_node {
+            cluster.stop_node(0);
+        }
+        let mut states = client.read_plain_states(&actors).unwrap();
+        assert_eq!(states.pop(), Some(None));
+        for (state, model) in states.iter().zip(client.read_many(&list_addresses::<0>()).unwrap()) {
+            let (loaded, _) = seqmail::load_state::<Model<9>>(state.as_ref().unwrap()).unwrap();
+            assert!(*loaded.weights == *model.unwrap().weights);
+        }
+    }
+}
+
+#[test]
 fn a_mismatch_reaches_the_nodes_whose_own_replicas_agree() {
     const NODE_COUNT: usize = 12;
     let mut cluster = TestCluster::prepare_nodes(build_app::<1>(), Limits::default(), NODE_COUNT);

@@ -157,6 +157,19 @@ impl Client {
         calls.into_iter().map(|call| call.wait().ok()?.body).collect()
     }
 
+    /// Like `query_addresses`, with a query for each address. An entry of `None` gets no answer.
+    pub(super) fn send_queries<'a>(
+        &self,
+        queries: impl Iterator<Item = Option<(&'a str, Query)>>,
+    ) -> Vec<Option<Bytes>> {
+        let timeout = self.shared.lock().timeout;
+        let start_call = |(address, query)| {
+            self.start_call(address, false, Some(encode_value(&query).into()), timeout)
+        };
+        let calls: Vec<_> = queries.map(|query| query.map(start_call)).collect();
+        calls.into_iter().map(|call| call?.wait().ok()?.body).collect()
+    }
+
     /// Passes `body` to the `App::on_query` function of every node, and returns the answers of the
     /// reachable ones. A node that is silent for a few seconds is left out.
     pub fn query_nodes(&self, body: &[u8]) -> Result<Vec<(NodeId, Vec<u8>)>, ClientError> {

@@ -73,8 +73,11 @@ pub(super) fn serve_state_loads(
                     StateQuery::CheckReplay(sample) => {
                         encode_value(&replayer.load_sample(runtime, &sample))
                     }
-                    StateQuery::ConvertState(actor, state) => {
-                        encode_value(&convert_state(&replayer.application, actor, &state))
+                    StateQuery::ConvertStates(states) => {
+                        let results = states.into_iter().map(|(actor, state)| {
+                            convert_state(&replayer.application, actor, &state).ok()
+                        });
+                        encode_value(&results.collect::<Vec<_>>())
                     }
                     StateQuery::CheckEvents => {
                         let states = runtime.lock_state()?.core.collect_filtered_states();

@@ -133,10 +133,15 @@ impl RecordedCall<'_> {
         actors: &[ActorId],
     ) -> Result<Vec<Option<Vec<u8>>>> {
         let client = self.run.get_live_client();
+        let is_recorded = self.run.shared.recorder.update_log(|_| ()).is_some();
         let read = || {
             client.check_placed(group)?;
             self.run.shared.recorder.record_wait();
-            let states = client.read_saved_states(actors.iter().copied())?;
+            // A later driver may have another CPU or event function.
+            let states = match is_recorded {
+                true => client.read_plain_states(actors)?,
+                false => client.read_saved_states(actors.iter().copied())?,
+            };
             let states: Vec<_> = states.iter().map(|state| state.as_deref().map(Bytes)).collect();
             Ok(postcard::to_stdvec(&states)?)
         };
