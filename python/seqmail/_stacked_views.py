@@ -18,6 +18,8 @@ from seqmail._object_graph import ATOM_TYPES, DEFINITION_TYPES
 
 # `_list_referents` finds the arrays in the objects of these packages.
 _SEARCHED_PACKAGES = frozenset({"numba", "numpy", "seqmail", "torch", *sys.stdlib_module_names})
+# By their `id`, the arrays whose other holder was not found, and was taken for an opaque object
+_presumed_arrays = weakref.WeakValueDictionary[int, NDArray[Any]]()
 
 
 def has_view(actor: object, array: NDArray[Any], is_actor_shared: bool) -> bool:
@@ -39,6 +41,11 @@ def has_view(actor: object, array: NDArray[Any], is_actor_shared: bool) -> bool:
     owner = array if array.base is None else array.base
     if not (isinstance(owner, np.ndarray) and owner.flags.owndata and array.flags.writeable):
         return False
+    if id(owner) in _presumed_arrays:
+        raise StateError(
+            "a stacked attribute has been assigned an array that steps already change, such as a "
+            "library's global that another actor uses; assign a copy()"
+        )
     if not (has_opaque_object or is_actor_shared or weakref.getweakrefcount(actor)):
         return False
     has_cached_view = False
@@ -47,6 +54,8 @@ def has_view(actor: object, array: NDArray[Any], is_actor_shared: bool) -> bool:
             if value is array or owner is not array:
                 return False
             has_cached_view = True
+    if has_opaque_object and not has_cached_view:
+        _presumed_arrays[id(owner)] = owner
     return has_opaque_object or has_cached_view
 
 

@@ -138,6 +138,7 @@ class HiddenViewer:
 
     def handle_request(self, context: Context, reply_to: Any, message: None) -> None:
         context.reply(reply_to, float(np.asarray(self.get_view())[0]))
+        self.weights = self.weights.reshape(6)
 
     handle_steps = vars(Viewer)["handle_steps"]
 
@@ -154,6 +155,20 @@ def test_view_in_a_cache_or_an_opaque_object_follows_its_attribute(key: int) -> 
             simulation.run_to_step(step)
             assert simulation.request(Address(HiddenViewer, key), None) == step
     assert not any(weights.any() for weights in CACHED_WEIGHTS.values())
+
+
+def test_library_global_is_not_shared_beside_an_opaque_object(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    def initialize(actor: HiddenViewer, key: int) -> None:
+        actor.is_cached, actor.weights = 0, vars(pickle)["initial_weights"]
+        actor.unrelated = create_opaque_view(np.zeros(1))
+
+    monkeypatch.setattr(pickle, "initial_weights", np.zeros(6), raising=False)
+    monkeypatch.setattr(HiddenViewer, "__init__", initialize)
+    with Simulation(app) as simulation, pytest.raises(seqmail.StateError, match="assign a copy"):
+        simulation.start_model(HiddenViewer, LOOPS[:8])
+        simulation.run_to_step(2)
 
 
 @app.actor(2, vote=VOTE, stacked=["total", "is_raising"])

@@ -9,5 +9,5 @@
 - **Not built.** Replacing the actor with a load of itself would need no search, but a turn can have further handler calls before its state can be saved.
   A counted reference to the remembered array would make `resize` fail.
 - **Cost.** A search of the caches after such an assignment, if the actor has such an object or is a cache's key. If that actor takes its initial value from a library's own global
-  without a `copy()`, the steps change that global, as `+=` in `handle_step` would.
-- **Test.** `test_view_in_a_cache_or_an_opaque_object_follows_its_attribute`.
+  without a `copy()`, the steps change that global, as `+=` in `handle_step` would. A second actor of the process that takes it fails its turn.
+- **Test.** `test_view_in_a_cache_or_an_opaque_object_follows_its_attribute`, `test_library_global_is_not_shared_beside_an_opaque_object`.

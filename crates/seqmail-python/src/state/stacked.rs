@@ -41,7 +41,7 @@ pub struct ReplacedArrays {
     own_addresses: SmallVec<[Option<ArrayAddress>; 2]>,
 }
 
-/// Of an array's object, and of its memory.
+/// Of the array that is the base of all views, and of its memory.
 type ArrayAddress = (NonZeroUsize, usize);
 
 struct StackedValue {
@@ -341,7 +341,7 @@ impl ReplacedArrays {
         let new_arrays = self.arrays.split_off(old_count);
         for (index, array) in new_arrays.into_iter().filter(|it| is_reachable(it.1.bind(py))) {
             let address = get_array_address(array.bind(py));
-            let is_own = old_addresses.get(index) == Some(&address);
+            let is_own = old_addresses.contains(&address);
             if (is_own || has_view(actor, array.bind(py))?)
                 && keep_viewed_array(actor, stack, index, array.bind(py))?
             {
@@ -417,8 +417,8 @@ impl ArrayLayout {
 }
 
 fn get_array_address(object: &Bound<'_, PyAny>) -> Option<ArrayAddress> {
-    let array = array::cast_plain_array(object)?;
-    Some((NonZeroUsize::new(array.as_ptr().addr())?, array::get_extent(array).start))
+    let root = array::find_root(array::cast_plain_array(object)?);
+    Some((NonZeroUsize::new(root.as_ptr().addr())?, array::get_extent(&root).start))
 }
 
 /// `object` and the attribute are the two references.
