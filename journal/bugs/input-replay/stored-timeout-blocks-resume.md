@@ -15,4 +15,4 @@
 
 **Left.** The timeout of a `receive` or a request inside `record` is still a result, since a hook may poll with it.
 
-**Test.** `python/tests/test_hook_timeouts.py`.
+**Test.** `python/tests/test_hook_interruptions.py`.

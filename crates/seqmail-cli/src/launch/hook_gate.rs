@@ -4,8 +4,12 @@
 //! During a hold, no call of a hook starts or returns. The hooks therefore neither send nor
 //! acknowledge anything that follows a write which the stored files lack. A driver is a process, so
 //! the gate is global.
+//!
+//! A stop signal starts a hold too. A scheduler sends it also to the hooks' child processes, whose
+//! errors or partial outputs must not become input.
 
 use std::cell::Cell;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::{Duration, Instant};
 
@@ -19,6 +23,8 @@ struct GateState {
     hold_count: usize,
     hold_start_time: Option<Instant>,
     max_hold_time: Duration,
+    /// The start of a stop signal's hold, which `hold_count` includes.
+    signal_time: Option<Instant>,
     /// The `THREAD_ID` of each thread that has run a hook or made a call, and whether it is in a
     /// hook's code. A pool's idle thread is.
     threads: Vec<(Weak<Pid>, bool)>,
@@ -42,9 +48,12 @@ static STATE: Mutex<GateState> = Mutex::new(GateState {
     hold_count: 0,
     hold_start_time: None,
     max_hold_time: Duration::ZERO,
+    signal_time: None,
     threads: Vec::new(),
 });
 static RELEASE: Condvar = Condvar::new();
+/// `lock_state` turns it into a hold.
+static HAS_NEW_SIGNAL: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     static THREAD_ID: Arc<Pid> = Arc::new(gettid());
@@ -53,9 +62,7 @@ thread_local! {
 
 impl HookHold {
     pub fn start() -> Self {
-        let mut state = lock_state();
-        state.hold_count += 1;
-        state.hold_start_time.get_or_insert_with(Instant::now);
+        lock_state().start_hold();
         Self(())
     }
 
@@ -79,13 +86,22 @@ impl HookHold {
 
 impl Drop for HookHold {
     fn drop(&mut self) {
+        lock_state().end_hold();
+    }
+}
+
+/// Async-signal-safe.
+pub fn report_stop_signal() {
+    HAS_NEW_SIGNAL.store(true, Ordering::SeqCst);
+}
+
+/// Ends a signal's hold that has lasted for `timeout`, if `is_ignored` says that no stop follows it.
+pub fn end_signal_hold(timeout: Duration, is_ignored: impl FnOnce() -> bool) {
+    let is_overdue = lock_state().signal_time.is_some_and(|time| time.elapsed() >= timeout);
+    if is_overdue && is_ignored() {
         let mut state = lock_state();
-        state.hold_count -= 1;
-        if state.hold_count == 0 {
-            state.max_hold_time = state.measure_max_hold_time();
-            state.hold_start_time = None;
-            RELEASE.notify_all();
-        }
+        state.signal_time = None;
+        state.end_hold();
     }
 }
 
@@ -116,6 +132,20 @@ pub fn extend_timeout(timeout: Duration) -> Duration {
 }
 
 impl GateState {
+    fn start_hold(&mut self) {
+        self.hold_count += 1;
+        self.hold_start_time.get_or_insert_with(Instant::now);
+    }
+
+    fn end_hold(&mut self) {
+        self.hold_count -= 1;
+        if self.hold_count == 0 {
+            self.max_hold_time = self.measure_max_hold_time();
+            self.hold_start_time = None;
+        }
+        RELEASE.notify_all();
+    }
+
     fn update_thread(&mut self, id: &Weak<Pid>, is_running: bool) {
         self.threads.retain(|(other, _)| other.strong_count() > 0 && !other.ptr_eq(id));
         self.threads.push((id.clone(), is_running));
@@ -139,7 +169,7 @@ impl ThreadScope {
 
 impl Drop for ThreadScope {
     fn drop(&mut self) {
-        // A hook's failure must reach the driver.
+        // A hook's failure must reach the driver, unless a signal may have caused it.
         set_thread_state(self.final_state, self.final_state == ThreadState::Running);
     }
 }
@@ -149,7 +179,9 @@ fn set_thread_state(next: ThreadState, should_wait: bool) {
     let id = THREAD_ID.try_with(Arc::downgrade).unwrap_or_default();
     let mut state = lock_state();
     state.update_thread(&id, false);
-    let wait = RELEASE.wait_while(state, |state| should_wait && state.hold_count > 0);
+    let wait = RELEASE.wait_while(state, |state| {
+        should_wait && state.hold_count > 0 || state.signal_time.is_some()
+    });
     let mut state = wait.unwrap_or_else(PoisonError::into_inner);
     if next == ThreadState::Running {
         state.update_thread(&id, true);
@@ -158,5 +190,10 @@ fn set_thread_state(next: ThreadState, should_wait: bool) {
 }
 
 fn lock_state() -> MutexGuard<'static, GateState> {
-    STATE.lock().unwrap_or_else(PoisonError::into_inner)
+    let mut state = STATE.lock().unwrap_or_else(PoisonError::into_inner);
+    if HAS_NEW_SIGNAL.swap(false, Ordering::SeqCst) && state.signal_time.is_none() {
+        state.signal_time = Some(Instant::now());
+        state.start_hold();
+    }
+    state
 }

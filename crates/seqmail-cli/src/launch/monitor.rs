@@ -12,9 +12,10 @@ use seqmail::{ActorFault, ActorId, App, Client, ClusterStatus, NodeReport};
 use super::Launch;
 use super::driver::Driver;
 use super::history::describe_abandoning;
-use super::hook_gate::HookHold;
+use super::hook_gate::{HookHold, end_signal_hold};
 use super::records::{Status, StopRequest};
 use super::rendezvous::read_host_start;
+use super::signals::STOP_TIMEOUT;
 use super::stalls::StallMonitor;
 use crate::status::{check_serving, describe_unknown_step};
 
@@ -57,6 +58,9 @@ impl Monitor {
         loop {
             let status = self.client.get_status()?;
             let launch = &self.driver.launch;
+            end_signal_hold(STOP_TIMEOUT, || {
+                matches!(launch.directory.read::<StopRequest>(), Ok(None))
+            });
             // An answering node has read its journal, so it would have a table.
             if status.table.is_none() && status.nodes.iter().all(has_empty_disk) {
                 let message = format!(

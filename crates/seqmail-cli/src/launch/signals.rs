@@ -12,6 +12,7 @@ use nix::libc;
 use nix::sys::signal::{SaFlags, SigAction, SigHandler, SigSet, Signal, sigaction, signal};
 use signal_hook::iterator::Signals;
 
+use super::hook_gate;
 use super::outcome::DATA_ON_DISKS;
 use super::records::Status;
 use crate::background_log::get_standard_error;
@@ -105,7 +106,7 @@ struct State {
 }
 
 /// Slurm sends SIGKILL 30 s after SIGTERM.
-const STOP_TIMEOUT: Duration = Duration::from_secs(20);
+pub const STOP_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Slurm signals every process of a step, and the checkpoint needs the nodes and the driver alive.
 pub fn ignore_stop_signals(command: &mut Command) {
@@ -125,7 +126,9 @@ pub fn ignore_stop_signals(command: &mut Command) {
 /// process discards those signals in a handler instead, which `exec` and our fork handler reset.
 #[allow(unsafe_code)]
 pub fn restore_signals_in_children() -> nix::Result<()> {
-    extern "C" fn discard_signal(_: c_int) {}
+    extern "C" fn discard_signal(_: c_int) {
+        hook_gate::report_stop_signal();
+    }
     const DISCARDING: SigHandler = SigHandler::Handler(discard_signal);
     extern "C" fn start_child() {
         let _ = replace_handlers(DISCARDING, SigHandler::SigDfl);
@@ -144,7 +147,7 @@ fn replace_handlers(old_handler: SigHandler, new_handler: SigHandler) -> nix::Re
     let get_address = |action: SigAction| libc::sigaction::from(action).sa_sigaction;
     for stop_signal in STOP_SIGNALS {
         let mut current = std::mem::MaybeUninit::<libc::sigaction>::zeroed();
-        // SAFETY: the first call only fills `current`, and no handler that is passed does anything.
+        // SAFETY: the first call only fills `current`, and each handler that is passed is async-signal-safe.
         unsafe {
             libc::sigaction(stop_signal as c_int, std::ptr::null(), current.as_mut_ptr());
             if current.assume_init().sa_sigaction == get_address(build_action(old_handler)) {

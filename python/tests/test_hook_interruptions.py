@@ -1,0 +1,122 @@
+"""Neither a timeout of the runtime nor the effect of a stop signal becomes a hook's input."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+SCRIPT = """
+import os, signal, threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+import seqmail
+
+app = seqmail.App("timeouts")
+
+@app.actor(1)
+class Agent:
+    def __init__(self, key):
+        pass
+
+    def handle(self, context, sender, message):
+        pass
+
+def signal_nodes(number):
+    for path in Path(f"/proc/{os.getppid()}/task").glob("*/children"):
+        for process_id in set(map(int, path.read_text().split())) - {os.getpid()}:
+            os.kill(process_id, number)
+
+@app.on_start
+def read_in_thread(run):
+    address = seqmail.Address(Agent, 0)
+    run.send(address, None)
+    run.wait_until(lambda: run.client.read(address))
+    signal_nodes(signal.SIGSTOP)
+    threading.Timer(2, signal_nodes, [signal.SIGCONT]).start()
+    run.client.set_timeout(0.2)
+    future = ThreadPoolExecutor().submit(lambda: CALL)
+    future.exception()
+    run.client.set_timeout(60)
+    run.send(address, None)
+    run.wait_until(lambda: True)
+    future.result()
+
+@app.finish_when
+def is_finished(run):
+    return True
+
+app.main()
+"""
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "run.read(address, key=1)",
+        "run.record(lambda: bool(run.client.read(address)), key=1)",
+    ],
+)
+def test_stored_read_outlasts_the_timeout_of_the_client(tmp_path: Path, call: str) -> None:
+    (tmp_path / "model.py").write_text(SCRIPT.replace("CALL", call))
+    command = [sys.executable, "model.py", "launch", "--run-dir=run"]
+    result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=300)
+    assert result.returncode == 0 and "ClientTimeoutError" not in result.stderr, result.stderr
+
+
+SIGNAL_SCRIPT = """
+import os, signal, subprocess, time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+import seqmail
+
+app = seqmail.App("signals")
+
+@app.actor(1)
+class Agent:
+    def __init__(self, key):
+        self.frames = []
+
+    def handle(self, context, sender, frame):
+        self.frames.append(frame)
+
+def read_camera():
+    command = "echo frame"
+    if not Path("signaled").exists():
+        Path("signaled").touch()
+        # Like Slurm, it signals each process. The launcher is the last one to notice.
+        launcher_signal = f"(sleep 2; kill -USR1 {os.getppid()}) >/dev/null &"
+        command = f"kill -USR1 {os.getpid()}; {launcher_signal} sleep 0.5; kill -USR1 $$"
+    return subprocess.run(command, shell=True, check=CHECK, stdout=subprocess.PIPE).stdout
+
+@app.on_start
+def send_frames(run):
+    future = ThreadPoolExecutor().submit(run.record, read_camera, key=1)
+    future.exception()
+    run.send(seqmail.Address(Agent, 1), None)
+    run.wait_until(lambda: True)
+    run.send(seqmail.Address(Agent, 0), future.result())
+    while not Path("resumed").exists():
+        time.sleep(0.05)
+
+@app.finish_when
+def is_finished(run):
+    return True
+
+@app.on_finish
+def write_frames(run):
+    Path("frames").write_bytes(b"".join(run.client.read(seqmail.Address(Agent, 0)).frames))
+
+app.main()
+"""
+
+
+@pytest.mark.parametrize("checks_status", [True, False])
+def test_child_that_a_stop_signal_kills_gives_no_input(tmp_path: Path, checks_status: bool) -> None:
+    (tmp_path / "model.py").write_text(SIGNAL_SCRIPT.replace("CHECK", str(checks_status)))
+    command = [sys.executable, "model.py", "launch", "--run-dir=run"]
+    for expected_status in 75, 0:
+        result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=300)
+        assert result.returncode == expected_status, result.stderr
+        (tmp_path / "resumed").touch()
+    assert (tmp_path / "frames").read_text() == "frame\n"
