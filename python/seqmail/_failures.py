@@ -20,7 +20,7 @@ def describe_failure(
     inputs: tuple[Any] | None,
     error: BaseException,
 ) -> str:
-    """The first line says where it failed, and the last one why."""
+    """The first line says where it failed, and the traceback at the end why."""
     names = {0: "client", **dict(type_names)}
 
     def format_address(address: Address) -> str:

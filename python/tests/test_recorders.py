@@ -1,12 +1,16 @@
 """Recorders: their rows through failures and forks, their files and their plots."""
 
+import contextlib
 import json
 import math
 import os
+import shutil
 import signal
 import subprocess
 import sys
 import types
+import urllib.error
+import urllib.request
 from pathlib import Path
 from typing import Any
 
@@ -95,6 +99,39 @@ def test_rows_are_exact_through_kills_and_in_a_fork(tmp_path: Path) -> None:
     part = seqmail.read_recording(path, steps=range(8, 30, 8))
     assert part.steps.tolist() == [8, 16, 24]
     np.testing.assert_equal(part["value"], values["value"][2:7:2])
+
+
+def test_dashboard_shows_only_the_new_run_in_a_reused_directory(tmp_path: Path) -> None:
+    command = [sys.executable, started_application.__file__]
+
+    def read_page() -> Any:
+        with contextlib.suppress(urllib.error.HTTPError), urllib.request.urlopen(url) as response:
+            return json.load(response)
+        return {"totals": None, "recorded_runs": []}
+
+    def count_steps() -> int:
+        return int((read_page()["totals"] or {}).get("step_count", 0))
+
+    def launch_run(stack: contextlib.ExitStack, step_rate: float) -> None:
+        options = ["--run-dir=run", "--set=step_count=100000", f"--set=step_rate={step_rate}"]
+        launcher = subprocess.Popen([*command, "launch", *options], cwd=tmp_path)
+        stack.enter_context(launcher)
+        stack.callback(launcher.terminate)
+        wait_until((tmp_path / "run/cluster.toml").exists)
+
+    with contextlib.ExitStack() as stack:
+        with contextlib.ExitStack() as first_stack:
+            launch_run(first_stack, 1000)
+            options = ["dashboard", "--cluster=run/cluster.toml", "--listen=127.0.0.1:0"]
+            dashboard = subprocess.Popen([*command, *options], cwd=tmp_path, stdout=subprocess.PIPE)
+            stack.enter_context(dashboard)
+            stack.callback(dashboard.kill)
+            assert dashboard.stdout is not None
+            url = dashboard.stdout.readline().decode().split()[1] + "data"
+            wait_until(lambda: count_steps() > 1000)
+        shutil.rmtree(tmp_path / "run")
+        launch_run(stack, 0.1)
+        wait_until(lambda: 0 < count_steps() < 1000)
 
 
 @pytest.mark.parametrize(

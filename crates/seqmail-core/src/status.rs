@@ -134,15 +134,53 @@ pub enum ActorFault {
     UnknownStep { actor: ActorId },
 }
 
-/// Returns one line: the first and the last line of `error`, each cut to a bounded length. A panic
-/// has its cause in the first, and a traceback in the last.
+/// Returns one line: the first line of `error` and its [`find_cause_line`], each cut to a bounded length.
+/// A panic has its cause in the first.
 pub fn summarize_error(error: &str) -> String {
     const MAX_LINE_LENGTH: usize = 120;
-    let mut lines = error.lines().map(str::trim).filter(|line| !line.is_empty());
+    let (first, rest) = error.trim().split_once('\n').unwrap_or((error, ""));
     let cut_line = |line: &str| match line.char_indices().nth(MAX_LINE_LENGTH) {
         Some((end, _)) => format!("{}...", &line[..end]),
         None => line.to_owned(),
     };
-    let ends = [lines.next(), lines.next_back()];
-    ends.into_iter().flatten().map(cut_line).collect::<Vec<_>>().join(" ... ")
+    let cause = find_cause_line(error).filter(|_| !rest.is_empty());
+    [first.trim()].into_iter().chain(cause).map(cut_line).collect::<Vec<_>>().join(" ... ")
+}
+
+/// Returns the line with the type of the last exception of a Python traceback, whose message and notes
+/// may continue below it. Of any other error, it returns the last line.
+pub fn find_cause_line(error: &str) -> Option<&str> {
+    // An exception group has a margin before each line, and its members have a wider one.
+    let lines = Vec::from_iter(error.lines().map(|line| line.strip_prefix("  | ").unwrap_or(line)));
+    let is_header = |line: &&str| {
+        line.trim_start_matches("  + Exception Group ") == "Traceback (most recent call last):"
+    };
+    let is_unindented = |line: &&str| line.starts_with(|first: char| !first.is_whitespace());
+    let exception = (lines.iter().rposition(is_header))
+        .and_then(|index| lines[index + 1..].iter().copied().find(is_unindented));
+    exception.or(error.trim_end().lines().next_back()).map(str::trim)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn summary_of_a_traceback_has_the_type_and_first_line_of_its_last_exception() {
+        let frames = "Traceback (most recent call last):\n  File \"a.py\"\n    raise\n";
+        let group = "  + Exception Group Traceback (most recent call last):\n  |   File \"a.py\"\n";
+        for (traceback, expected) in [
+            (
+                format!("{frames}ValueError: bad shape\n  (2,)\nsee the docs"),
+                "ValueError: bad shape",
+            ),
+            (format!("{frames}KeyError: 1\n\nDuring that:\n\n{frames}OSError\na note"), "OSError"),
+            (format!("{group}  | ExceptionGroup: both\n  +-+--- 1 ---"), "ExceptionGroup: both"),
+            ("  left: 1\n right: 2\n".to_owned(), "right: 2"),
+        ] {
+            let summary = summarize_error(&format!("A/0 failed\n{traceback}"));
+            assert_eq!(summary, format!("A/0 failed ... {expected}"));
+        }
+        assert_eq!(summarize_error("one line\n"), "one line");
+    }
 }

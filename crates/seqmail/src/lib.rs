@@ -62,7 +62,9 @@ pub use seqmail_core::placement::{
 pub use seqmail_core::reduction::{
     BLOCK_LENGTH as REDUCTION_BLOCK_LENGTH, CombineFunction, ReductionError, ReductionGroups,
 };
-pub use seqmail_core::status::{ActorFault, LinkTraffic, NodeStatus, ShardStatus, summarize_error};
+pub use seqmail_core::status::{
+    ActorFault, LinkTraffic, NodeStatus, ShardStatus, find_cause_line, summarize_error,
+};
 #[doc(hidden)]
 pub use seqmail_core::turn::Schema;
 pub use seqmail_core::turn::{

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use seqmail::summarize_error;
+use seqmail::{find_cause_line, summarize_error};
 
 use super::history::find_latest_launch;
 use super::records::{LaunchDirectory, Outcome, Status};
@@ -70,15 +70,15 @@ pub fn format_outcome(launch: &LaunchDirectory, outcome: &Outcome) -> String {
     text
 }
 
-/// Keeps the first and the last line of a failure's cause, as one line, and the advice after it. The
-/// last line of a traceback has the exception, and the lines before it can quote a message.
+/// Keeps the first line of a failure's cause and the line of its exception, as one line, and the advice
+/// after it. The lines between them can quote a message.
 pub fn summarize_outcome(outcome: &Outcome) -> Outcome {
     let message = &outcome.message;
     let advice_start = ADVICE_STARTS.iter().filter_map(|start| message.rfind(start)).max();
     let (cause, advice) = message.split_at(advice_start.unwrap_or(message.len()));
     let message = match cause.trim().split_once('\n').filter(|_| outcome.status == Status::Failed) {
-        Some((first, rest)) => {
-            let last = summarize_error(rest.lines().last().unwrap_or_default());
+        Some((first, _)) => {
+            let last = summarize_error(find_cause_line(cause).unwrap_or_default());
             format!("{first} ... {last}{advice}\n`outcome` prints the whole error.")
         }
         None => message.clone(),
@@ -93,7 +93,7 @@ mod tests {
     #[test]
     fn a_failures_summary_has_its_exception_and_no_message() {
         let message = "actor A/0 is suspended: A/0 failed in handle\nInput: [1,\n 'secret']\n\
-                       Traceback:\n  raise\nValueError: boom\nThe same command resumes the run.";
+                       Traceback (most recent call last):\n  raise\nValueError: boom\n  shape: (2,)\nThe same command resumes the run.";
         let (status, checkpoint) = (Status::Failed, None);
         let outcome =
             Outcome { status, message: message.into(), is_cluster_needed: false, checkpoint };

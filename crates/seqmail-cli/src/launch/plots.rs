@@ -1,6 +1,7 @@
 //! The dashboard's plots of the recorded scalars. The driver keeps them in a file of its launch, so
 //! that no viewer is part of the run. A new driver rebuilds them from the stored rows.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -18,7 +19,8 @@ const MAX_POINT_COUNT: usize = 1024;
 /// Actors are at different steps, so this many of the last points may still lack rows.
 const MAX_LAG_POINTS: usize = 8;
 
-/// The last step of some rows, and their mean, minimum and maximum unless a value is not finite.
+/// The last step of some rows, and their mean, minimum and maximum. A single step has none if any value
+/// is not finite. A point of several steps omits those values.
 type Point = (u64, Option<[f64; 3]>);
 
 /// One scalar attribute of one recorder.
@@ -26,7 +28,14 @@ type Point = (u64, Option<[f64; 3]>);
 pub struct Curve {
     pub recorder: String,
     pub attribute: String,
+    /// The last is that of a single step.
     pub points: Vec<Point>,
+    /// The most steps that one point covers. Zero in a file of an earlier release.
+    #[serde(default)]
+    pub steps_per_point: u64,
+    /// The steps of the points whose rows have a value that is not finite.
+    #[serde(default)]
+    pub non_finite_steps: Vec<u64>,
 }
 
 #[derive(Default)]
@@ -50,12 +59,17 @@ struct Series {
     /// By `step >> shift`.
     buckets: BTreeMap<u64, Bucket>,
     shift: u32,
+    /// A bucket for each of the last `MAX_POINT_COUNT` steps.
+    recent_steps: BTreeMap<u64, Bucket>,
 }
 
 #[derive(Clone, Copy)]
 struct Bucket {
+    first_step: u64,
     last_step: u64,
     count: u64,
+    /// The values that the following fields cover.
+    finite_count: u64,
     sum: f64,
     min: f64,
     max: f64,
@@ -106,10 +120,16 @@ impl Plots {
     fn list_curves(&self, is_complete: bool) -> Vec<Curve> {
         let state = lock_mutex(&self.state);
         let curves = state.series.iter().flat_map(|(recorder, attributes)| {
-            attributes.iter().map(|(attribute, series)| Curve {
-                recorder: recorder.clone(),
-                attribute: attribute.clone(),
-                points: series.list_points(is_complete),
+            attributes.iter().map(|(attribute, series)| {
+                let buckets = series.list_buckets(is_complete);
+                let non_finite = buckets.iter().filter(|it| it.finite_count < it.count);
+                Curve {
+                    recorder: recorder.clone(),
+                    attribute: attribute.clone(),
+                    points: buckets.iter().map(Bucket::build_point).collect(),
+                    steps_per_point: 1 << series.shift,
+                    non_finite_steps: non_finite.map(|bucket| bucket.last_step).collect(),
+                }
             })
         });
         curves.collect()
@@ -124,36 +144,62 @@ pub fn read_run_curves(run_directory: &Path) -> Result<Vec<Curve>> {
 }
 
 impl Series {
-    fn list_points(&self, is_complete: bool) -> Vec<Point> {
-        let recent = self.buckets.values().rev().take(if is_complete { 0 } else { MAX_LAG_POINTS });
-        let full_count = recent.clone().map(|bucket| bucket.count).max().unwrap_or(0);
-        let partial_count = recent.take_while(|bucket| bucket.count < full_count).count();
-        let buckets = self.buckets.values().take(self.buckets.len() - partial_count);
-        buckets.map(Bucket::build_point).collect()
+    /// Ends with single steps, up to the last that has all its rows.
+    fn list_buckets(&self, is_complete: bool) -> Vec<Bucket> {
+        let lag_count =
+            if is_complete { 1 } else { MAX_LAG_POINTS.saturating_mul(1 << self.shift) };
+        // Of equal counts, this is the latest step.
+        let recent = self.recent_steps.values().rev().take(lag_count);
+        let Some(last) = recent.min_by_key(|it| Reverse(it.count)) else { return Vec::new() };
+        let merged = self.buckets.values().take_while(|it| it.last_step < last.last_step);
+        let start = merged.clone().last().map_or(0, |bucket| bucket.last_step + 1);
+        merged
+            .chain(self.recent_steps.range(start..=last.last_step).map(|it| it.1))
+            .copied()
+            .collect()
     }
 
     fn add_value(&mut self, step: u64, value: f64) {
-        self.add_bucket(Bucket { last_step: step, count: 1, sum: value, min: value, max: value });
+        let bucket = Bucket::new(step, value);
+        bucket.add_to(&mut self.buckets, self.shift);
         while self.buckets.len() > MAX_POINT_COUNT {
             self.shift += 1;
-            std::mem::take(&mut self.buckets).into_values().for_each(|it| self.add_bucket(it));
+            for bucket in std::mem::take(&mut self.buckets).into_values() {
+                bucket.add_to(&mut self.buckets, self.shift);
+            }
         }
-    }
-
-    fn add_bucket(&mut self, other: Bucket) {
-        let merge = |bucket: &mut Bucket| {
-            bucket.last_step = bucket.last_step.max(other.last_step);
-            (bucket.count, bucket.sum) = (bucket.count + other.count, bucket.sum + other.sum);
-            (bucket.min, bucket.max) = (bucket.min.min(other.min), bucket.max.max(other.max));
-        };
-        self.buckets.entry(other.last_step >> self.shift).and_modify(merge).or_insert(other);
+        bucket.add_to(&mut self.recent_steps, 0);
+        if self.recent_steps.len() > MAX_POINT_COUNT {
+            self.recent_steps.pop_first();
+        }
     }
 }
 
 impl Bucket {
+    fn new(step: u64, value: f64) -> Self {
+        let (finite_count, [sum, min, max]) = match value.is_finite() {
+            true => (1, [value; 3]),
+            false => (0, [0.0, f64::INFINITY, f64::NEG_INFINITY]),
+        };
+        Self { first_step: step, last_step: step, count: 1, finite_count, sum, min, max }
+    }
+
+    fn add_to(self, buckets: &mut BTreeMap<u64, Self>, shift: u32) {
+        let merge = |bucket: &mut Self| {
+            bucket.first_step = bucket.first_step.min(self.first_step);
+            bucket.last_step = bucket.last_step.max(self.last_step);
+            bucket.count += self.count;
+            bucket.finite_count += self.finite_count;
+            bucket.sum += self.sum;
+            (bucket.min, bucket.max) = (bucket.min.min(self.min), bucket.max.max(self.max));
+        };
+        buckets.entry(self.last_step >> shift).and_modify(merge).or_insert(self);
+    }
+
     fn build_point(&self) -> Point {
-        let values = [self.sum / self.count as f64, self.min, self.max];
-        (self.last_step, self.sum.is_finite().then_some(values))
+        let mean = self.sum / self.finite_count as f64;
+        let is_gap = self.first_step == self.last_step && self.finite_count < self.count;
+        (self.last_step, (mean.is_finite() && !is_gap).then_some([mean, self.min, self.max]))
     }
 }
 
@@ -177,6 +223,10 @@ fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 mod tests {
     use super::*;
 
+    fn list_points(series: &Series, is_complete: bool) -> Vec<Point> {
+        series.list_buckets(is_complete).iter().map(Bucket::build_point).collect()
+    }
+
     #[test]
     fn long_series_keeps_its_means_and_extremes_in_few_points() {
         let mut series = Series::default();
@@ -184,16 +234,37 @@ mod tests {
             series.add_value(step, step as f64);
             series.add_value(step, if step == 5 { f64::NAN } else { step as f64 + 1.0 });
         }
-        let points = series.list_points(false);
-        assert_eq!(points.len(), MAX_POINT_COUNT);
-        let expected = [(3, Some([2.0, 0.0, 4.0])), (7, None), (11, Some([10.0, 8.0, 12.0]))];
-        assert_eq!(points[..3], expected);
+        let points = list_points(&series, false);
+        assert_eq!(points.len(), MAX_POINT_COUNT + 3);
+        let expected = [(3, [2.0, 0.0, 4.0]), (7, [6.0, 4.0, 8.0]), (11, [10.0, 8.0, 12.0])];
+        assert_eq!(points[..3], expected.map(|(step, values)| (step, Some(values))));
+    }
+
+    #[test]
+    fn recurring_nan_leaves_the_curve_and_is_a_gap_only_in_its_own_step() {
+        let mut series = Series::default();
+        for step in 0..=20_000 {
+            series.add_value(step, 1.0);
+            series.add_value(step, if step % 20 == 0 { f64::NAN } else { 1.0 });
+        }
+        let mut points = list_points(&series, true);
+        assert_eq!(points.pop(), Some((20_000, None)));
+        assert!(points.iter().all(|(_, values)| *values == Some([1.0; 3])));
+    }
+
+    #[test]
+    fn last_point_of_a_long_series_is_the_last_step_that_all_actors_have() {
+        let mut series = Series::default();
+        for step in (0..20_032).flat_map(|step| [step; 2]).chain([20_032]) {
+            series.add_value(step, if step < 20_010 { 0.1 } else { 0.001 });
+        }
+        assert_eq!(list_points(&series, false).pop(), Some((20_031, Some([0.001; 3]))));
     }
 
     #[test]
     fn last_steps_appear_once_all_actors_have_them() {
         let mut series = Series::default();
         [0, 0, 0, 1, 1, 1, 2, 2, 3].into_iter().for_each(|step| series.add_value(step, 1.0));
-        assert_eq!([false, true].map(|it| series.list_points(it).len()), [2, 4]);
+        assert_eq!([false, true].map(|it| list_points(&series, it).len()), [2, 4]);
     }
 }

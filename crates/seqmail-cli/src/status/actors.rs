@@ -82,7 +82,11 @@ pub(super) fn list_blocking_voters(cluster: &ClusterStatus, app: &App) -> Vec<Bl
         .collect()
 }
 
-fn iter_metrics(cluster: &ClusterStatus) -> impl Iterator<Item = (&str, &NodeMetrics)> {
-    let nodes = cluster.nodes.iter();
-    nodes.filter_map(|node| Some((node.address.as_str(), &*node.status.as_ref()?.metrics)))
+/// Omits the evicted nodes, which still report the shards that others have taken over.
+pub(super) fn iter_metrics(cluster: &ClusterStatus) -> impl Iterator<Item = (&str, &NodeMetrics)> {
+    cluster.nodes.iter().filter_map(|node| {
+        let status = node.status.as_ref()?;
+        let is_member = cluster.table.as_ref()?.is_up(status.node_id);
+        is_member.then_some((node.address.as_str(), &*status.metrics))
+    })
 }

@@ -6,6 +6,7 @@ use seqmail::metrics::{Delay, DelayCause, Severity, WorstDelays};
 use seqmail::{App, ClusterStatus};
 use serde::Serialize;
 
+use super::actors::iter_metrics;
 use crate::format::format_seconds;
 
 /// The resolution of a printed time.
@@ -33,11 +34,8 @@ pub(super) fn find_longest_delay(delays: &[Delay]) -> Option<&Delay> {
 /// Returns the highest rank first.
 pub(super) fn list_delays(cluster: &ClusterStatus, app: &App) -> Vec<DelayRow> {
     let mut worst = WorstDelays::default();
-    let statuses = cluster.nodes.iter().flat_map(|node| &node.status);
-    // An evicted node still reports the shards that others have taken over.
-    let is_member = |node_id| cluster.table.as_ref().is_some_and(|table| table.is_up(node_id));
-    for status in statuses.filter(|status| is_member(status.node_id)) {
-        status.metrics.delays.iter().for_each(|delay| worst.insert(*delay));
+    for (_, metrics) in iter_metrics(cluster) {
+        metrics.delays.iter().for_each(|delay| worst.insert(*delay));
     }
     let build_row = |delay: Delay| {
         let member = cluster.table.as_ref().and_then(|table| table.members.get(&delay.node_id?));

@@ -67,7 +67,7 @@ fn check_storage(cluster: &ClusterStatus, launch: Option<&LaunchState>) -> Optio
     } else {
         let error = cluster.nodes.iter().find_map(|node| node.storage_outage.as_ref())?;
         // A summary would cut off the cause after a long path.
-        format!("the driver waits after a storage error: {}", error.trim_end().lines().last()?)
+        format!("the driver waits after a storage error: {}", seqmail::find_cause_line(error)?)
     };
     let detail = "input, stored outputs, checkpoints and the end of the run wait for it".to_owned();
     Some(Finding::new(Health::Stalled, cause).with_details([detail].into_iter()))

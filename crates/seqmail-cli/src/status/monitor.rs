@@ -21,10 +21,12 @@ const RECENT_EVENT_COUNT: usize = 5;
 pub(crate) struct Monitor {
     app: App,
     previous_samples: BTreeMap<NodeId, Sample>,
-    /// Everything that the nodes have reported to this monitor. It never decreases.
+    /// Everything that the nodes have reported to this monitor. It never decreases during a run.
     pub totals: Counters,
     /// The earliest start of a process that `totals` cover.
     totals_start_time: Option<SystemTime>,
+    /// When the run's first launch began, which tells it from a later run in the same directory.
+    run_start_time: Option<Timestamp>,
     /// The whole history, as of the last report.
     pub timeline: Timeline,
 }
@@ -78,12 +80,19 @@ impl Monitor {
             previous_samples: BTreeMap::new(),
             totals: Counters::default(),
             totals_start_time: None,
+            run_start_time: None,
             timeline: Timeline::default(),
         }
     }
 
     /// The first report has no rates, and neither has a node's first row after its start.
     pub fn build_report(&mut self, Poll { time, cluster, history, run }: &Poll) -> Report {
+        if let Some(first_row) = run.as_ref().and_then(|run| run.rows.first()) {
+            if self.run_start_time.is_some_and(|time| time != first_row.time) {
+                *self = Self::new(&self.app);
+            }
+            self.run_start_time = Some(first_row.time);
+        }
         let app = select_app(&self.app, cluster);
         let mut report = Report::build(cluster, &app);
         report.time = Some(Timestamp(*time));

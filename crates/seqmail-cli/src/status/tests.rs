@@ -277,6 +277,38 @@ fn the_first_stage_of_a_stalled_pipeline_is_the_blocking_voter() {
 }
 
 #[test]
+fn evicted_node_names_no_missing_vote() {
+    let mut fixture = Fixture::new(5);
+    let (voter, wait_time) = (ActorId { group: 1, key: 1 }, Duration::from_secs(9));
+    let vote = MissingVote { voter, sequence: 510, waiter_count: 1, waiter: voter, wait_time };
+    fixture.get_node(4).metrics.missing_votes = vec![vote];
+    assert_eq!(fixture.build_report().blocking_voters.len(), 1);
+    fixture.table.members.get_mut(&NodeId(5)).unwrap().is_up = false;
+    assert_eq!(fixture.build_report().blocking_voters.len(), 0);
+}
+
+#[test]
+fn machines_that_are_relieved_together_are_one_event() {
+    let mut poll = build_poll(Fixture::new(3).build_cluster());
+    let build_relief = |id| Event {
+        time: poll.time,
+        location: Some(Location { machine: format!("host{id}"), address: format!("host{id}:1") }),
+        kind: EventKind::Relief {
+            node_id: NodeId(id),
+            table_version: 2,
+            is_relieved: true,
+            resource: Some(SlowResource::Disk),
+        },
+        is_ongoing: false,
+    };
+    let history =
+        serde_json::json!({ "start_time": poll.time, "events": ([1, 3].map(build_relief)) });
+    poll.history = serde_json::from_value(history).unwrap();
+    let text = build_monitor().build_report(&poll).to_string();
+    assert_contains(&text, &["host1, host3: slow (disk); shards moved away"]);
+}
+
+#[test]
 fn a_screen_shows_the_troubled_nodes_of_a_large_cluster() {
     let mut fixture = Fixture::new(200);
     fixture.statuses[150] = None;

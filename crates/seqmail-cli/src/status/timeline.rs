@@ -142,6 +142,14 @@ impl Timeline {
                         Some(*duration),
                     )
                 }
+                EventKind::Relief { is_relieved: true, resource, .. } => {
+                    let cause = resource.map(|it| format!(" ({})", it.get_name()));
+                    let text = format!("slow{}; shards moved away", cause.unwrap_or_default());
+                    (Health::Degraded, text, None)
+                }
+                EventKind::Relief { .. } => {
+                    (Health::Healthy, "no longer slow; shards may return".to_owned(), None)
+                }
                 EventKind::Disk { change, .. } => {
                     let (state, text) = describe_disk_change(change);
                     (state, text, None)
@@ -249,7 +257,14 @@ fn is_same_row(first: &Event, second: &Event) -> bool {
         let &MemberEvent { change, join_version, table_version, .. } = get_member(event)?;
         Some((change, if change.is_departure() { table_version } else { join_version }))
     };
-    get_key(first).is_some() && get_key(first) == get_key(second)
+    let get_relief_key = |event: &Event| match event.kind {
+        EventKind::Relief { table_version, is_relieved, resource, .. } => {
+            Some((table_version, is_relieved, resource))
+        }
+        _ => None,
+    };
+    get_key(first).is_some_and(|key| Some(key) == get_key(second))
+        || get_relief_key(first).is_some_and(|key| Some(key) == get_relief_key(second))
 }
 
 /// A failure starts with the node's last answer.

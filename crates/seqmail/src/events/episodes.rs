@@ -96,16 +96,19 @@ impl Episodes {
         let is_continued =
             |episode: &&mut Episode| now.monotonic - episode.observed_at <= age + EPISODE_GAP;
         let Some(episode) = self.delays.get_mut(&delay.severity).filter(is_continued) else {
-            let kind = EventKind::Delay { worst: delay, duration: age, observer: self.observer };
+            let (sampled_at, observer) = (Some(now.wall), self.observer);
+            let kind = EventKind::Delay { worst: delay, sampled_at, duration: age, observer };
             self.delays.insert(delay.severity, Episode::start(now, age, location, kind, log));
             return;
         };
         episode.observed_at = now.monotonic;
         log.update_event(episode.id, |event| {
-            let EventKind::Delay { worst, duration, .. } = &mut event.kind else { return };
+            let EventKind::Delay { worst, sampled_at, duration, .. } = &mut event.kind else {
+                return;
+            };
             (*duration, event.is_ongoing) = (now.monotonic - episode.started_at, true);
-            if is_worse_delay(&delay, worst) {
-                (*worst, event.location) = (delay, location);
+            if is_worse_delay((&delay, Some(now.wall)), (worst, *sampled_at)) {
+                (*worst, *sampled_at, event.location) = (delay, Some(now.wall), location);
             }
         });
     }

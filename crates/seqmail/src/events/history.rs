@@ -18,6 +18,8 @@ use crate::metrics::{Delay, DelayCause, Severity};
 pub(super) const MAX_EVENT_COUNT: usize = 5000;
 /// Beyond it the periods with the least delay are dropped, so that they cannot displace failures.
 pub(super) const MAX_BEHIND_COUNT: usize = 200;
+/// Beyond it the oldest reliefs are dropped, because noisy machines have several each second.
+pub(super) const MAX_RELIEF_COUNT: usize = 200;
 /// Periods of one severity that are closer than this are one event.
 pub(super) const EPISODE_GAP: Duration = Duration::from_secs(5);
 
@@ -109,6 +111,7 @@ impl EventHistory {
         let is_unreachable =
             |event: &mut Event| matches!(event.kind, EventKind::Unreachable { .. });
         self.events = merge_unreachable_periods(episodes.extract_if(.., is_unreachable));
+        self.events.extend(merge_reliefs(episodes.extract_if(.., |event| is_relief(event))));
         self.events.extend(keyed.into_values().chain(merge_episodes(episodes)));
         self.events.sort_by_key(|event| event.time);
         self.dropped_time = self.dropped_time.max(limit_events(&mut self.events, |event| event));
@@ -133,6 +136,9 @@ pub(super) fn limit_events<T>(
         let Reverse(dropped_rank) = *ranks.select_nth_unstable(MAX_BEHIND_COUNT).1;
         entries.retain(|entry| get_behind_rank(entry).is_none_or(|rank| rank > dropped_rank));
     }
+    let relief_count = entries.iter().filter(|entry| is_relief(get_event(entry))).count();
+    let mut excess_reliefs = MAX_RELIEF_COUNT..relief_count;
+    entries.retain(|entry| !is_relief(get_event(entry)) || excess_reliefs.next().is_none());
     let excess_count = entries.len().saturating_sub(MAX_EVENT_COUNT);
     entries.drain(..excess_count).map(|entry| get_event(&entry).time).max()
 }
@@ -154,7 +160,28 @@ fn get_key(event: &Event) -> Option<EventKey> {
             DiskChange::LostWrites { incarnation } => EventKey::LostWrites { incarnation },
             DiskChange::Diverged(_) => EventKey::Diverged { node_id },
         },
-        EventKind::Delay { .. } | EventKind::Unreachable { .. } => return None,
+        EventKind::Delay { .. } | EventKind::Unreachable { .. } | EventKind::Relief { .. } => {
+            return None;
+        }
+    })
+}
+
+fn is_relief(event: &Event) -> bool {
+    matches!(event.kind, EventKind::Relief { .. })
+}
+
+/// Keeps the first record of each change. An observer that has skipped tables sees it in a later one.
+/// Equal changes of one table are adjacent in the result.
+fn merge_reliefs(events: impl Iterator<Item = Event>) -> impl Iterator<Item = Event> {
+    let mut records = BTreeMap::new();
+    for event in events {
+        if let EventKind::Relief { node_id, table_version, is_relieved, resource } = event.kind {
+            records.entry((table_version, is_relieved, resource, node_id)).or_insert(event);
+        }
+    }
+    let mut states = BTreeMap::new();
+    records.into_iter().filter_map(move |((_, is_relieved, _, node_id), event)| {
+        (states.insert(node_id, is_relieved) != Some(is_relieved)).then_some(event)
     })
 }
 
@@ -201,7 +228,9 @@ fn merge_recoveries(first: Option<Recovery>, second: Option<Recovery>) -> Option
 fn merge_episodes(episodes: Vec<Event>) -> Vec<Event> {
     let (mut behind, mut stalled) = (Vec::<Event>::new(), Vec::new());
     for episode in episodes {
-        let EventKind::Delay { worst: delay, observer: other_observer, .. } = episode.kind else {
+        let EventKind::Delay { worst: delay, sampled_at: time, observer: other_observer, .. } =
+            episode.kind
+        else {
             continue;
         };
         let merged = if delay.severity == Severity::Stalled { &mut stalled } else { &mut behind };
@@ -211,13 +240,13 @@ fn merge_episodes(episodes: Vec<Event>) -> Vec<Event> {
             merged.push(episode);
             continue;
         };
-        if let EventKind::Delay { worst, duration, observer } = &mut last.kind {
+        if let EventKind::Delay { worst, sampled_at, duration, observer } = &mut last.kind {
             let total = get_end_time(&episode).duration_since(last.time).unwrap_or_default();
             *duration = total.max(*duration);
             last.is_ongoing |= episode.is_ongoing;
             observer.take_if(|observer| Some(*observer) != other_observer);
-            if is_worse_delay(&delay, worst) {
-                (*worst, last.location) = (delay, episode.location);
+            if is_worse_delay((&delay, time), (worst, *sampled_at)) {
+                (*worst, *sampled_at, last.location) = (delay, time, episode.location);
             }
         }
     }
@@ -230,9 +259,24 @@ fn merge_episodes(episodes: Vec<Event>) -> Vec<Event> {
     behind
 }
 
-/// Of two samples of a missed step rate, a period keeps the greater loss, and not the slower turn.
-pub(super) fn is_worse_delay(delay: &Delay, other: &Delay) -> bool {
+/// Compares two samples, each with its time. Of a missed step rate, a period keeps the greater loss, and
+/// not the slower turn. Of votes that were late at once, it keeps the lowest: the others' voters only waited.
+pub(super) fn is_worse_delay(
+    (delay, time): (&Delay, Option<SystemTime>),
+    (other, other_time): (&Delay, Option<SystemTime>),
+) -> bool {
+    let is_overlap = time.zip(other_time).is_some_and(|(time, other_time)| {
+        match time.duration_since(other_time) {
+            Ok(lag) => lag <= delay.duration,
+            Err(lead) => lead.duration() <= other.duration,
+        }
+    });
     match (delay.cause, other.cause) {
+        (DelayCause::Vote { sequence, .. }, DelayCause::Vote { sequence: other_sequence, .. })
+            if is_overlap && sequence != other_sequence =>
+        {
+            sequence < other_sequence
+        }
         (DelayCause::Rate { .. }, DelayCause::Rate { .. }) if delay.duration != other.duration => {
             delay.duration > other.duration
         }

@@ -12,8 +12,8 @@ use super::{Event, EventHistory};
 use crate::data_directory::{PathContext, write_atomically};
 
 pub(super) const FILE_NAME: &str = "events.json";
-/// Version 2 only adds to version 1.
-const FORMAT_VERSION: u32 = 3;
+/// Each version only adds to the one before.
+const FORMAT_VERSION: u32 = 4;
 
 pub(crate) struct EventLog {
     start_time: Option<SystemTime>,

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 pub use self::history::EventHistory;
 pub(crate) use self::log::{EventCursor, EventUpdate};
 pub(crate) use self::recorder::{Recorder, TableFeed};
-use crate::metrics::Delay;
+use crate::metrics::{Delay, SlowResource};
 use crate::{ActorFault, NodeId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -53,6 +53,8 @@ pub enum EventKind {
     /// A period in which the run was behind or stalled, with its delay of the highest rank.
     Delay {
         worst: Delay,
+        /// When `worst` was sampled. `None` in a file before version 4.
+        sampled_at: Option<SystemTime>,
         duration: Duration,
         /// `None` in a file of version 1.
         observer: Option<Membership>,
@@ -72,6 +74,15 @@ pub enum EventKind {
         node: Membership,
         duration: Duration,
         observer: Membership,
+    },
+    /// The node has given up its roles for being slow, or has begun to get them back.
+    Relief {
+        node_id: NodeId,
+        /// The first table that showed the change to the observer.
+        table_version: u64,
+        is_relieved: bool,
+        /// `None` unless the table names it.
+        resource: Option<SlowResource>,
     },
 }
 

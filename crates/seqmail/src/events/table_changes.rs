@@ -1,6 +1,6 @@
 //! Derives events from successive placement tables.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant, SystemTime};
 
 use super::log::{EventId, EventLog};
@@ -124,6 +124,7 @@ impl TableChanges {
             }
         }
         record_disk_changes(old, new, view.time.wall, log);
+        record_reliefs(old, new, view.time.wall, log);
         let is_stopped = |table: &Table| table.run.phase == RunPhase::Stopped;
         if is_stopped(old) != is_stopped(new) {
             let kind =
@@ -245,6 +246,30 @@ fn record_disk_changes(old: &Table, new: &Table, time: SystemTime, log: &mut Eve
             );
         }
     }
+}
+
+fn record_reliefs(old: &Table, new: &Table, time: SystemTime, log: &mut EventLog) {
+    let [old_nodes, new_nodes] = [old, new].map(list_relieved_nodes);
+    for &node_id in old_nodes.symmetric_difference(&new_nodes) {
+        let Some(member) = new.members.get(&node_id) else { continue };
+        let kind = EventKind::Relief {
+            node_id,
+            table_version: new.version,
+            is_relieved: new_nodes.contains(&node_id),
+            resource: member.relief.map(|relief| relief.resource),
+        };
+        log.add_event(Event { time, location: Some(member.into()), kind, is_ongoing: false });
+    }
+}
+
+/// Includes the nodes that keep their other roles, but whose shards all have a substitute.
+fn list_relieved_nodes(table: &Table) -> BTreeSet<NodeId> {
+    let mut nodes: BTreeSet<_> = table.assignments.iter().map(|entry| entry.home).collect();
+    for entry in table.assignments.iter().filter(|entry| entry.substitute.is_none()) {
+        nodes.remove(&entry.home);
+    }
+    nodes.extend(table.members.iter().filter(|(_, it)| it.relief.is_some()).map(|(id, _)| id));
+    nodes
 }
 
 fn classify_return(old: &Member, new: &Member) -> MemberChange {

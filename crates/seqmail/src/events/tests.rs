@@ -2,10 +2,10 @@ use std::time::{Duration, Instant, SystemTime};
 
 use seqmail_core::format::handshake::NodeHello;
 use seqmail_core::id::Incarnation;
-use seqmail_core::placement::build_genesis_table;
+use seqmail_core::placement::{Relief, build_genesis_table};
 
 use super::episodes::Episodes;
-use super::history::{MAX_BEHIND_COUNT, MAX_EVENT_COUNT};
+use super::history::{MAX_BEHIND_COUNT, MAX_EVENT_COUNT, MAX_RELIEF_COUNT};
 use super::log::{EventLog, FILE_NAME, write_history};
 use super::recorder::Timestamp;
 use super::table_changes::{TableChanges, TableView};
@@ -100,7 +100,8 @@ fn a_stall_that_many_nodes_observe_is_one_event_with_its_origin() {
         poll_observers(&mut history, &[&far, &near]);
     }
     let worst = build_delay(Severity::Stalled, 812, 40);
-    let kind = EventKind::Delay { worst, duration: Duration::from_secs(40), observer: None };
+    let (sampled_at, duration) = (Some(to_time(140)), Duration::from_secs(40));
+    let kind = EventKind::Delay { worst, sampled_at, duration, observer: None };
     let mut expected = Event { time: to_time(100), location: None, kind, is_ongoing: true };
     poll_observers(&mut history, &[&far, &near]);
     assert_eq!(history.get_events(), [expected.clone()]);
@@ -222,6 +223,71 @@ fn history_of_version_1_is_read() {
     let kinds: Vec<_> = history.get_events().iter().map(|event| &event.kind).collect();
     assert!(kinds.iter().any(|kind| matches!(kind, EventKind::Member(_))));
     assert!(kinds.iter().any(|kind| matches!(kind, EventKind::Delay { observer: None, .. })));
+}
+
+#[test]
+fn history_of_version_3_is_read() {
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::write(directory.path().join(FILE_NAME), include_str!("version_3.json")).unwrap();
+    let history = EventHistory::load(directory.path()).unwrap();
+    let kind = &history.get_events()[0].kind;
+    assert!(matches!(kind, EventKind::Delay { sampled_at: None, observer: Some(_), .. }));
+}
+
+/// Returns the vote that the one event names. Each observer has a time, a vote and its wait in seconds.
+fn find_blamed_vote(samples: [(u64, u64, u64); 2]) -> u64 {
+    let observers = samples.map(|(seconds, sequence, wait_seconds)| {
+        let mut observer = Observer::new();
+        observer
+            .observe_delay(seconds, Some(build_delay(Severity::Behind, sequence, wait_seconds)));
+        observer
+    });
+    let mut history = EventHistory::default();
+    poll_observers(&mut history, &observers.each_ref());
+    match history.get_events() {
+        [Event { kind: EventKind::Delay { worst, .. }, .. }] => match worst.cause {
+            DelayCause::Vote { sequence, .. } => sequence,
+            cause => panic!("{cause:?}"),
+        },
+        events => panic!("{events:#?}"),
+    }
+}
+
+#[test]
+fn period_names_the_origin_of_its_longest_delay_and_no_voter_that_only_waited() {
+    assert_eq!(find_blamed_vote([(103, 812, 3), (104, 815, 4)]), 812);
+    assert_eq!(find_blamed_vote([(104, 815, 4), (103, 812, 3)]), 812);
+    assert_eq!(find_blamed_vote([(101, 812, 1), (106, 830, 4)]), 830);
+}
+
+#[test]
+fn each_relief_is_one_event_and_reliefs_displace_no_failure() {
+    let (mut present, mut absent, mut table) = (Observer::new(), Observer::new(), build_table());
+    let set_relief = |table: &mut Table, is_relieved: bool| {
+        let relief = Relief { resource: SlowResource::Disk, slowdown_percent: 300 };
+        table.members.get_mut(&NodeId(3)).unwrap().relief = is_relieved.then_some(relief);
+        table.version += 1;
+    };
+    absent.observe_table(0, &table);
+    for seconds in 0..3 {
+        set_relief(&mut table, seconds > 0);
+        present.observe_table(seconds, &table);
+    }
+    absent.observe_table(2, &table);
+    let mut history = EventHistory::default();
+    poll_observers(&mut history, &[&absent, &present]);
+    let (table_version, resource) = (table.version - 1, Some(SlowResource::Disk));
+    let kind = EventKind::Relief { node_id: NodeId(3), table_version, is_relieved: true, resource };
+    assert_eq!(Vec::from_iter(history.get_events().iter().map(|it| &it.kind)), [&kind]);
+
+    table.members.get_mut(&NodeId(2)).unwrap().is_up = false;
+    for seconds in 3..3 + MAX_EVENT_COUNT as u64 {
+        set_relief(&mut table, seconds % 2 == 0);
+        present.observe_table(seconds, &table);
+    }
+    poll_observers(&mut history, &[&absent, &present]);
+    assert_eq!(history.get_events().len(), 1 + MAX_RELIEF_COUNT);
+    assert!(matches!(history.get_events()[0].kind, EventKind::Member(_)));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 use std::io;
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::path::Path;
 use std::thread;
 use std::time::Duration;
 
@@ -217,17 +218,21 @@ fn two_thousand_nodes_can_be_sorted_and_filtered_and_their_text_stays_text() {
     assert_eq!(browser.take_errors(), json!([]));
 }
 
+fn write_curve(run_directory: &Path, curve: &serde_json::Value) {
+    let launch = run_directory.join("launch-1");
+    let plan = json!({"format_version": 1, "hosts": [], "cluster_launch": 1});
+    let plots = json!({"format_version": 1, "curves": [curve]});
+    std::fs::create_dir_all(&launch).unwrap();
+    std::fs::write(launch.join("plan.json"), plan.to_string()).unwrap();
+    std::fs::write(launch.join("plots.json"), plots.to_string()).unwrap();
+}
+
 #[test]
 fn recorded_scalars_of_several_runs_share_a_plot() {
     let directory = tempfile::tempdir().unwrap();
     let write_run = |name: &str, points: serde_json::Value| {
-        let launch = directory.path().join(name).join("launch-1");
-        let curves = json!([{"recorder": "cells", "attribute": MARKUP, "points": points}]);
-        let plan = json!({"format_version": 1, "hosts": [], "cluster_launch": 1});
-        let plots = json!({"format_version": 1, "curves": curves});
-        std::fs::create_dir_all(&launch).unwrap();
-        std::fs::write(launch.join("plan.json"), plan.to_string()).unwrap();
-        std::fs::write(launch.join("plots.json"), plots.to_string()).unwrap();
+        let curve = json!({"recorder": "cells", "attribute": MARKUP, "points": points});
+        write_curve(&directory.path().join(name), &curve);
     };
     write_run("stable", json!([[0, [100.0, 0.0, 400.0]], [10, [0.01, 0.0, 1.0]]]));
     let fixture = Fixture::new(3);
@@ -251,5 +256,31 @@ fn recorded_scalars_of_several_runs_share_a_plot() {
     assert_eq!(browser.list_texts(".ticks span"), ["100", "10", "1", "0.1", "0.01"]);
     browser.click(".plot .range");
     assert_eq!(browser.list_texts(".ticks span")[0], "400");
+    assert_eq!(browser.take_errors(), json!([]));
+}
+
+#[test]
+fn plot_hides_rounding_labels_its_means_and_ends_with_its_run() {
+    let (directory, fixture) = (tempfile::tempdir().unwrap(), Fixture::new(3));
+    let mut dashboard = TestDashboard::start(&App::new("fixture", 1), fixture.build_cluster());
+    dashboard.recorder = dashboard.recorder.compare_runs(vec![directory.path().into()]);
+    let browser = Browser::start();
+    browser.open(&format!("http://{}/{TOKEN}/", dashboard.address));
+    let mut show_curve = |attribute: &str, means: [f64; 2]| {
+        let points = json!([[31, [means[0], 0.0, 15.0]], [63, [means[1], 0.0, 15.0]]]);
+        let curve = json!({"recorder": attribute, "attribute": attribute, "points": points,
+            "steps_per_point": 32, "non_finite_steps": [31]});
+        write_curve(directory.path(), &curve);
+        dashboard.publish(fixture.build_cluster());
+        wait_until("only the new plot is shown", || {
+            (browser.list_texts(".plot h2") == [attribute]).then_some(())
+        });
+        browser.list_texts(".ticks span")
+    };
+    let ticks = show_curve("rounded", [7.5, 7.5_f64.next_up()]);
+    assert_eq!(ticks, ["7.875", "7.688", "7.5", "7.313", "7.125"]);
+    let ticks = show_curve("drifting", [7.5, 7.5004]);
+    assert_eq!(ticks, ["7.5004", "7.5003", "7.5002", "7.5001", "7.5"]);
+    assert_contains(&browser.get_text(".plot .axis"), &["of up to 32 steps", "not finite"]);
     assert_eq!(browser.take_errors(), json!([]));
 }
