@@ -67,7 +67,7 @@ member still has links to processes that have ended. The cost is one more `decla
 | Keep all | Exact, and each generation or confirmation grows every assignment, and every delta that carries it, for good |
 | Drop forks with a declared peer last | Every replacement on two machines has one, and the fork of a generation has none |
 | Merge the oldest two | A running node's old floor of a quiet shard falls into the merged range, and stops the cluster |
-| Keep 64, and treat a disk that has seen none of them as a conflict | Chosen. It needs no stored field. It also stops for a harmless disk of that age. |
+| Keep 64, and treat a disk that has seen none of them as a conflict | Chosen at first, because it needs no stored field. It also stopped for a harmless disk of that age, so [all are now kept](../bugs/recovery/long-absent-disk-conflicts.md). |
 
 Ordinary failovers add no fork. The other bounded list, of 256 diverged nodes, could fill with warnings and hide a commit. It now bounds only warnings.
 

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use seqmail_core::format::client::Administration;
 use seqmail_core::id::{ActorId, ShardId};
-use seqmail_core::placement::MAX_FORK_COUNT;
 
 use crate::checker::{Violation, ensure};
 use crate::config::WorldConfig;
@@ -49,7 +48,7 @@ pub(crate) fn run_declaration_seed(seed: u64, mut rng: Rng) -> SeedReport {
             let shard = ShardId(rng.u16(..world.get_table().shard_map.shard_count));
             return run_branch_with_stopped_shard(world, shard);
         }
-        let replacement_count = [0, 0, 1, 9, MAX_FORK_COUNT / 2][rng.usize(..5)];
+        let replacement_count = [0, 0, 1, 9, 32][rng.usize(..5)];
         run_old_disk_branch(world, rng.bool(), replacement_count)
     };
     SeedReport { seed, ..run_scenario(config, script) }

@@ -57,7 +57,7 @@ pub use seqmail_core::metrics;
 pub use seqmail_core::node::RecoveryError;
 pub use seqmail_core::placement::{
     Assignment, CopyCount, CopyCountError, FailureTolerance, GenesisError, HeldSenders, LimitOwner,
-    MAX_FORK_COUNT, Member, RunLimits, RunPhase, RunState, ShardHealth, StepCounts, Table,
+    Member, RunLimits, RunPhase, RunState, ShardHealth, StepCounts, Table,
 };
 pub use seqmail_core::reduction::{
     BLOCK_LENGTH as REDUCTION_BLOCK_LENGTH, CombineFunction, ReductionError, ReductionGroups,

@@ -3,9 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use seqmail::metrics::Severity;
-use seqmail::{
-    ClusterStatus, CopyCount, FailureTolerance, MAX_FORK_COUNT, NodeFailure, summarize_error,
-};
+use seqmail::{ClusterStatus, CopyCount, FailureTolerance, NodeFailure, summarize_error};
 
 use super::report::{
     NodeRow, NodeState, Replica, Report, ShardState, SuspendedActor, UnavailableShard,
@@ -180,9 +178,9 @@ fn check_diverged_nodes(_: &Report, cluster: &ClusterStatus) -> Vec<Finding> {
             None => (Health::Degraded, divergence.to_string()),
         };
         let may_be_too_old = state == Health::Failed
-            && table.assignments.iter().any(|entry| entry.forks.len() == MAX_FORK_COUNT);
+            && table.assignments.iter().any(|entry| entry.has_dropped_forks);
         let caveat = may_be_too_old.then(|| {
-            format!("a disk that has missed {MAX_FORK_COUNT} forks cannot be compared, and may have no such commit")
+            "an earlier release has dropped forks, so a disk from before them may have no such commit".to_owned()
         });
         Finding::new(state, text)
             .with_location(None, [divergence.machine.clone()])

@@ -82,7 +82,7 @@ fn decide_on_all_reports(table: &mut Table) {
         let Some(position) = entry.unconfirmed_position else { continue };
         entry.is_halted = is_blocked;
         if !is_blocked && !is_undecided {
-            entry.add_fork(Fork { position, epoch: entry.epoch, declared_peers });
+            entry.forks.push(Fork { position, epoch: entry.epoch, declared_peers });
             // It is no floor: its last records may be uncommitted, and on this disk only.
             (entry.confirmed_position, entry.unconfirmed_position) = (Some(position), None);
             table.recovery.fork_version = table.version + 1;

@@ -25,7 +25,7 @@ pub fn start_generation(table: &Table, generation: u64, lost_voters: Vec<NodeId>
     }
     for assignment in &mut next.assignments {
         assignment.epoch = Epoch((generation << EPOCH_SHIFT).max(assignment.epoch.0 + 1));
-        assignment.add_fork(Fork::for_generation(assignment.floor, assignment.epoch));
+        assignment.forks.push(Fork::for_generation(assignment.floor, assignment.epoch));
         // A forgotten table may have named another witness.
         assignment.witnesses.is_complete = false;
         (assignment.confirmed_position, assignment.unconfirmed_position) = (None, None);

@@ -125,6 +125,7 @@ fn build_assignment(ring: &Ring, shard: ShardId) -> Assignment {
         substitute: None,
         unconfirmed_position: None,
         forks: Vec::new(),
+        has_dropped_forks: false,
     }
 }
 

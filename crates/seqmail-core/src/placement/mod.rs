@@ -28,7 +28,7 @@ pub use genesis::{
 };
 pub use graph_map::GraphMap;
 pub(crate) use lookup::ShardLookup;
-pub use recovery::{Divergence, Fork, LostRecords, MAX_FORK_COUNT, RecoveryState, get_generation};
+pub use recovery::{Divergence, Fork, LostRecords, RecoveryState, get_generation};
 pub(crate) use recovery::{EPOCH_SHIFT, get_first_version};
 pub use replica_set::{CopyCount, CopyCountError, ReplicaSet};
 pub use run_limits::{HeldSenders, LimitOwner, RunLimits, StepCounts, VersionedRunLimits};

@@ -13,8 +13,6 @@ const GENERATION_SHIFT: u32 = 32;
 /// The bits of an epoch above these are its generation, which has room for more epochs than a shard
 /// can have in it.
 pub(crate) const EPOCH_SHIFT: u32 = 20;
-/// A shard's older forks are dropped. See `Assignment::may_have_dropped_fork_since`.
-pub const MAX_FORK_COUNT: usize = 64;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RecoveryState {
@@ -162,19 +160,15 @@ impl Table {
 }
 
 impl Assignment {
-    pub fn add_fork(&mut self, fork: Fork) {
-        if self.forks.len() == MAX_FORK_COUNT {
-            self.forks.remove(0);
-        }
-        self.forks.push(fork);
-    }
-
     /// Whether a fork that `earlier` has not seen may have been dropped. A disk with that assignment
     /// then cannot be shown to have no commit that this history lacks.
     pub(super) fn may_have_dropped_fork_since(&self, earlier: &Assignment) -> bool {
-        self.forks.len() == MAX_FORK_COUNT
+        self.has_dropped_forks
             && self.complete_epoch != earlier.complete_epoch
-            && earlier.forks.iter().all(|fork| fork.epoch != self.forks[0].epoch)
+            && self
+                .forks
+                .first()
+                .is_none_or(|first| earlier.forks.iter().all(|it| it.epoch != first.epoch))
     }
 
     /// Whether `position` is of a generation that this history has not passed through.

@@ -95,8 +95,10 @@ pub struct Assignment {
     pub witnesses: Witnesses,
     /// The end of the primary's copy, while that has restarted and waits to be confirmed.
     pub unconfirmed_position: Option<Position>,
-    /// Oldest first.
+    /// Oldest first. None is ever removed, because a disk of any age may return.
     pub forks: Vec<Fork>,
+    /// Format version 4 may have removed forks ahead of `forks`.
+    pub has_dropped_forks: bool,
     pub mobility: Mobility,
 }
 
@@ -141,6 +143,8 @@ pub struct TableDelta {
     pub members: Vec<(NodeId, Option<Member>)>,
     pub controllers: Option<Vec<NodeId>>,
     pub assignments: Vec<(ShardId, Assignment)>,
+    /// These entries of `assignments` have only their new forks, which follow the existing ones.
+    pub shards_with_omitted_forks: BTreeSet<ShardId>,
     /// The floor and the witnesses of each shard in which nothing else changes. A failure causes many.
     pub witnesses: Vec<(ShardId, Position, Witnesses)>,
     pub graphs: Vec<(GroupId, GraphMap)>,
@@ -255,7 +259,11 @@ impl Table {
             self.controllers.clone_from(controllers);
         }
         for (shard, assignment) in &delta.assignments {
-            self.assignments[shard.to_index()] = assignment.clone();
+            let entry = &mut self.assignments[shard.to_index()];
+            let previous = std::mem::replace(entry, assignment.clone());
+            if delta.shards_with_omitted_forks.contains(shard) {
+                entry.forks.splice(..0, previous.forks);
+            }
         }
         for (shard, floor, witnesses) in &delta.witnesses {
             let assignment = &mut self.assignments[shard.to_index()];
@@ -280,6 +288,7 @@ impl Table {
         let removed = self.members.keys().filter(|node_id| !next.members.contains_key(node_id));
         let changed = next.members.iter().filter(|(id, new)| self.members.get(id) != Some(new));
         let (mut assignments, mut witnesses) = (Vec::new(), Vec::new());
+        let mut shards_with_omitted_forks = BTreeSet::new();
         for ((shard, new), old) in next.iter_assignments().zip(&self.assignments) {
             if new == old {
                 continue;
@@ -287,7 +296,14 @@ impl Table {
             let (floor, new_witnesses) = (new.floor, new.witnesses.clone());
             match (Assignment { floor, witnesses: new_witnesses, ..old.clone() }) {
                 patched if patched == *new => witnesses.push((shard, floor, patched.witnesses)),
-                _ => assignments.push((shard, new.clone())),
+                _ => {
+                    let mut assignment = new.clone();
+                    if !old.forks.is_empty() && new.forks.starts_with(&old.forks) {
+                        assignment.forks = new.forks[old.forks.len()..].to_vec();
+                        shards_with_omitted_forks.insert(shard);
+                    }
+                    assignments.push((shard, assignment));
+                }
             }
         }
         let delta = TableDelta {
@@ -298,6 +314,7 @@ impl Table {
                 .collect(),
             controllers: (self.controllers != next.controllers).then(|| next.controllers.clone()),
             assignments,
+            shards_with_omitted_forks,
             witnesses,
             graphs: (next.shard_map.graphs.iter())
                 .filter(|(group, _)| !self.shard_map.graphs.contains_key(group))

@@ -11,9 +11,7 @@ mod tests;
 use seqmail_core::consensus::membership::Membership;
 use seqmail_core::consensus::quorum::{Quorum, Support};
 use seqmail_core::id::{Epoch, NodeId, Position};
-use seqmail_core::placement::{
-    Comparison, DiskPositions, Fork, MAX_FORK_COUNT, Table, build_genesis_table,
-};
+use seqmail_core::placement::{Comparison, DiskPositions, Fork, Table, build_genesis_table};
 use seqmail_core::rules::{list_surveyed_addresses, start_generation};
 use stateright::{Model, Property};
 
@@ -23,6 +21,9 @@ pub const NO_COMMIT_IS_LOST: &str = "every commit continues all earlier ones";
 pub const NO_HISTORY_REGRESSES: &str = "no machine takes a table that lacks one of its commits";
 pub const ONE_TABLE_PER_VERSION: &str = "no two machines have different tables of one version";
 pub const OLD_DISK_IS_REPAIRED: &str = "a generation commits on the old disk's machine";
+
+/// What format version 4 kept of each shard's forks.
+const MAX_FORK_COUNT: usize = 64;
 
 #[derive(Clone, Debug)]
 pub struct GenerationModel {
@@ -35,7 +36,7 @@ pub struct GenerationModel {
     /// How often an operator may declare every silent machine lost to a leader that is alone.
     pub max_wrong_declaration_count: u8,
     pub has_old_disk: bool,
-    /// Whether a history may have more forks than a table keeps.
+    /// Whether a history may have more than `MAX_FORK_COUNT` forks.
     pub has_many_forks: bool,
     pub defect: Option<Defect>,
 }
@@ -52,7 +53,7 @@ pub enum Defect {
     LaterGenerationWinsConflict,
     /// A survey skips each address at which the member has once seen a new disk.
     ReplacementExcusesAddress,
-    /// A table is compared only by the forks that it has kept.
+    /// A table is compared only by its last `MAX_FORK_COUNT` forks.
     DroppedForksAreIgnored,
 }
 
@@ -207,8 +208,8 @@ impl GenerationModel {
         let disk = DiskPositions { node_id: NodeId(0), floors: Vec::new(), copies: Vec::new() };
         let mut table = Table::clone(&other.table);
         let forks = &mut table.assignments[0].forks;
-        if self.defect == Some(Defect::DroppedForksAreIgnored) && forks.len() == MAX_FORK_COUNT {
-            forks.remove(0);
+        if self.defect == Some(Defect::DroppedForksAreIgnored) {
+            forks.drain(..forks.len().saturating_sub(MAX_FORK_COUNT));
         }
         match (own.table.compare_with(&table, &disk), self.defect) {
             (_, Some(Defect::HigherVersionWins))
@@ -322,7 +323,11 @@ fn add_forks(state: &mut State, index: usize) -> Option<()> {
     for _ in 0..MAX_FORK_COUNT {
         let assignment = &mut table.assignments[0];
         let epoch = Epoch(assignment.epoch.0 + 1);
-        assignment.add_fork(Fork { position: assignment.floor, epoch, declared_peers: Vec::new() });
+        assignment.forks.push(Fork {
+            position: assignment.floor,
+            epoch,
+            declared_peers: Vec::new(),
+        });
         record_pair(&mut table);
     }
     let history = History::new(table, own.commits);

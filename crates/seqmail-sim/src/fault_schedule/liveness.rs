@@ -1,13 +1,14 @@
 //! Faults that last until the cluster has shown that it delivers in spite of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use seqmail_core::id::ShardId;
+use seqmail_core::id::{NodeId, ShardId};
+use seqmail_core::placement::Assignment;
 
 use super::FaultSchedule;
 use crate::checker::Violation;
-use crate::disk::DiskCondition;
+use crate::disk::{DiskCondition, DiskImage};
 use crate::random::{Draw, millis};
 use crate::workload::Reaction;
 use crate::world::Fault;
@@ -46,8 +47,10 @@ impl FaultSchedule<'_> {
             true => self.count_tolerated_losses() == 2,
             false => initial_voter_count > 3 || has_shrunk,
         };
-        if self.rng.bool() && can_restart && !self.is_needed_after_restarts(machine) {
-            let restarted = Fault::PowerLoss(self.world.get_machine(peer));
+        let peer_machine = self.world.get_machine(peer);
+        let may_wait = self.list_machines_without_witness(machine).contains(&peer_machine);
+        if self.rng.bool() && can_restart && !may_wait {
+            let restarted = Fault::PowerLoss(peer_machine);
             self.world.inject(restarted.clone())?;
             self.world.run_for(load_time / 4)?;
             self.world.lift(&restarted)?;
@@ -57,14 +60,30 @@ impl FaultSchedule<'_> {
         self.world.lift_all()
     }
 
-    /// Whether `machine` has a replica whose peer had no witness outside its failure domain.
-    fn is_needed_after_restarts(&self, machine: usize) -> bool {
-        let is_local =
-            |id| self.world.find_node(id).map(|it| self.world.get_machine(it)) == Some(machine);
-        self.world.get_table().assignments.iter().any(|entry| {
-            entry.complete.into_iter().any(is_local)
-                && entry.witnesses.unconfirmable_replicas.iter().any(|id| !is_local(*id))
-        })
+    /// Returns the machines that the manual lets wait for `absent_machine` after their restart. They share
+    /// a shard with it, and a rack or a fifth with its witness, because no fast machine is apart from both.
+    fn list_machines_without_witness(&self, absent_machine: usize) -> BTreeSet<usize> {
+        let (world, table) = (&self.world, self.world.get_table());
+        let get_machine = |id: NodeId| world.get_machine(DiskImage::get_node_index(id));
+        let machines = world.list_named_machines();
+        let is_near = |left: NodeId, right: NodeId| {
+            let [left, right] = [left, right].map(get_machine);
+            let [left_rack, right_rack] = [left, right].map(|it| world.get_config().get_rack(it));
+            let distance = machines.range(left.min(right)..left.max(right)).count();
+            (left_rack.is_some() && left_rack == right_rack)
+                || distance < machines.len().div_ceil(5)
+        };
+        let is_fast = |id: &&NodeId| table.is_eligible(**id) && table.members[*id].relief.is_none();
+        let fast_nodes = Vec::from_iter(table.members.keys().filter(is_fast).copied());
+        let entries = table.assignments.iter().filter(|Assignment { complete, .. }| {
+            complete.iter().any(|id| get_machine(*id) == absent_machine)
+                && fast_nodes.iter().all(|id| complete.iter().any(|it| is_near(*id, *it)))
+        });
+        let replicas = entries.flat_map(|Assignment { witnesses, .. }| {
+            let replicas = witnesses.unconfirmable_replicas.iter().copied();
+            replicas.filter(|replica| witnesses.iter_all().any(|id| is_near(id, *replica)))
+        });
+        replicas.map(get_machine).filter(|machine| *machine != absent_machine).collect()
     }
 
     /// Checks that four or more machines recover by themselves, however late each one boots.
@@ -74,7 +93,7 @@ impl FaultSchedule<'_> {
     ) -> Result<(), Violation> {
         self.heal()?;
         // The promise is for one absent machine. Two may have the only newer table.
-        let has_unknown_machine = !self.world.declare_destroyed_machines()?;
+        self.world.declare_destroyed_machines()?;
         let load_time = self.rng.draw_duration(millis(10), millis(1000));
         self.world.run_for(load_time)?;
         let is_redundant = self.world.find_missing_redundancy().is_none();
@@ -89,17 +108,13 @@ impl FaultSchedule<'_> {
             let machine = self.world.find_node(*voter).map(|node| self.world.get_machine(node));
             racks.entry(rack).or_default().push(machine);
         }
+        let is_voter_lost = racks.values().any(|rack| rack.contains(&Some(lost_machine)));
         racks.remove(&None);
-        let has_surviving_pair =
-            racks.values().any(|rack| rack.len() == 2 && !rack.contains(&Some(lost_machine)));
-        let is_unconfirmable = self.is_needed_after_restarts(lost_machine);
+        let has_surviving_pair = is_voter_lost
+            && racks.values().any(|rack| rack.len() == 2 && !rack.contains(&Some(lost_machine)));
+        let is_unconfirmable = !self.list_machines_without_witness(lost_machine).is_empty();
         // With three copies, any two restarted disks may be old.
-        self.world.set_operator(
-            has_surviving_pair
-                || is_unconfirmable
-                || has_unknown_machine
-                || self.has_three_copies(),
-        );
+        self.world.set_operator(has_surviving_pair || is_unconfirmable || self.has_three_copies());
         self.destroy_machine(lost_machine)?;
         let mut max_boot_delay = Duration::ZERO;
         for machine in self.list_machines() {

@@ -1,5 +1,6 @@
 //! What a scenario can look at, to time its faults and to assert that it reached its situation.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -24,6 +25,13 @@ pub struct CapturedMessage {
 }
 
 impl World {
+    /// Returns the machines that count for adjacency by name: those that are not drained or declared lost.
+    pub(crate) fn list_named_machines(&self) -> BTreeSet<usize> {
+        let members = self.get_table().members.iter();
+        let members = members.filter(|(_, member)| !member.is_lost && !member.is_draining);
+        members.map(|(node_id, _)| self.environment.get_machine(*node_id)).collect()
+    }
+
     /// Starts to record the messages between nodes, and forgets those recorded so far.
     pub fn start_capture(&mut self) {
         self.environment.network.capture = Some(Vec::new());

@@ -7,7 +7,6 @@ use std::time::Duration;
 use seqmail_core::client::OperationId;
 use seqmail_core::format::client::Administration;
 use seqmail_core::id::NodeId;
-use seqmail_core::placement::MAX_FORK_COUNT;
 use seqmail_core::time::Instant;
 
 use super::{Fault, World};
@@ -66,16 +65,17 @@ impl World {
         }
     }
 
-    /// Runs until the table lists every member on a destroyed machine as lost. Returns false if one
-    /// of their nodes is no member, so that the table cannot record its loss.
-    pub(crate) fn declare_destroyed_machines(&mut self) -> Result<bool, Violation> {
-        let mut has_only_members = true;
+    /// Runs until the table lists every member on a destroyed machine as lost. It cannot record the loss of
+    /// a node that is no member, so that one is removed from the cluster file.
+    pub(crate) fn declare_destroyed_machines(&mut self) -> Result<(), Violation> {
         for index in 0..self.nodes.len() {
             if self.destroyed_machines.contains(&self.get_machine(index)) {
                 let members = self.get_table().members.keys().copied();
                 let members =
                     Vec::from_iter(members.filter(|id| DiskImage::get_node_index(*id) == index));
-                has_only_members &= !members.is_empty();
+                if members.is_empty() {
+                    self.unlist_node(index);
+                }
                 for node_id in members {
                     let seed_addresses = self.environment.seed_addresses.clone();
                     self.apply_administration(Administration::DeclareLost {
@@ -85,7 +85,7 @@ impl World {
                 }
             }
         }
-        Ok(has_only_members)
+        Ok(())
     }
 
     /// Declares the node's address lost, rightly or not, for as long as a controller member waits for it.
@@ -240,15 +240,11 @@ impl World {
         let table = self.environment.tables.get_newest();
         let changed_count = self.nodes.iter().filter(|node| node.disk.was_changed).count();
         let declarations = &self.operator.declarations;
-        // A disk from before a shard's oldest retained fork cannot be compared.
-        let mut assignments = table.iter().flat_map(|table| &table.assignments);
-        let has_dropped_forks = assignments.any(|entry| entry.forks.len() == MAX_FORK_COUNT);
         for (node_id, divergence) in table.iter().flat_map(|table| &table.recovery.diverged_nodes) {
             let is_valid = match divergence.has_lost_commit() {
                 true => {
                     changed_count + usize::from(!declarations.is_empty())
                         >= table.map_or(2, |it| it.copy_count.into())
-                        || has_dropped_forks
                 }
                 // A disk that was replaced counts as lost, and an old copy of it may return.
                 false => {

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use seqmail_core::id::ShardId;
-use seqmail_core::placement::{MAX_FORK_COUNT, ShardHealth, get_generation};
+use seqmail_core::placement::{ShardHealth, get_generation};
 use seqmail_sim::declaration_schedule::{
     LastObservation, commit_to_every_shard, replace_disk_repeatedly, run_branch_with_stopped_shard,
     run_cut_off_member, run_old_disk_branch,
@@ -407,12 +407,10 @@ fn replacement_or_declaration_does_not_excuse_an_address_from_a_later_survey() {
     }
 }
 
-/// Each disk replacement adds two forks to every shard, so the last count drops the first ones.
+/// Each disk replacement adds two forks to every shard, so the last count exceeds the 64 of format version 4.
 #[test]
 fn disk_with_lost_commits_stops_the_run_after_any_number_of_forks() {
-    for (is_copy_early, replacement_count) in
-        [(false, 0), (true, 0), (false, 9), (false, MAX_FORK_COUNT / 2)]
-    {
+    for (is_copy_early, replacement_count) in [(false, 0), (true, 0), (false, 9), (false, 32)] {
         assert_scenario(
             |seed| WorldConfig::new(seed, 2),
             |world| {
@@ -423,30 +421,20 @@ fn disk_with_lost_commits_stops_the_run_after_any_number_of_forks() {
     }
 }
 
-/// A limit: the table cannot show that node 2 has no commit beyond a dropped fork.
 #[test]
-fn machine_that_has_missed_all_retained_forks_conflicts_and_the_table_stays_bounded() {
-    for (replacement_count, is_conflict) in
-        [(MAX_FORK_COUNT / 2 - 1, false), (MAX_FORK_COUNT / 2 + 4, true)]
-    {
-        assert_scenario(
-            |seed| WorldConfig::new(seed, 3),
-            |world| {
-                remove_third_machine(world, true)?;
-                world.unlist_node(2);
-                replace_disk_repeatedly(world, [0, 1], replacement_count)?;
-                let fork_counts = world.get_table().assignments.iter().map(|it| it.forks.len());
-                assert_eq!(fork_counts.max(), Some(MAX_FORK_COUNT.min(2 * replacement_count)));
-                world.lift(&Fault::Kill(2))?;
-                if is_conflict {
-                    world.check_conflict()?;
-                    world.discard_generation(0)?;
-                    world.set_operator(true);
-                }
-                world.check_convergence()
-            },
-        );
-    }
+fn machine_without_lost_commits_rejoins_after_any_number_of_forks() {
+    assert_scenario(
+        |seed| WorldConfig::new(seed, 3),
+        |world| {
+            remove_third_machine(world, true)?;
+            world.unlist_node(2);
+            replace_disk_repeatedly(world, [0, 1], 36)?;
+            let fork_counts = world.get_table().assignments.iter().map(|it| it.forks.len());
+            assert_eq!(fork_counts.max(), Some(72));
+            world.lift(&Fault::Kill(2))?;
+            world.check_convergence()
+        },
+    );
 }
 
 /// Declares the peer of `survivor` lost, and gives it the new machine `survivor + 2`.

@@ -6,6 +6,8 @@ use super::recovery::ForkVersion3;
 use crate::id::{Epoch, NodeId, Position};
 use crate::placement::{Assignment, Fork, Mobility, ReplicaSet, Witnesses};
 
+const MAX_FORK_COUNT_VERSION_4: usize = 64;
+
 #[derive(Deserialize)]
 pub(super) struct AssignmentVersion4 {
     epoch: Epoch,
@@ -84,6 +86,7 @@ impl From<AssignmentVersion4> for Assignment {
             substitute: entry.substitute,
             witnesses: entry.witnesses,
             unconfirmed_position: entry.unconfirmed_position,
+            has_dropped_forks: entry.forks.len() == MAX_FORK_COUNT_VERSION_4,
             forks: entry.forks,
             // The upgrade restarts every primary, which then reports it.
             mobility: Mobility::Stepwise,
@@ -141,5 +144,38 @@ impl From<AssignmentVersion1> for AssignmentVersion3 {
             unconfirmed_position: None,
             forks: Vec::new(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn convert_assignment(complete_epoch: u64, fork_epochs: std::ops::Range<u64>) -> Assignment {
+        let (epoch, position) = (Epoch(complete_epoch), Position::default());
+        let build_fork = |epoch| Fork { position, epoch: Epoch(epoch), declared_peers: Vec::new() };
+        let entry = AssignmentVersion3::from(AssignmentVersion1 {
+            epoch,
+            primary_epoch: epoch,
+            primary: None,
+            backup: None,
+            standby: None,
+            is_standby_ready: false,
+            complete: [1, 2].map(NodeId),
+            complete_epoch: epoch,
+            floor: position,
+            is_halted: false,
+            home: NodeId(1),
+            load_home: None,
+        });
+        AssignmentVersion4 { forks: fork_epochs.map(build_fork).collect(), ..entry.into() }.into()
+    }
+
+    #[test]
+    fn disk_that_precedes_a_full_fork_list_of_version_4_cannot_be_compared() {
+        let disk = convert_assignment(3, 2..4);
+        assert!(convert_assignment(100, 10..74).may_have_dropped_fork_since(&disk));
+        assert!(!convert_assignment(100, 3..67).may_have_dropped_fork_since(&disk));
+        assert!(!convert_assignment(100, 10..73).may_have_dropped_fork_since(&disk));
     }
 }

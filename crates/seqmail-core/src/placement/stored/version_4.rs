@@ -77,6 +77,7 @@ impl From<DeltaVersion4> for TableDelta {
             members: delta.members,
             controllers: delta.controllers,
             assignments: convert_entries(delta.assignments),
+            shards_with_omitted_forks: BTreeSet::new(),
             witnesses: delta.witnesses,
             graphs: delta.graphs,
             run: delta.run,
