@@ -228,9 +228,8 @@ fn draw_domain(world: &World, rng: &mut Rng) -> Vec<usize> {
     let config = world.get_config();
     let tolerance = world.get_table().compute_failure_tolerance();
     if config.racks.is_empty() {
-        let all_machines = (0..world.get_node_count()).map(|node| world.get_machine(node));
-        let mut fifths =
-            list_fifths(&all_machines.collect(), &machines, tolerance.adjacent_machine_count);
+        let all_machines = &world.list_named_machines() | &machines;
+        let mut fifths = list_fifths(&all_machines, &machines, tolerance.adjacent_machine_count);
         fifths.retain(|fifth| fifth.contains(&target));
         return rng.choice(fifths).unwrap_or_default();
     }
@@ -246,7 +245,7 @@ fn draw_domain(world: &World, rng: &mut Rng) -> Vec<usize> {
 
 /// Returns the surviving machines of each adjacent fifth, rounded up.
 ///
-/// Destroyed machines keep their names, and so are part of a fifth, until they exceed one. The
+/// Destroyed machines are part of a fifth until they exceed one, or are declared lost. The
 /// rounding takes half of the survivors only up to `promised_count`, which `status` shows: two of four
 /// can be half of the controller.
 fn list_fifths(

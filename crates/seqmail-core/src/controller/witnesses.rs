@@ -30,8 +30,28 @@ pub(super) fn update_witnesses(
     } else if assignment.is_active() {
         let next = choose_witnesses(assignment.complete, ring);
         assignment.witnesses.replace(next, |node_id| joined.contains(&node_id), version);
+        request_floor_for_distant_replicas(&mut assignment.witnesses, ring.get_domains(), version);
     }
     record_unconfirmable_replicas(previous, assignment, ring.get_domains());
+}
+
+/// A change of the machines or labels can separate a replica from witnesses that stay. Without a new
+/// floor, it would be unconfirmable until the shard's next change.
+fn request_floor_for_distant_replicas(
+    witnesses: &mut Witnesses,
+    domains: &FailureDomains,
+    version: u64,
+) {
+    let is_distant = |replica: &NodeId| {
+        witnesses.iter_all().all(|witness| {
+            !domains.may_fail_together(witness, *replica)
+                && !domains.may_have_failed_together(witness, *replica)
+        })
+    };
+    if witnesses.change_version.is_none() && witnesses.unconfirmable_replicas.iter().any(is_distant)
+    {
+        witnesses.change_version = Some(version);
+    }
 }
 
 /// Where labels are ignored, as with one rack, only names count: every power loss with a lost
@@ -173,6 +193,27 @@ mod tests {
         let mut entry = Assignment { complete_epoch: previous.epoch, ..previous.clone() };
         update_witnesses(&previous, &mut entry, &Ring::new(&table), &BTreeSet::new(), 2);
         assert!(entry.witnesses.has_current() && entry.witnesses.unconfirmable_replicas.is_empty());
+    }
+
+    #[test]
+    fn replica_becomes_confirmable_once_a_loss_has_ended_its_adjacency() {
+        let mut table = build_table(6, None);
+        let mut entry = table.assignments[0].clone();
+        entry.complete = [2, 6].map(NodeId).into();
+        let mut plan = |table: &Table, change: fn(&mut Assignment)| {
+            let previous = entry.clone();
+            change(&mut entry);
+            update_witnesses(&previous, &mut entry, &Ring::new(table), &BTreeSet::new(), 2);
+            (entry.witnesses.unconfirmable_replicas.is_empty(), entry.witnesses.change_version)
+        };
+        table.members.get_mut(&NodeId(4)).unwrap().is_up = false;
+        assert_eq!(plan(&table, |entry| entry.complete_epoch = entry.epoch), (false, None));
+        assert_eq!(plan(&table, |_| {}), (false, None));
+        table.members.get_mut(&NodeId(4)).unwrap().is_lost = true;
+        assert_eq!(plan(&table, |_| {}), (false, Some(2)));
+        let record_floor =
+            |it: &mut Assignment| it.witnesses = Witnesses::new(it.witnesses.current);
+        assert_eq!(plan(&table, record_floor), (true, None));
     }
 
     #[test]

@@ -2,6 +2,7 @@
 //!
 //! Two machines with rack labels do if the labels are equal. Host names normally follow the racks,
 //! so any other two do if they are less than a fifth of the cluster apart in natural name order.
+//! Machines that are drained or lost are not part of that order.
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -42,6 +43,8 @@ pub struct FailureDomains {
     /// For each machine index and then for the end, the number of earlier machines that count.
     /// Ineligible ones do until they exceed one domain, so that a failure moves only their own shards.
     ranks: Vec<usize>,
+    /// Like `ranks`, with every machine that is not removed.
+    name_ranks: Vec<usize>,
     min_distance: usize,
     /// How many replicas of each shard the racks can separate. With 1, labels are ignored.
     rack_capacity: usize,
@@ -60,8 +63,17 @@ impl Table {
 }
 
 /// A machine has the label of its labeled node that joined last, so a rolling restart changes it.
+/// Members stay in the table after their nodes have stopped, so those that are up come first.
 fn get_label_precedence(member: &Member) -> impl Ord {
-    (!member.is_lost, member.rack.is_some(), member.join_version, member.rack.as_deref())
+    let Member { is_up, join_version, ref rack, .. } = *member;
+    (is_up || !member.is_removed(), rack.is_some(), is_up, join_version, rack.as_deref())
+}
+
+impl Member {
+    /// Whether the node is not expected to hold a role again.
+    pub fn is_removed(&self) -> bool {
+        self.is_lost || self.is_draining
+    }
 }
 
 impl FailureDomains {
@@ -74,30 +86,37 @@ impl FailureDomains {
         let rack_indexes = index_names(labels.values().copied().flatten());
         let mut locations = FxHashMap::default();
         let mut eligible_locations = Vec::new();
+        let mut is_remaining = vec![false; labels.len()];
         for (node_id, member) in &table.members {
             let location = Location {
                 machine_index: machine_indexes[member.machine.as_str()],
                 rack_index: labels[member.machine.as_str()].map(|rack| rack_indexes[rack]),
             };
             locations.insert(*node_id, location);
+            is_remaining[location.machine_index] |= !member.is_removed();
             eligible_locations.extend(table.is_eligible(*node_id).then_some(location));
         }
         let rack_capacity = compute_rack_capacity(&eligible_locations);
-        let mut is_counted = vec![false; labels.len()];
-        eligible_locations.iter().for_each(|location| is_counted[location.machine_index] = true);
-        let absent_count = is_counted.iter().filter(|is_counted| !**is_counted).count();
-        let eligible_machine_count = labels.len() - absent_count;
-        if absent_count <= labels.len().div_ceil(UNLABELED_DOMAIN_COUNT) {
-            is_counted.fill(true);
-        }
-        let mut ranks = vec![0];
-        for is_counted in is_counted {
-            ranks.push(ranks[ranks.len() - 1] + usize::from(is_counted));
-        }
+        let mut is_eligible = vec![false; labels.len()];
+        eligible_locations.iter().for_each(|location| is_eligible[location.machine_index] = true);
+        let [eligible_ranks, name_ranks] = [is_eligible, is_remaining].map(compute_ranks);
+        let eligible_machine_count = eligible_ranks[labels.len()];
+        let remaining_count = name_ranks[labels.len()];
+        let is_one_domain_absent = remaining_count.saturating_sub(eligible_machine_count)
+            <= remaining_count.div_ceil(UNLABELED_DOMAIN_COUNT);
+        let ranks = if is_one_domain_absent { name_ranks.clone() } else { eligible_ranks };
         let min_distance = ranks[labels.len()].div_ceil(UNLABELED_DOMAIN_COUNT).max(1);
         let mut labels = vec![String::new(); rack_indexes.len()];
         rack_indexes.into_iter().for_each(|(label, index)| label.clone_into(&mut labels[index]));
-        Self { locations, ranks, min_distance, rack_capacity, labels, eligible_machine_count }
+        Self {
+            locations,
+            ranks,
+            name_ranks,
+            min_distance,
+            rack_capacity,
+            labels,
+            eligible_machine_count,
+        }
     }
 
     /// Whether labels separate a shard's two replicas.
@@ -138,12 +157,21 @@ impl FailureDomains {
 
     /// The same while every machine is eligible.
     pub(crate) fn get_max_adjacent_count(&self) -> usize {
-        let count = self.get_machine_count().div_ceil(UNLABELED_DOMAIN_COUNT);
+        let count = self.name_ranks[self.get_machine_count()].div_ceil(UNLABELED_DOMAIN_COUNT);
         if self.separates_names() { count } else { 1 }
     }
 
     pub(super) fn get_name_distance(&self, left: NodeId, right: NodeId) -> usize {
-        self.get_location(left).machine_index.abs_diff(self.get_location(right).machine_index)
+        let [left, right] = [left, right].map(|node_id| self.get_location(node_id).machine_index);
+        self.get_machine_distance(left.min(right), left.max(right))
+    }
+
+    /// For different machines, returns one more than the number of remaining ones between them.
+    pub(super) fn get_machine_distance(&self, first_index: usize, last_index: usize) -> usize {
+        match first_index == last_index {
+            true => 0,
+            false => 1 + self.name_ranks[last_index] - self.name_ranks[first_index + 1],
+        }
     }
 
     pub(super) fn get_label(&self, rack_index: usize) -> &str {
@@ -222,6 +250,15 @@ impl FailureDomains {
     pub(super) fn get_min_distance(&self) -> usize {
         self.min_distance
     }
+}
+
+/// Returns the number of earlier machines that count, for each machine and then for the end.
+fn compute_ranks(is_counted: Vec<bool>) -> Vec<usize> {
+    let mut ranks = vec![0];
+    for is_counted in is_counted {
+        ranks.push(ranks[ranks.len() - 1] + usize::from(is_counted));
+    }
+    ranks
 }
 
 /// Each rack holds at most one replica of a shard, and at most what its nodes can carry.

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::failure_domains::compare_names;
 use super::ring::Ring;
 use super::{FailureDomains, SHARDS_PER_NODE, Table, Witnesses, build_genesis_table};
+use crate::controller::generation::start_generation;
 use crate::failure_detector::find_partners;
 use crate::format::handshake::NodeHello;
 use crate::id::{Incarnation, NodeId};
@@ -295,4 +296,58 @@ fn machine_with_two_labels_is_reported_and_neither_rack_is_survived() {
     assert_eq!(tolerance.critical_racks, ["rack0", "rack1"]);
     let text = tolerance.describe_missing_separation().unwrap();
     assert!(text.starts_with("the nodes of node0.lab have different racks"), "{text}");
+}
+
+#[test]
+fn label_of_a_node_that_is_down_or_removed_does_not_override_a_running_one() {
+    for (label, is_draining, expected) in [
+        (Some("rack0"), false, Some("rack0")),
+        (Some("rack0"), true, Some("rack0")),
+        (None, false, Some("rack1")),
+        (None, true, None),
+    ] {
+        let mut table = build_genesis_table(&build_hellos(4, 2, 0, |m| Some(m / 2))).unwrap();
+        table.members.get_mut(&NodeId(1)).unwrap().rack = label.map(str::to_owned);
+        let member = table.members.get_mut(&NodeId(2)).unwrap();
+        (member.rack, member.join_version) = (Some("rack1".to_owned()), 9);
+        (member.is_up, member.is_draining) = (false, is_draining);
+        assert_eq!(table.get_rack(NodeId(1)), expected);
+        let is_same_rack = FailureDomains::new(&table).is_same_rack(NodeId(1), NodeId(11));
+        assert_eq!(is_same_rack, expected == Some("rack0"));
+    }
+}
+
+#[test]
+fn removed_machines_separate_no_copies() {
+    for is_drained in [false, true] {
+        let mut table = build_genesis_table(&build_hellos(15, 1, 0, |_| None)).unwrap();
+        for node_id in [61, 81].map(NodeId) {
+            let member = table.members.get_mut(&node_id).unwrap();
+            (member.is_up, member.is_draining, member.is_lost) = (false, is_drained, !is_drained);
+        }
+        let get_rank =
+            |id| get_machine(id) - [6, 8].iter().filter(|it| **it < get_machine(id)).count();
+        for (index, replicas) in list_replicas(&table).into_iter().enumerate() {
+            assert!(get_rank(replicas[0]).abs_diff(get_rank(replicas[1])) >= 3, "{replicas:?}");
+            table.assignments[index].complete = [replicas[0], replicas[1]].into();
+        }
+        table.controllers = Ring::new(&table).choose_controllers(&table.controllers, true);
+        assert_eq!(table.compute_failure_tolerance().adjacent_machine_count, 3);
+        table.assignments[0].complete = [51, 91].map(NodeId).into();
+        assert_eq!(table.compute_failure_tolerance().adjacent_machine_count, 2);
+        assert!(FailureDomains::new(&table).may_fail_together(NodeId(51), NodeId(91)));
+    }
+}
+
+#[test]
+fn delta_has_only_the_new_forks() {
+    let mut table = build_labeled_table(&[0, 1, 2]);
+    for generation in 1..100 {
+        let next = start_generation(&table, generation, Vec::new());
+        let delta = table.compute_delta(&next).unwrap();
+        assert!(delta.assignments.iter().all(|(_, entry)| entry.forks.len() == 1));
+        assert!(table.apply_delta(&delta));
+        assert_eq!(table, next);
+    }
+    assert_eq!(table.assignments[0].forks.len(), 99);
 }

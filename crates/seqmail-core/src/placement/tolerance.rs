@@ -19,7 +19,7 @@ use crate::id::{NodeId, ShardId};
 pub struct FailureTolerance {
     /// Any this many machines can fail together.
     pub machine_count: usize,
-    /// Any this many machines that are consecutive in natural name order can fail together.
+    /// Any this many machines that are consecutive in natural name order, without the removed ones, can fail together.
     pub adjacent_machine_count: usize,
     /// The number of rack labels among the members that are up.
     pub rack_count: usize,
@@ -126,8 +126,10 @@ impl Ring {
     ) -> GroupTolerance {
         let max_tolerance = self.get_max_tolerance();
         let spare_count = locations.len().saturating_sub(required_count);
-        let distances = (locations.windows(spare_count + 1))
-            .map(|window| window[spare_count].machine_index - window[0].machine_index);
+        let distances = locations.windows(spare_count + 1).map(|window| {
+            let [first, last] = [0, spare_count].map(|index| window[index].machine_index);
+            self.get_domains().get_machine_distance(first, last)
+        });
         let racks = locations.iter().filter_map(|location| location.rack_index);
         let mut racks = Vec::from_iter(racks.filter(|_| self.get_domains().has_separate_racks()));
         racks.sort_unstable();
@@ -195,7 +197,10 @@ impl Table {
         }
         for (rack_index, machine_indexes) in &racks {
             // Where the placement ignores labels, a rack is survived only as a set of machines.
-            let span = machine_indexes[machine_indexes.len() - 1] - machine_indexes[0];
+            let span = domains.get_machine_distance(
+                machine_indexes[0],
+                machine_indexes[machine_indexes.len() - 1],
+            );
             let is_covered = domains.has_separate_racks()
                 || span < total.adjacent_machine_count
                 || machine_indexes.len() <= total.machine_count;
