@@ -4,6 +4,6 @@
 
 **Cause.** The table and the cluster file spelled the machine's address differently. The survey took the file's for a second silent machine, which it does not tolerate.
 
-**Fix.** Each silent member whose address the cluster file lacks accounts for one unknown silent address.
+**Fix.** Each silent member whose address the cluster file lacks accounts for one unknown silent address. That was [too generous](new-machines-pass-for-retired-ones.md).
 
 **Test.** `absent_machine_with_two_addresses_counts_once`.

@@ -50,7 +50,7 @@ pub fn list_surveyed_addresses<'a>(
     let members = table.members.iter().filter(|(node_id, member)| {
         voters.contains(node_id)
             || (member.is_up && (!member.is_draining || has_role(node_id)))
-            || !(member.is_lost || member.is_draining)
+            || !member.is_removed()
     });
     let members = members.filter(|(node_id, _)| !answered_nodes.contains(node_id));
     members.map(|(_, member)| &member.address).chain(seed_addresses).collect()
@@ -58,24 +58,21 @@ pub fn list_surveyed_addresses<'a>(
 
 /// `majority_labels` are those of the voters that share a rack with a majority. One machine of that rack
 /// may stay silent. Two may have changed their labels since `table`, and be the controller's new majority.
-pub fn compute_survey_coverage(
+pub fn compute_survey_coverage<'a>(
     table: &Table,
     majority_labels: &BTreeSet<Option<&str>>,
-    silent_addresses: &[String],
+    silent_addresses: &'a [String],
     seed_addresses: &[String],
 ) -> SurveyCoverage {
     let mut members = Vec::from_iter(&table.members);
     members.sort_by_key(|(_, member)| !member.is_lost);
     let node_ids: BTreeMap<_, _> = members.into_iter().map(|(id, it)| (&it.address, *id)).collect();
     // An address without a member is a machine of its own, in an unknown domain.
-    let mut silent_ids =
-        Vec::from_iter(silent_addresses.iter().map(|it| node_ids.get(it).copied()));
-    // Unless it stands for a silent member whose address the cluster file has changed or spells differently.
-    let is_unlisted = |it: &&String| node_ids.contains_key(it) && !seed_addresses.contains(it);
-    let alias_count = silent_addresses.iter().filter(is_unlisted).count();
-    if silent_ids.iter().filter(|node_id| node_id.is_none()).count() <= alias_count {
-        silent_ids.retain(Option::is_some);
-    }
+    let list_ids = |addresses: &[&String]| {
+        Vec::from_iter(addresses.iter().map(|it| node_ids.get(*it).copied()))
+    };
+    let mut silent_addresses = Vec::from_iter(silent_addresses);
+    let silent_ids = list_ids(&silent_addresses);
     let domains = FailureDomains::new(table);
     let are_within = |node_ids: &[Option<NodeId>], separation| {
         let is_within = |(left, right)| domains.get_separation(left, [right]) <= separation;
@@ -90,8 +87,17 @@ pub fn compute_survey_coverage(
         return SurveyCoverage::Complete;
     }
     // Otherwise each restart of a small cluster would need the earlier declarations again.
-    silent_ids.retain(|node_id| node_id.is_none_or(|node_id| !table.is_lost(node_id)));
-    match are_within(&silent_ids, Separation::SameDomain) {
+    silent_addresses.retain(|it| node_ids.get(*it).is_none_or(|node_id| !table.is_lost(*node_id)));
+    // The cluster file may have changed or respelled one machine's addresses. If it has instead
+    // replaced that machine by another, still only one machine that may have a newer table is silent.
+    let (known, unknown): (Vec<_>, Vec<_>) =
+        silent_addresses.iter().partition(|it| node_ids.contains_key(**it));
+    let get_host = |address: &&'a String| address.rsplit_once(':').map(|(host, _)| host);
+    let is_one_machine = unknown.len() <= known.len()
+        && BTreeSet::from_iter(unknown.iter().map(get_host)).len() == 1
+        && known.iter().all(|address| !seed_addresses.contains(address))
+        && are_within(&list_ids(&known), Separation::SameMachine);
+    match is_one_machine || are_within(&list_ids(&silent_addresses), Separation::SameDomain) {
         true => SurveyCoverage::AllButOneDomain,
         false => SurveyCoverage::None,
     }

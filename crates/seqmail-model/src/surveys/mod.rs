@@ -1,4 +1,4 @@
-//! Elections after changes of voters, rack labels and addresses, when a whole rack or any two
+//! Elections after changes of machines, voters, rack labels and addresses, when a whole rack or any two
 //! machines return on disks from any earlier moment.
 //!
 //! As in `generations`, a commit is one action of the machines that answer a leader. The quorum and
@@ -29,7 +29,7 @@ type MachineSet = u8;
 
 #[derive(Clone, Debug)]
 pub struct SurveyModel {
-    /// Each machine's first rack, as an index into `RACK_LABELS`. The cluster file lists every machine.
+    /// Each machine's first rack, as an index into `RACK_LABELS`. The cluster file lists every machine that is not retired.
     pub racks: Vec<Option<u8>>,
     /// The first machines are the first voters.
     pub founding_voter_count: usize,
@@ -41,6 +41,8 @@ pub struct SurveyModel {
     /// Changes of a label, all before the first commit.
     pub max_relabel_count: u8,
     pub has_address_changes: bool,
+    /// This many last machines are no founders, and as many before them retire before the disks are restored.
+    pub replaced_machine_count: usize,
     pub defect: Option<Defect>,
 }
 
@@ -54,6 +56,8 @@ pub enum Defect {
     OwnRackSkipped,
     /// An answer counts only for the address that it comes from.
     NodeIdsIgnored,
+    /// Each silent member that the cluster file lacks accounts for any silent address without a member.
+    AliasesCounted,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -87,6 +91,7 @@ struct CommittedTable {
     voters: MachineSet,
     /// The machines that stored it.
     holders: MachineSet,
+    members: MachineSet,
     options: Vec<NodeOptions>,
 }
 
@@ -110,9 +115,16 @@ impl Model for SurveyModel {
     fn init_states(&self) -> Vec<State> {
         let options = self.racks.iter().map(|&rack| NodeOptions { rack, has_new_address: false });
         let build_machine = |options| Machine { options, table_index: 0, is_recovering: false };
-        let (voters, holders) = ((1 << self.founding_voter_count) - 1, self.get_all_machines());
+        let voters = (1 << self.founding_voter_count) - 1;
+        let members = self.get_all_machines() >> self.replaced_machine_count;
+        let table = CommittedTable {
+            voters,
+            holders: members,
+            members,
+            options: options.clone().collect(),
+        };
         vec![State {
-            tables: vec![CommittedTable { voters, holders, options: options.clone().collect() }],
+            tables: vec![table],
             machines: options.map(build_machine).collect(),
             relabel_count: 0,
             has_old_disks: false,
@@ -127,8 +139,10 @@ impl Model for SurveyModel {
         } else if state.has_old_disks {
             // A set with the newest table can lose nothing, so one stands for all of them.
             let is_old = |index: usize| state.machines[index].table_index + 1 < state.tables.len();
-            let sets = sets
-                .filter(|set| *set == self.get_all_machines() || iter_indexes(*set).all(is_old));
+            let listed = self.get_listed_machines(state);
+            let sets = sets.filter(|set| {
+                *set == listed || (set & !listed == 0 && iter_indexes(*set).all(is_old))
+            });
             return actions.extend(sets.map(|answering| Action::Commit { answering, voters: 0 }));
         }
         if state.tables.len() <= self.max_commit_count {
@@ -175,7 +189,8 @@ impl Model for SurveyModel {
                     (machine.table_index, machine.is_recovering) = (table_index + 1, false);
                     options[index] = machine.options;
                 }
-                state.tables.push(CommittedTable { voters, holders: answering, options });
+                let members = state.tables[table_index].members | answering;
+                state.tables.push(CommittedTable { voters, holders: answering, members, options });
             }
             Action::Relabel { machine, rack } => {
                 let machine = &mut state.machines[machine];
@@ -204,7 +219,7 @@ impl Model for SurveyModel {
                 state.is_last_commit_current != Some(false)
             }),
             Property::always(ALL_MACHINES_SUFFICE, |model: &Self, state| {
-                model.find_leader_table(state, model.get_all_machines()).is_some()
+                model.find_leader_table(state, model.get_listed_machines(state)).is_some()
             }),
             Property::sometimes(OLD_DISKS_ARE_REPAIRED, |_, state: &State| {
                 state.is_last_commit_current == Some(true)
@@ -218,11 +233,23 @@ impl SurveyModel {
         (1 << self.racks.len()) - 1
     }
 
+    fn get_retiring_machines(&self) -> MachineSet {
+        let founders = self.get_all_machines() >> self.replaced_machine_count;
+        founders & !(founders >> self.replaced_machine_count)
+    }
+
+    fn get_listed_machines(&self, state: &State) -> MachineSet {
+        self.get_all_machines()
+            & !if state.has_old_disks { self.get_retiring_machines() } else { 0 }
+    }
+
     /// Returns the sets of machines whose old disks the guarantee covers now.
     fn list_survivable_sets(&self, state: &State) -> Vec<MachineSet> {
         let CommittedTable { voters, options, .. } = state.get_newest_table();
         let is_minority = |set: &MachineSet| (set & voters).count_ones() * 2 < voters.count_ones();
-        if self.has_faulty_pairs {
+        if voters & self.get_retiring_machines() != 0 {
+            return Vec::new();
+        } else if self.has_faulty_pairs {
             let pairs = (0..=self.get_all_machines()).filter(|set| set.count_ones() == 2);
             return pairs.filter(is_minority).collect();
         }
@@ -281,16 +308,24 @@ impl SurveyModel {
         majority_labels: &BTreeSet<Option<&str>>,
     ) -> SurveyCoverage {
         let table = committed.build_table();
-        let machines = state.machines.iter().enumerate();
-        let addresses: Vec<_> =
-            machines.map(|(index, it)| it.options.format_address(index)).collect();
+        let format_address = |index: usize| state.machines[index].options.format_address(index);
+        let addresses =
+            Vec::from_iter(iter_indexes(self.get_listed_machines(state)).map(format_address));
         let answered_nodes = match self.defect {
             Some(Defect::NodeIdsIgnored) => BTreeSet::new(),
             _ => iter_indexes(answering).map(to_node_id).collect(),
         };
         let voters = table.controllers.iter().copied().collect();
         let mut silent = list_surveyed_addresses(&table, &voters, &answered_nodes, &addresses);
-        silent.retain(|address| iter_indexes(answering).all(|it| addresses[it] != **address));
+        silent.retain(|address| iter_indexes(answering).all(|it| format_address(it) != **address));
+        if self.defect == Some(Defect::AliasesCounted) {
+            let is_known =
+                |address: &&String| table.members.values().any(|it| it.address == **address);
+            let unlisted_count = silent.iter().filter(|it| !addresses.contains(it)).count();
+            if silent.iter().filter(|it| !is_known(it)).count() <= unlisted_count {
+                silent.retain(is_known);
+            }
+        }
         if self.defect == Some(Defect::OwnRackSkipped) {
             let members = table.members.values();
             for member in members.filter(|it| majority_labels.contains(&it.rack.as_deref())) {
@@ -317,7 +352,7 @@ impl CommittedTable {
         let hellos = [0, 1].map(to_node_id).map(build_hello);
         let mut table = build_genesis_table(&hellos).expect("there are two founders");
         table.controllers = iter_indexes(self.voters).map(to_node_id).collect();
-        for (index, options) in self.options.iter().enumerate() {
+        for (index, options) in iter_indexes(self.members).map(|it| (it, self.options[it])) {
             let (address, rack) =
                 (options.format_address(index), to_label(options.rack).map(str::to_owned));
             let node_id = to_node_id(index);

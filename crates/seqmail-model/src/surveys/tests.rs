@@ -13,6 +13,7 @@ fn build_model(racks: &[u8], founding_voter_count: usize) -> SurveyModel {
         max_commit_count: 2,
         max_relabel_count: 0,
         has_address_changes: false,
+        replaced_machine_count: 0,
         defect: None,
     }
 }
@@ -62,6 +63,25 @@ fn machines_that_have_left_a_rack_are_surveyed() {
 fn node_answers_a_survey_from_a_new_address() {
     let model = SurveyModel { has_address_changes: true, ..build_model(&[0, 0, 1, 2, 3], 3) };
     assert_rule_is_needed(model, Defect::NodeIdsIgnored, ALL_MACHINES_SUFFICE);
+}
+
+#[test]
+fn new_machines_do_not_pass_for_a_retired_rack() {
+    let model = SurveyModel {
+        has_faulty_pairs: true,
+        replaced_machine_count: 2,
+        ..build_model(&[0, 1, 2, 2, 3, 4], 2)
+    };
+    assert_rule_is_needed(model, Defect::AliasesCounted, NO_COMMIT_IS_LOST);
+}
+
+#[test]
+fn new_machine_may_stay_silent_beside_a_retired_one() {
+    for (racks, has_faulty_pairs) in [([0, 1, 2, 3, 4], true), ([0, 0, 1, 1, 2], false)] {
+        let model =
+            SurveyModel { has_faulty_pairs, replaced_machine_count: 1, ..build_model(&racks, 2) };
+        assert_rule_is_needed(model, Defect::NoSurvey, NO_COMMIT_IS_LOST);
+    }
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The survey of table versions, before an election that relies on a lost voter or on one rack.
 
 use seqmail_core::placement::CopyCount;
+use seqmail_sim::declaration_schedule::commit_to_every_shard;
 use seqmail_sim::{Fault, World, WorldConfig, assert_scenario};
 
 use super::support::*;
@@ -52,6 +53,32 @@ fn absent_machine_with_two_addresses_counts_once() {
         restore_power(world, 0..4)?;
         world.run_until("a leader is elected", |world| world.find_leader().is_some())
     });
+}
+
+/// Machine 5 replaces machine 3, and joins the rack of machine 4. The others have not heard of that.
+#[test]
+fn new_machine_of_another_rack_does_not_pass_for_a_retired_one_of_the_majority_rack() {
+    assert_scenario(
+        |seed| WorldConfig { racks: vec![0, 0, 0, 0, 1, 1], ..WorldConfig::new(seed, 5) },
+        |world| {
+            world.create_cluster()?;
+            world.wait_until_redundant()?;
+            world.inject(Fault::PowerLoss(4))?;
+            let copies = [0, 1, 2].map(|node| (node, world.copy_disk(node)));
+            let new_node = world.add_node(5)?;
+            world.inject(Fault::Drain(3))?;
+            world.run_for(seconds(5))?;
+            world.destroy_machine(3)?;
+            world.unlist_node(3);
+
+            world.inject_all([0, 1, 2, 5].map(Fault::PowerLoss))?;
+            copies.into_iter().for_each(|(node, copy)| world.restore_disk(node, copy));
+            restore_power(world, [0, 1, 2, 4])?;
+            assert!(!world.run_for_at_most(seconds(10), |world| world.find_leader().is_some())?);
+            assert!(world.list_awaited_addresses().contains(&new_node));
+            Ok(())
+        },
+    );
 }
 
 /// The cluster file lists a machine that never starts, and that the survey may omit.
@@ -131,15 +158,39 @@ fn finished_survey_does_not_cover_later_restarts() {
 /// An expected failure: the controller has one member in each rack, and needs all three.
 #[test]
 #[should_panic(expected = "no leader without the absent machine")]
-fn five_machines_in_three_racks_continue_after_a_power_loss_without_one() {
+fn five_machines_in_three_racks_continue_after_a_power_loss_without_one_of_the_large_rack() {
     assert_scenario(
         |seed| build_config(seed, &[0, 0, 0, 1, 2]),
         |world| {
             cut_all_power(world)?;
-            restore_power(world, 0..4)?;
+            let is_voter =
+                |node: &usize| world.get_table().controllers.contains(&world.get_node_id(*node));
+            let absent = (0..3).find(is_voter).unwrap();
+            restore_power(world, (0..5).filter(|machine| *machine != absent))?;
             let has_leader = world.run_for_at_most(seconds(10), |it| it.find_leader().is_some())?;
             assert!(has_leader, "no leader without the absent machine");
             Ok(())
+        },
+    );
+}
+
+/// Machines 0 to 3 start on the disks of one instant, exactly as after a total power loss. Machine 4
+/// is the only one with the later commits.
+#[test]
+fn five_machines_in_three_racks_must_wait_for_the_machine_of_a_small_rack() {
+    assert_scenario(
+        |seed| build_config(seed, &[0, 0, 0, 1, 2]),
+        |world| {
+            world.create_cluster()?;
+            world.wait_until_redundant()?;
+            world.inject_all((0..3).map(Fault::PowerLoss))?;
+            let copy = world.copy_disk(3);
+            commit_to_every_shard(world)?;
+            world.inject_all([3, 4].map(Fault::PowerLoss))?;
+            world.restore_disk(3, copy);
+            restore_power(world, 0..4)?;
+            assert!(!world.run_for_at_most(seconds(10), |world| world.find_leader().is_some())?);
+            world.check_convergence()
         },
     );
 }
