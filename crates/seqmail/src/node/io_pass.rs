@@ -3,6 +3,7 @@
 use std::mem;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -177,6 +178,7 @@ impl Io {
         state.core.set_time(now);
         self.inputs.deliver_to(&mut state.core);
         self.inputs.needs_full_flush |= is_interrupted;
+        runtime.pass_count.fetch_add(1, Ordering::Relaxed);
         for pong in self.pinger.iter().flat_map(Pinger::iter_pongs) {
             state.core.handle_pong(pong);
         }

@@ -7,6 +7,7 @@ mod checkpoint_files;
 mod cpu_sampler;
 mod cpu_share;
 mod creation;
+mod hang_monitor;
 mod io_pass;
 mod io_thread;
 mod lending;
@@ -46,6 +47,7 @@ use seqmail_core::turn::Application;
 
 use self::cpu_sampler::run_cpu_sampler;
 use self::creation::{apply_creation_record, create_creation_feed, record_creation};
+use self::hang_monitor::{SAMPLE_INTERVAL, run_hang_monitor};
 use self::io_pass::Io;
 use self::io_thread::run_io_thread;
 pub use self::options::NodeOptions;
@@ -240,6 +242,10 @@ impl Node {
         });
         node.recorder = Some(recorder.map_err(NodeError::Start)?);
         runtime.spawn_thread("seqmail-cpu", run_cpu_sampler).map_err(NodeError::Start)?;
+        let weak_runtime = Arc::downgrade(&runtime);
+        (thread::Builder::new().name("seqmail-hang".to_owned()))
+            .spawn(move || run_hang_monitor(&weak_runtime, SAMPLE_INTERVAL))
+            .map_err(NodeError::Start)?;
         let watchdog = runtime.spawn_thread("seqmail-watchdog", run_watchdog);
         node.watchdog = Some(watchdog.map_err(NodeError::Start)?);
         if app.has_global_lock {

@@ -4,7 +4,7 @@ use std::io;
 use std::num::NonZeroUsize;
 use std::os::fd::OwnedFd;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant, SystemTime};
@@ -55,6 +55,8 @@ pub(super) struct Runtime {
     pub used_monitor_count: AtomicUsize,
     /// A task has no thread, because none could start. Changes only while `state` is locked.
     pub is_worker_missing: AtomicBool,
+    /// The I/O passes so far.
+    pub pass_count: AtomicU64,
     /// A `timerfd`, because setting it wakes no thread.
     watchdog_timer: OwnedFd,
     /// Never held during a wait for sockets, TLS or a handler.
@@ -124,6 +126,7 @@ impl Runtime {
             loan_queue: state.loans.queue.clone(),
             used_monitor_count: AtomicUsize::new(0),
             is_worker_missing: AtomicBool::new(false),
+            pass_count: AtomicU64::new(0),
             watchdog_timer: timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?,
             state: Mutex::new(state),
             unpark_signals: (0..MAX_WORKER_COUNT).map(|_| Condvar::new()).collect(),
