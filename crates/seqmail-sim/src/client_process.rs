@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use seqmail_core::client::{
-    self, ClientConfig, ClientCore, Event, OperationId, Output, Reply, SendId, SnapshotStep,
+    self, ClientConfig, ClientCore, Event, IncomingMessage, OperationId, Output, Reply, SendId,
+    SnapshotStep,
 };
 use seqmail_core::format::client::{PairCounts, ReadKind};
 use seqmail_core::format::decode_value;
 use seqmail_core::format::message::DELIVERY_OVERHEAD_BYTES;
+use seqmail_core::format::reply::split_reply;
 use seqmail_core::id::ActorId;
 use seqmail_core::time::Instant;
 
@@ -200,6 +202,7 @@ impl ClientProcess {
         let (send_count, operation_count) = (run.sends.len(), run.operations.len());
         let is_session_idle =
             self.name.is_none() || run.received_count == Some(self.consumed_count);
+        let is_session_idle = is_session_idle && !run.core.has_unconsumed_replies();
         (send_count + operation_count > 0 || !is_session_idle).then(|| {
             format!(
                 "client {:?} has {send_count} sends and {operation_count} operations outstanding, \
@@ -372,10 +375,15 @@ impl ClientProcess {
                 self.get_run().received_count = Some(consumed_count);
             }
             Event::SessionFailed(error) => return Err(violation!(ClientStream, "{error}")),
-            Event::TableChanged
-            | Event::SnapshotAdvanced
-            | Event::Reply(_)
-            | Event::RepliesConsumed => {}
+            Event::Reply(IncomingMessage { number, sender, payload }) => {
+                let mailbox =
+                    self.get_run().core.get_reply_mailbox().expect("a session has a table");
+                let (_, body) = split_reply(&payload).ok_or_else(|| {
+                    violation!(Integrity, "{mailbox} got a reply without a header")
+                })?;
+                shared.lock().history.record_reply(mailbox, number, sender, body)?;
+            }
+            Event::TableChanged | Event::SnapshotAdvanced | Event::RepliesConsumed => {}
         }
         Ok(())
     }

@@ -90,6 +90,8 @@ pub struct WorkloadConfig {
     /// The share of the clients' random sends that start a `Reaction::Tick`, whose sends form routes.
     /// Above 0, ticks also skip, repeat and replace recipients at times.
     pub tick_probability: f64,
+    /// The share of the clients' random messages that get a reply in the client's reply mailbox.
+    pub reply_probability: f64,
     /// Clients acknowledge only once this many bytes are unacknowledged, or at the end of their
     /// stream. With `None`, they acknowledge a random prefix at random times.
     pub acknowledgement_batch_bytes: Option<usize>,
@@ -147,6 +149,7 @@ impl WorldConfig {
                 amplification_probability: 0.0,
                 burst_probability: 0.0,
                 tick_probability: 0.0,
+                reply_probability: 0.0,
                 acknowledgement_batch_bytes: None,
                 step_graph: StepGraph::default(),
             },
@@ -217,6 +220,7 @@ impl WorldConfig {
                 amplification_probability: [0.0, 0.0, 0.05][rng.usize(..3)],
                 burst_probability: 0.0,
                 tick_probability: [0.0, 0.03, 0.1][rng.usize(..3)],
+                reply_probability: [0.0, 0.0, 0.0, 0.1, 0.8][seed as usize % 5],
                 acknowledgement_batch_bytes: None,
                 step_graph: StepGraph::draw(rng),
             },
@@ -227,6 +231,11 @@ impl WorldConfig {
             config.workload.burst_probability = 0.05;
         }
         config
+    }
+
+    /// A client that gets replies has a second mailbox.
+    pub(crate) fn count_client_mailboxes(&self) -> usize {
+        self.client_count * (1 + usize::from(self.workload.reply_probability > 0.0))
     }
 
     /// Returns the largest batch that a client may wait for before it acknowledges.

@@ -98,7 +98,7 @@ impl Bounds<'_> {
         let mailbox_count = 1 + vote_count * pair_count + 2 * voter_counts.len();
         let mut max_bytes = limits.shard_inbox_bytes
             + mailbox_count * mailbox_bytes
-            + self.config.client_count * client_bytes;
+            + self.config.count_client_mailboxes() * client_bytes;
         if has_growth {
             let vote_bytes = pair_count * graph.step_count * self.get_workload_message_bytes();
             let growth_bytes = (limits.shard_inbox_bytes / 2).max(MIN_GROWTH_BYTES);

@@ -2,6 +2,7 @@
 
 pub(crate) mod pacing;
 pub(crate) mod reduction;
+mod replies;
 pub(crate) mod steps;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -76,6 +77,8 @@ pub(crate) struct Workload {
     pub is_generating: bool,
     /// Whether an actor can reach its parking quota, beyond which all its senders are refused.
     pub is_inbox_small: bool,
+    /// A reply mailbox with this many bytes may be discarded while its client is away.
+    pub full_mailbox_bytes: usize,
     pub slow_actors: BTreeMap<ActorId, Duration>,
     pub failing_actors: BTreeSet<ActorId>,
     /// The most that each actor has sent in one retry after a wait for room.
@@ -147,6 +150,7 @@ impl SharedWorkload {
             shard_map: ShardMap { shard_count: 1, graphs: BTreeMap::new() },
             is_generating: false,
             is_inbox_small: false,
+            full_mailbox_bytes: 0,
             slow_actors: BTreeMap::new(),
             failing_actors: BTreeSet::new(),
             max_retry_bytes: BTreeMap::new(),
@@ -393,7 +397,10 @@ impl Handler<'_> {
     fn handle_message(&mut self, sender: ActorId, payload: &[u8]) -> Result<(), Violation> {
         let actor = self.context.get_actor();
         match self.take_message(sender, payload)? {
-            Reaction::Random { hop_count } => self.react_randomly(sender, hop_count),
+            Reaction::Random { hop_count } => {
+                self.reply_randomly(sender);
+                self.react_randomly(sender, hop_count);
+            }
             Reaction::Forward(route) => {
                 if let Some((next, rest)) = route.split_first() {
                     self.send(vec![*next], Reaction::Forward(rest.to_vec()));
@@ -456,10 +463,15 @@ impl Handler<'_> {
     }
 
     /// Returns the message, and the recipients for which it is refused.
-    fn send(
+    fn send(&mut self, recipients: Vec<ActorId>, reaction: Reaction) -> (MessageId, Vec<ActorId>) {
+        self.send_with_header(recipients, reaction, &[])
+    }
+
+    fn send_with_header(
         &mut self,
         mut recipients: Vec<ActorId>,
         reaction: Reaction,
+        header: &[u8],
     ) -> (MessageId, Vec<ActorId>) {
         let (sender, source) = (self.context.get_actor(), Some(self.turn));
         // The runtime takes every message from a vertex to a step actor for a vote.
@@ -470,6 +482,7 @@ impl Handler<'_> {
             self.workload.create_message(sender, source, recipients.clone(), reaction);
         tracing::debug!("sends {id:?} to {recipients:?}");
         let is_first = !std::mem::replace(&mut self.has_sent, true) && recipients.len() == 1;
+        let payload = if header.is_empty() { payload } else { [header, &payload].concat() };
         let (prefix, payload) = payload.split_at(self.workload.rng.usize(..MIN_PAYLOAD_BYTES));
         let (recipient_count, mut refusals) = (recipients.len(), Vec::new());
         self.context.multicast_with_prefix(recipients, prefix, payload, |recipient, error| {

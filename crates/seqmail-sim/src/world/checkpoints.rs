@@ -19,6 +19,8 @@ impl World {
     /// Starts a client that takes and checks checkpoints whenever there is load. It also stops and
     /// continues the cluster, and crashes at random.
     pub fn start_checkpoints(&mut self) {
+        // A restore can change a name's reply mailbox, and no client then reads the earlier one.
+        self.environment.workload.lock().config.reply_probability = 0.0;
         self.checkpoints = Some(CheckpointProcess::new(Goal::Repeat, &mut self.environment));
     }
 

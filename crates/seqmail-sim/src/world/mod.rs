@@ -116,6 +116,8 @@ impl World {
         let workload = SharedWorkload::new(config.workload.clone(), rng.fork());
         workload.lock().is_inbox_small =
             config.limits.shard_inbox_bytes < Limits::default().shard_inbox_bytes;
+        workload.lock().full_mailbox_bytes =
+            config.get_max_acknowledgement_batch_bytes().min(config.limits.shard_inbox_bytes / 4);
         let mut environment = Environment {
             scheduler: Scheduler::default(),
             network: Network::new(config.network.clone(), rng.fork()),
@@ -488,7 +490,7 @@ impl World {
         Bounds {
             config: &self.environment.config,
             node_count: self.nodes.len(),
-            actor_count: workload.actors.len() + workload.clients.len(),
+            actor_count: workload.actors.len() + self.get_config().count_client_mailboxes(),
             sent_bytes: workload.history.get_sent_bytes(),
             shard_map: workload.shard_map.clone(),
             step_senders: [STEP_GROUP, REDUCER_GROUP]

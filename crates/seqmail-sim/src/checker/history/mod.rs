@@ -7,6 +7,7 @@
 //! exactly what it accepted, in order.
 
 mod queries;
+mod replies;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -19,6 +20,7 @@ use seqmail_core::time::Instant;
 use serde::{Deserialize, Serialize};
 
 pub use self::queries::{Attempt, PairTotals};
+use self::replies::ReplyMailbox;
 use super::{Violation, ensure, violation};
 use crate::payload::{MessageId, decode_marker, encode_payload, find_markers};
 
@@ -45,6 +47,7 @@ pub(crate) struct History {
     pairs: BTreeMap<(ActorId, ActorId), Pair>,
     /// The messages that each client name has received, by number.
     streams: BTreeMap<ActorId, Vec<MessageId>>,
+    reply_mailboxes: BTreeMap<ActorId, ReplyMailbox>,
     sent_bytes: usize,
     /// For each table version, its shard map and each shard's complete replicas as machine bits.
     complete_machines: BTreeMap<u64, (ShardMap, Vec<u64>)>,
@@ -466,6 +469,7 @@ impl History {
     fn confirm_receipt(&mut self, id: MessageId, recipient: ActorId) -> Result<(), Violation> {
         let MessageRecord { sender, outcome, .. } = self.messages[id.0 as usize];
         ensure!(outcome != SendOutcome::Refused, ExactlyOnce, "{id:?} was refused and is handled");
+        let may_discard = self.may_discard(recipient);
         let pair = self.pairs.entry((sender, recipient)).or_default();
         let pending = &pair.sent[pair.next_index..];
         let skipped_count = pending.iter().position(|other| *other == id).ok_or_else(|| {
@@ -475,7 +479,7 @@ impl History {
             let skipped = &mut self.messages[other.0 as usize];
             skipped.is_skipped = true;
             ensure!(
-                skipped.outcome != SendOutcome::Accepted,
+                skipped.outcome != SendOutcome::Accepted || may_discard,
                 ExactlyOnce,
                 "{recipient} handled {id:?} from {sender} before the earlier {other:?}"
             );

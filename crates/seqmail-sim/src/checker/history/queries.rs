@@ -61,10 +61,11 @@ impl History {
         self.pairs.get(&(sender, recipient)).map_or(0, |pair| pair.send_count - pair.refused_count)
     }
 
-    /// Returns everyone for whom any turn of `sender` has had a send accepted.
+    /// Returns everyone for whom any turn of `sender` has had a send accepted, other than a reply.
     pub fn list_recipients(&self, sender: ActorId) -> BTreeSet<ActorId> {
         let messages = self.messages.iter().filter(|message| message.sender == sender);
-        messages.flat_map(|message| message.recipients.iter().copied()).collect()
+        let recipients = messages.flat_map(|message| message.recipients.iter().copied());
+        recipients.filter(|recipient| !self.reply_mailboxes.contains_key(recipient)).collect()
     }
 
     /// Returns the sender of each pair whose recipient is in `group`.
@@ -83,6 +84,8 @@ impl History {
         let pending = self.pairs.iter().flat_map(|(&(sender, recipient), pair)| {
             pair.sent[pair.next_index..].iter().map(move |id| (*id, sender, recipient))
         });
-        pending.filter(|(id, ..)| self.get_outcome(*id) == SendOutcome::Accepted)
+        pending.filter(|(id, _, recipient)| {
+            self.get_outcome(*id) == SendOutcome::Accepted && !self.may_discard(*recipient)
+        })
     }
 }
