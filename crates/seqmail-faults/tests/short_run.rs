@@ -24,6 +24,13 @@ fn two_disk_faults_with_three_copies_cause_no_violation() {
     assert_run_passes("--machines 6 --copies 3 --rate 100 --faults 1 --kinds rack-last-batch-flip");
 }
 
+#[test]
+fn changed_addresses_beside_disk_faults_cause_no_violation() {
+    assert_run_passes(
+        "--machines 4 --racks 2 --rate 100 --faults 2 --kinds readdress-with-wipe,readdress-with-old-copy",
+    );
+}
+
 fn assert_run_passes(arguments: &str) {
     let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let output = Command::new(PROGRAM)

@@ -89,6 +89,7 @@ impl LocalCluster {
         let nodes: Vec<_> = (ports.into_iter().enumerate())
             .map(|(index, port)| LocalNode {
                 process: None,
+                host: HOST,
                 port,
                 data_directory: directory.get_path().join(format!("node-{index}")),
                 log_path: log_directory.join(format!("node-{index}.log")),
@@ -115,6 +116,25 @@ impl LocalCluster {
         Ok(self.cluster_file.save_new(&path)?)
     }
 
+    /// Gives the machine's nodes another IP address from their next start, also in the cluster file.
+    pub fn change_addresses(&mut self, machine: usize) -> Result<()> {
+        let path = self.get_cluster_file_path();
+        let mut text = fs::read_to_string(&path)?;
+        let range = self.get_node_range(machine);
+        for node in &mut self.nodes[range] {
+            let previous = format!("{:?}", node.get_address());
+            node.host = if node.host == HOST { ALTERNATE_HOST } else { HOST };
+            text = text.replace(&previous, &format!("{:?}", node.get_address()));
+        }
+        // A client may start meanwhile.
+        let temporary_path = path.with_extension("new");
+        fs::copy(&path, &temporary_path)?;
+        fs::write(&temporary_path, text)?;
+        fs::rename(temporary_path, &path)?;
+        self.cluster_file = ClusterFile::load(&path)?;
+        Ok(())
+    }
+
     pub fn get_cluster_file(&self) -> &ClusterFile {
         &self.cluster_file
     }
@@ -133,9 +153,10 @@ impl LocalCluster {
         self.nodes.len().div_ceil(self.options.nodes_per_machine)
     }
 
-    /// Returns the machine of the node that listens on `address`.
+    /// Returns the machine of the node that listens on `address`, or did before `change_addresses`.
     pub fn find_machine(&self, address: &str) -> Option<usize> {
-        let index = self.nodes.iter().position(|node| node.get_address() == address)?;
+        let port: u16 = address.rsplit_once(':')?.1.parse().ok()?;
+        let index = self.nodes.iter().position(|node| node.port.get_port() == port)?;
         Some(index / self.options.nodes_per_machine)
     }
 
@@ -270,9 +291,11 @@ impl Drop for LocalCluster {
 }
 
 const HOST: &str = "127.0.0.1";
+const ALTERNATE_HOST: &str = "127.0.0.2";
 
 struct LocalNode {
     process: Option<ChildProcess>,
+    host: &'static str,
     port: PortReservation,
     data_directory: PathBuf,
     log_path: PathBuf,
@@ -280,6 +303,6 @@ struct LocalNode {
 
 impl LocalNode {
     fn get_address(&self) -> String {
-        format!("{HOST}:{}", self.port.get_port())
+        format!("{}:{}", self.host, self.port.get_port())
     }
 }

@@ -27,13 +27,13 @@ fn check_stream<'a>(name: &str, entries: &'a [Entry], report: &mut Report) -> St
     let mut previous_number: Option<u64> = None;
     for entry in entries {
         match &entry.record {
-            Record::Connected { .. } => (previous_number, reply_number) = (None, 0),
+            Record::Connected { .. } => previous_number = None,
             Record::AcknowledgeStarted { number } => {
                 maybe_acknowledged = maybe_acknowledged.max(*number);
             }
             Record::Acknowledged { number } => acknowledged = acknowledged.max(*number),
             &Record::Received { number, sender, ref output, request_nonce: Some(expected) } => {
-                // Replies have their own numbers, which the discarded ones take too.
+                // Replies have their own numbers, which the discarded ones take too. They continue in the next session.
                 if number <= mem::replace(&mut reply_number, number) {
                     let detail = format_args!("{name} received reply {number} out of sequence");
                     report.add_violation(Violation::StreamNumbering, detail);

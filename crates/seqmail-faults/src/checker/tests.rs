@@ -144,6 +144,21 @@ fn reply_to_another_request_is_found() {
 }
 
 #[test]
+fn reply_numbers_must_rise_across_sessions() {
+    for (numbers, expected) in [([2, 5], &[][..]), ([2, 2], &[StreamNumbering])] {
+        assert_violations(expected, |run| {
+            let build_reply = |index: usize| {
+                let (number, sender, nonce) = (numbers[index], get_worker_id(0), index as u64 + 1);
+                let output = Output::Reply { nonce: 100 + nonce, request_nonce: nonce };
+                Record::Received { number, sender, output, request_nonce: Some(nonce) }
+            };
+            run.client.truncate(FINAL_CONNECT_INDEX - 1);
+            run.client.extend([build_reply(0), connect(4), build_reply(1)]);
+        });
+    }
+}
+
+#[test]
 fn stream_numbering_is_checked() {
     let expected = [StreamNumbering];
     assert_violations(&expected, |run| run.client.push(receive_reply(2, 102, 2)));

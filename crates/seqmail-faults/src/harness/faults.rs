@@ -5,20 +5,18 @@ use std::{fmt, mem, thread};
 use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
 use fastrand::Rng;
-use seqmail::{Assignment, ClientError, CopyCount, NodeId};
+use seqmail::{ClientError, NodeId};
 use seqmail_cli::local_cluster::MachineState;
 use seqmail_cli::local_cluster::network::{Action, CLIENTS, FilterId, list_links};
 
 use super::damage::{DiskFault, DiskSnapshot, wipe_machine};
 use super::disks::Disk;
+use super::operator::may_need_declaration;
 use super::outage::run_outages;
 use super::racks::run_rack_fault;
 use super::restore::restore_run;
 use super::testbed::{SPARE_MACHINE_COUNT, Testbed};
 use crate::load::draw_duration;
-
-/// From this size, a cluster recovers by itself from a total power loss with one machine gone.
-const MIN_MACHINES_FOR_AUTOMATIC_RECOVERY: usize = 4;
 
 /// `docs/internals/fault-testing.md` describes each kind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
@@ -38,6 +36,10 @@ pub enum FaultKind {
     RestartAllWithWipe,
     RestartAllWithOldCopy,
     RestartAllWithBitFlip,
+    Readdress,
+    ReaddressWithWipe,
+    ReaddressWithOldCopy,
+    ReaddressWithBitFlip,
     OutageWithWipe,
     OutageWithOldCopy,
     OutageWithBitFlip,
@@ -84,15 +86,29 @@ impl FaultKind {
         (RackWipe..=RackLastBatchFlip).contains(&self)
     }
 
+    fn changes_addresses(self) -> bool {
+        (Readdress..=ReaddressWithBitFlip).contains(&self)
+    }
+
     fn has_outages(self) -> bool {
         (OutageWithWipe..=OutageWithLoss).contains(&self)
     }
 
     pub fn get_disk_fault(self) -> Option<DiskFault> {
         Some(match self {
-            Wipe | RestartAllWithWipe | OutageWithWipe | RackWipe => DiskFault::Wipe,
-            OldCopy | RestartAllWithOldCopy | OutageWithOldCopy | RackOldCopy => DiskFault::OldCopy,
-            BitFlip | RestartAllWithBitFlip | OutageWithBitFlip | RackBitFlip => DiskFault::BitFlip,
+            Wipe | RestartAllWithWipe | ReaddressWithWipe | OutageWithWipe | RackWipe => {
+                DiskFault::Wipe
+            }
+            OldCopy
+            | RestartAllWithOldCopy
+            | ReaddressWithOldCopy
+            | OutageWithOldCopy
+            | RackOldCopy => DiskFault::OldCopy,
+            BitFlip
+            | RestartAllWithBitFlip
+            | ReaddressWithBitFlip
+            | OutageWithBitFlip
+            | RackBitFlip => DiskFault::BitFlip,
             LastBatchFlip | OutageWithLastBatchFlip | RackLastBatchFlip => DiskFault::LastBatchFlip,
             ZeroedBatches | OutageWithZeroedBatches => DiskFault::ZeroedBatches,
             LoseMachine | RestartAllLosingMachine | OutageWithLoss => DiskFault::Loss,
@@ -101,7 +117,7 @@ impl FaultKind {
     }
 
     pub fn has_one_target(self) -> bool {
-        !matches!(self, RestartAll | RollingRestart | AddMachine | Restore)
+        !matches!(self, RestartAll | Readdress | RollingRestart | AddMachine | Restore)
     }
 
     fn stops_all(self) -> bool {
@@ -112,7 +128,7 @@ impl FaultKind {
                 | RestartAllWithWipe
                 | RestartAllWithOldCopy
                 | RestartAllWithBitFlip
-        )
+        ) || self.changes_addresses()
     }
 }
 
@@ -195,6 +211,9 @@ impl ActiveFault {
             _ if kind.stops_all() => {
                 fault.stopped_machines = [vec![machine], others].concat();
                 cut_power(testbed, &fault.stopped_machines)?;
+                if kind.changes_addresses() {
+                    change_addresses(testbed, random, kind.get_disk_fault(), &[machine])?;
+                }
             }
             Kill | LoseMachine | Wipe | OldCopy | BitFlip | LastBatchFlip | ZeroedBatches => {
                 testbed.cluster.kill(machine);
@@ -318,17 +337,23 @@ impl ActiveFault {
     }
 }
 
-/// Whether the manual lets the cluster wait for `machine` after a total power loss.
-pub fn may_need_declaration(testbed: &Testbed, machine: usize) -> bool {
-    let is_lost = |node_id: NodeId| testbed.find_machine(node_id) == Some(machine);
-    let has_unconfirmable_peer = |entry: &Assignment| {
-        entry.complete.into_iter().any(is_lost)
-            && entry.witnesses.unconfirmable_replicas.iter().any(|node_id| !is_lost(*node_id))
-    };
-    testbed.list_running_machines(Some(machine)).len() + 1 < MIN_MACHINES_FOR_AUTOMATIC_RECOVERY
-        || testbed.rack_count.is_some()
-        || testbed.table.copy_count == CopyCount::Three
-        || testbed.table.assignments.iter().any(has_unconfirmable_peer)
+/// Gives some machines new addresses, while all are stopped. `disk_fault` will hit `damaged_machines`.
+pub fn change_addresses(
+    testbed: &mut Testbed,
+    random: &mut Rng,
+    disk_fault: Option<DiskFault>,
+    damaged_machines: &[usize],
+) -> Result<()> {
+    // A new disk at a new address is another machine, so the previous one would count as absent.
+    let keeps_disks = disk_fault.is_none_or(|fault| fault == DiskFault::OldCopy);
+    // The running clients keep their cluster file, in which machine 0 stays valid.
+    let mut machines = Vec::from_iter(1..testbed.cluster.get_machine_count() - SPARE_MACHINE_COUNT);
+    machines.retain(|machine| keeps_disks || !damaged_machines.contains(machine));
+    random.shuffle(&mut machines);
+    machines.truncate(random.usize(1..=machines.len().max(1)));
+    testbed.log(format_args!("  new addresses of machines {machines:?}"));
+    machines.into_iter().try_for_each(|machine| testbed.cluster.change_addresses(machine))?;
+    testbed.connect_again()
 }
 
 /// With privileges, this also discards what the file systems have not written out.

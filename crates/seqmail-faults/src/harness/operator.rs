@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use seqmail::{ClientError, ClusterStatus, NodeId};
+use seqmail::{Assignment, ClientError, ClusterStatus, CopyCount, NodeId};
 
 use super::testbed::Testbed;
 
@@ -38,6 +38,54 @@ impl Operator {
         self.damaged_machines.clear();
         self.wiped_machines.clear();
     }
+}
+
+/// Whether the manual lets the cluster wait for `machine` after a total power loss. It goes by where the
+/// roles are, and not by what the table says about them.
+pub fn may_need_declaration(testbed: &Testbed, machine: usize) -> bool {
+    let table = &testbed.table;
+    let list_machines = |node_ids: &mut dyn Iterator<Item = &NodeId>| {
+        BTreeSet::from_iter(node_ids.filter_map(|node_id| testbed.find_machine(*node_id)))
+    };
+    let share_rack = |left: usize, right: usize| {
+        testbed.rack_count.is_some() && testbed.get_rack(left) == testbed.get_rack(right)
+    };
+    let voters = list_machines(&mut table.controllers.iter());
+    let count_rack_voters = |voter| voters.iter().filter(|it| share_rack(**it, voter)).count();
+    let is_needed_as_voter = voters.contains(&machine)
+        && (voters.len() <= 3
+            || voters.iter().any(|it| {
+                *it != machine
+                    && count_rack_voters(*it) >= 2 + usize::from(share_rack(*it, machine))
+            }));
+    let is_outside_majority_rack = (voters.iter())
+        .any(|it| 2 * count_rack_voters(*it) > voters.len() && !share_rack(*it, machine));
+
+    let machines =
+        list_machines(&mut table.members.keys().filter(|id| !table.members[*id].is_removed()));
+    let share_domain = |left: usize, right: usize| match testbed.rack_count {
+        Some(_) => share_rack(left, right),
+        None => {
+            machines.range(left.min(right)..left.max(right)).count() < machines.len().div_ceil(5)
+        }
+    };
+    let is_fast = |id: &&NodeId| table.is_eligible(**id) && table.members[*id].relief.is_none();
+    let fast_machines = list_machines(&mut table.members.keys().filter(is_fast));
+    let lacks_witness = |entry: &Assignment| {
+        let replicas = list_machines(&mut entry.complete.iter());
+        let is_near = |other: &usize| replicas.iter().any(|it| share_domain(*it, *other));
+        replicas.contains(&machine)
+            && entry
+                .witnesses
+                .iter_all()
+                .filter_map(|id| testbed.find_machine(id))
+                .any(|it| is_near(&it))
+            && fast_machines.iter().all(is_near)
+    };
+    table.copy_count == CopyCount::Three
+        || is_needed_as_voter
+        || is_outside_majority_rack
+        || table.assignments.iter().any(lacks_witness)
 }
 
 pub fn run_operator(testbed: &mut Testbed, status: &ClusterStatus) -> Result<()> {

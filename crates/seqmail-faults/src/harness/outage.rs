@@ -7,7 +7,8 @@ use anyhow::Result;
 use fastrand::Rng;
 
 use super::damage::{DiskFault, DiskSnapshot};
-use super::faults::{ActiveFault, FaultKind, cut_power, may_need_declaration};
+use super::faults::{ActiveFault, FaultKind, cut_power};
+use super::operator::may_need_declaration;
 use super::testbed::Testbed;
 use crate::load::draw_duration;
 

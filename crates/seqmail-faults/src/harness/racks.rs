@@ -5,7 +5,7 @@ use fastrand::Rng;
 use seqmail::{ClientError, Table};
 
 use super::damage::{DiskFault, DiskSnapshot};
-use super::faults::cut_power;
+use super::faults::{change_addresses, cut_power};
 use super::testbed::Testbed;
 use crate::load::draw_duration;
 
@@ -46,6 +46,9 @@ pub fn run_rack_fault(
     let mut others =
         Vec::from_iter(machines.into_iter().filter(|it| is_total && !domain.contains(it)));
     random.shuffle(&mut others);
+    if is_total && random.bool() {
+        change_addresses(testbed, random, Some(disk_fault), &domain)?;
+    }
     // The damaged disks get time to continue without it.
     let late_machine = others.pop();
     domain.iter().chain(&others).try_for_each(|machine| testbed.cluster.restart(*machine))?;

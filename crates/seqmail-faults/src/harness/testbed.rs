@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use std::{fmt, fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
-use seqmail::{ActorFault, Client, ClientError, ClusterStatus, CopyCount, NodeId, Table};
+use seqmail::{ActorFault, Client, ClientError, ClusterStatus, CopyCount, Member, NodeId, Table};
 use seqmail_cli::local_cluster::network::Network;
 use seqmail_cli::local_cluster::{
     LocalCluster, LocalClusterOptions, MachineState, TerminationSignals,
@@ -279,9 +279,11 @@ impl Testbed {
 
     /// A node takes a new id when it finds its journal damaged, which only a disk fault explains.
     fn check_node_ids(&self, previous_table: &Table) -> Result<()> {
+        // A change of addresses keeps the ports.
+        let get_port = |member: &Member| member.address.rsplit(':').next().map(str::to_owned);
         for (node_id, before) in previous_table.members.iter().filter(|(_, member)| member.is_up) {
             let is_replaced = (self.table.members.iter()).any(|(id, member)| {
-                member.is_up && member.address == before.address && id != node_id
+                member.is_up && get_port(member) == get_port(before) && id != node_id
             });
             if let Some(machine) = self.cluster.find_machine(&before.address) {
                 ensure!(
