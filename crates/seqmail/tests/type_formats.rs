@@ -114,6 +114,15 @@ fn checkpoint_refuses_only_the_changes_that_affect_its_values() {
 }
 
 #[test]
+fn anonymous_client_does_not_misread_a_state() {
+    let cluster = start_cluster();
+    let client = Client::connect_anonymous(&cluster.file).unwrap();
+    check_error(client.read(Address::<Account<i64, Original>>::new(0)), "was u32, and is i64");
+    let widened = client.read(Address::<Account<u64, Original>>::new(0));
+    assert_eq!(widened.unwrap().unwrap().balance, 100);
+}
+
+#[test]
 fn removed_type_keeps_its_formats_through_restores() {
     let (cluster, directory) = (start_cluster(), TempDir::new().unwrap());
     cluster.connect("test").write_checkpoint(directory.path()).unwrap();

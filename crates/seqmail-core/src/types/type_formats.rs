@@ -71,7 +71,7 @@ impl TypeFormats {
     }
 
     /// Returns a format that neither reads from the other. Either may be the upgraded one.
-    pub(crate) fn find_conflict(&self, peer: &Self) -> Option<FormatChange> {
+    pub fn find_conflict(&self, peer: &Self) -> Option<FormatChange> {
         (self.iter_changes(peer))
             .find(|change| peer.0[&change.key].find_difference(&self.0[&change.key]).is_some())
     }

@@ -21,6 +21,9 @@ mod state_conversion;
 mod status;
 mod steps;
 
+use std::any::TypeId;
+use std::cell::RefCell;
+use std::collections::hash_map::{Entry, HashMap};
 use std::fmt;
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
@@ -31,6 +34,7 @@ use seqmail_core::client::Reply;
 use seqmail_core::format::client::{PairCounts, ReadKind};
 use seqmail_core::format::decode_value;
 use seqmail_core::id::MAX_NAME_BYTES;
+use seqmail_core::turn::TypeFormats;
 
 pub(crate) use self::driver::ClientDriver;
 use self::driver::{Deadline, Shared};
@@ -151,7 +155,29 @@ impl Client {
     ) -> Result<Vec<Option<A>>, ClientError> {
         self.check_placed(&GroupInfo::of::<A>())?;
         let actors = addresses.iter().map(|address| ActorId::from(*address));
-        self.load_states(addresses, self.read_saved_states(actors)?)
+        let states = self.read_saved_states(actors)?;
+        if let Some(index) = states.iter().position(Option::is_some) {
+            let actor = addresses[index].into();
+            self.check_state_type::<A>().map_err(|error| ClientError::Decode { actor, error })?;
+        }
+        self.load_states(addresses, states)
+    }
+
+    /// A handshake compares only the types of a client's `App`, which an anonymous one lacks.
+    fn check_state_type<A: Actor>(&self) -> Result<(), CodecError> {
+        thread_local!(static FORMATS: RefCell<HashMap<TypeId, TypeFormats>> = RefCell::default());
+        let conflict = FORMATS.with_borrow_mut(|formats| {
+            let formats = match formats.entry(TypeId::of::<A>()) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => {
+                    let mut formats = TypeFormats::default();
+                    formats.set_schema(crate::FormatKey::State(A::GROUP), A::trace_state_schema()?);
+                    entry.insert(formats)
+                }
+            };
+            Ok(self.shared.lock().core.get_node_formats().find_conflict(formats))
+        })?;
+        conflict.map_or(Ok(()), |change| Err(CodecError::new(format!("this program has {change}"))))
     }
 
     /// Decodes the result of [`Client::read_saved_states`] for `addresses`.
