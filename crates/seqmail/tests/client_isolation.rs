@@ -42,6 +42,7 @@ enum Command {
     Flood,
     /// Emits `BURST_LENGTH` outputs to the client before the reply.
     EmitBurst(ReplyTo<()>),
+    Emit,
 }
 
 impl Actor for Server {
@@ -65,6 +66,7 @@ impl Actor for Server {
                     .for_each(|_| context.emit(NAME, &"x".repeat(REPLY_BYTES)).unwrap());
                 return context.reply(reply_to, &()).unwrap();
             }
+            Command::Emit => return context.emit(NAME, &()).unwrap(),
             Command::Flood => context.emit(ABSENT_NAME, &"x".repeat(REPLY_BYTES)).unwrap(),
         }
         context.send_to(context.get_actor(), command).unwrap();
@@ -114,6 +116,26 @@ fn reply_follows_the_outputs_of_its_turn() {
         let outputs = Vec::from_iter(std::iter::from_fn(|| client.try_receive()));
         assert_eq!(outputs.len(), BURST_LENGTH, "in round {round}");
         client.acknowledge(outputs[BURST_LENGTH - 1].number).unwrap();
+    }
+}
+
+/// A reply would overtake an output that its sender holds.
+#[test]
+fn full_inbox_takes_a_few_outputs_of_a_disconnected_requester() {
+    let limits = Limits { shard_inbox_bytes: 1, ..Limits::default() };
+    let mut cluster = TestCluster::start_with_limits(build_app(), limits);
+    cluster.connect(NAME).send(SERVER, &Command::Append(0)).unwrap();
+    cluster.stop_all();
+    cluster.start_all();
+    let feeder = cluster.connect("feeder");
+    for output_count in 1..=4 {
+        feeder.send(SERVER, &Command::Emit).unwrap();
+        wait_until("the output has left its outbox", || {
+            let emitted_count = feeder.get_pair_counts(SERVER).unwrap().accepted_total;
+            let statuses = feeder.get_status().unwrap().nodes.into_iter().flat_map(|it| it.status);
+            let is_sent = statuses.flat_map(|it| it.shards).all(|shard| shard.outbox_bytes == 0);
+            (emitted_count == output_count && is_sent).then_some(())
+        });
     }
 }
 

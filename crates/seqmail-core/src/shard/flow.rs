@@ -33,6 +33,8 @@ const PAUSE_INBOX_DIVISOR: usize = 16;
 /// A burst's estimated duration is at most this multiple of `Timeouts::park_delay`. The estimate is
 /// often several times too long, because it includes the time that parking takes.
 const DRAIN_DURATION_FACTOR: u32 = 5;
+/// The allowances by which clients without a session may together exceed the inbox.
+const DISCONNECTED_ALLOWANCE_COUNT: usize = 16;
 
 /// What this shard has asked of senders. A link reset voids it at both ends.
 #[derive(Default)]
@@ -154,11 +156,21 @@ impl ShardHost {
     ///
     /// An actor drains what is parked without further input. A connected client may instead wait
     /// for a batch of messages before it acknowledges any. Its paused senders also resume there.
-    pub(super) fn get_client_allowance(&self, slot: Slot, limits: &Limits) -> usize {
-        match self.find_session_slot(slot).is_some() {
-            true => get_session_allowance(limits),
-            false => 1,
-        }
+    ///
+    /// A name that has sent messages may be reconnecting with an open request, whose reply would
+    /// overtake its held outputs. Any number of such names may be gone, so they share a bound.
+    pub(super) fn get_client_allowance(
+        &self,
+        slot: Slot,
+        limits: &Limits,
+        log: &ShardLog,
+    ) -> usize {
+        let allowance = get_session_allowance(limits);
+        let max_inbox_bytes =
+            limits.shard_inbox_bytes.saturating_add(DISCONNECTED_ALLOWANCE_COUNT * allowance);
+        let may_await_reply = log.image.get_actor(slot).accepted_total > 0
+            && log.image.get_inbox_bytes() < max_inbox_bytes;
+        if may_await_reply || self.find_session_slot(slot).is_some() { allowance } else { 1 }
     }
 
     /// Whether the actor has single pairs held, and not all its senders.
@@ -228,7 +240,7 @@ impl ShardHost {
         let (actor, counts) = (log.image.get_actor(slot), self.runtimes[slot].inputs.get_counts());
         let (shard, primary_epoch, recipient) = (self.shard, self.primary_epoch, actor.id);
         let has_parked_work = match recipient.group {
-            CLIENT_GROUP => counts.parked_bytes >= self.get_client_allowance(slot, limits),
+            CLIENT_GROUP => counts.parked_bytes >= self.get_client_allowance(slot, limits, log),
             _ => counts.parked_count > 0,
         };
         if counts.parked_count == 0 {

@@ -208,7 +208,7 @@ impl ShardHost {
             // A client drains only what is parked.
             let is_exempt = runtime.schedule.id.group == CLIENT_GROUP
                 && runtime.inputs.get_counts().parked_bytes
-                    < self.get_client_allowance(slot, &config.limits);
+                    < self.get_client_allowance(slot, &config.limits, log);
             let message_count = runtime.inputs.get_counts().mailbox_count;
             let parkable_count = self.count_parkable(now, slot, &plan, config, log);
             let end = if is_exempt || parkable_count == message_count {
