@@ -64,8 +64,8 @@ its digest is part of the code, so a change stops the node and names the file.
 - The wrong assumption was that replacing `builtins.open` sees every read. `numpy.loadtxt` keeps the function from its own import, so every
   dictionary that holds it is now updated.
 - A cache that the launcher writes and the nodes read is in no copy. A file that appears later, and that `glob` finds, is in none either.
-  The copy records what the launcher wrote, and when it started ([the first rule](../bugs/launcher/restarted-node-reads-other-startup-files.md) used only the modification time). The next launch reads the cache, and so names it as
-  a change. Treating written files as code was rejected, because logs differ in every process.
+  The copy records what the launcher wrote, and when it started ([the first rule](../bugs/launcher/restarted-node-reads-other-startup-files.md) used only the modification time). The next launch reads the cache, and so has
+  [another id](../bugs/launcher/own-cache-blocks-resume.md). Treating written files as code was rejected, because logs differ in every process.
 
 | Option for variables | Why not, or why |
 |-|-|

@@ -415,3 +415,23 @@ pathlib.Path("cache.gz").read_bytes()"""
         (tmp_path / name).unlink()
     result = run_python(tmp_path, "model.py", *LAUNCH)
     assert result.returncode == 0, result.stderr
+
+
+def test_script_that_reads_its_own_cache_resumes_and_is_continued(tmp_path: Path) -> None:
+    code = """
+if not os.path.exists("derived.npy"):
+    np.save("derived.npy", np.loadtxt("source.txt"))
+np.load("derived.npy")"""
+    write_files(tmp_path, {"source.txt": "1"})
+    with start_held_launch(tmp_path, extend_script(code)) as launcher:
+        launcher.terminate()
+        assert launcher.wait(120) == 75
+    (tmp_path / "hold").unlink()
+    np.save(tmp_path / "derived.npy", 1000.0)
+    result = run_python(tmp_path, "model.py", *LAUNCH)
+    assert result.returncode == 1 and "Pass --keep-code" in result.stderr
+    np.save(tmp_path / "derived.npy", 1.0)
+    for arguments in LAUNCH, ["launch", "--run-dir=later", "--from=run"]:
+        result = run_python(tmp_path, "model.py", *arguments)
+        assert result.returncode == 0, result.stderr
+    assert read_values(tmp_path) == EXPECTED_VALUES

@@ -15,6 +15,7 @@ use super::saved_code::RunCode;
 use super::shared_file::{
     FORMAT_VERSION, MAX_FORMAT_VERSION, read_record, read_text, replace_text,
 };
+use super::startup_caches::is_reading_own_caches;
 use crate::{Config, Program};
 
 #[derive(Debug, clap::Args)]
@@ -107,10 +108,13 @@ impl CodeArguments {
         Launch { directory: launch, plan, .. }: &Launch,
         host: &str,
     ) -> Result<RunCode> {
+        let is_equivalent = |other: &CodeVersion| {
+            is_reading_own_caches(program.app.get_code(), own, other, &launch.run_directory)
+        };
         let record = match launch.read::<CodeRecord>()? {
             Some(record) => record,
             None => {
-                let version = self.propose_code(launch, plan, own)?;
+                let version = self.propose_code(launch, plan, own, is_equivalent)?;
                 // An earlier launcher reads it before it changes anything. Kept code must read it too.
                 let format_version =
                     if version.id == own.id { MAX_FORMAT_VERSION } else { FORMAT_VERSION };
@@ -121,7 +125,12 @@ impl CodeArguments {
         let (CodeRecord { host: first_host, version }, is_created) =
             (record, launch.is_cluster_created(plan)?);
         let code = RunCode::new(program, &launch.run_directory, &version.id, version.id == own.id)?;
-        if version.id != own.id {
+        if version.id != own.id && is_equivalent(&version) && code.can_start_saved_code() {
+            tracing::info!(
+                "the script has read its own caches, so the run keeps its code {}",
+                version.id
+            );
+        } else if version.id != own.id {
             let (id, differences) = (&version.id, own.format_differences(&version));
             ensure!(
                 is_created || self.is_keeping_code(),
@@ -160,6 +169,7 @@ impl CodeArguments {
         launch: &LaunchDirectory,
         plan: &Plan,
         own: &CodeVersion,
+        is_equivalent: impl Fn(&CodeVersion) -> bool,
     ) -> Result<CodeVersion> {
         let earlier = list_earlier_periods(launch, plan)?.pop();
         let Some(CodePeriod { launch_name, version: earlier, has_application_failed }) =
@@ -169,7 +179,7 @@ impl CodeArguments {
         };
         let (id, differences) = (earlier.id.clone(), own.format_differences(&earlier));
         if !self.replaces(&earlier) {
-            if self.is_keeping_code() {
+            if self.is_keeping_code() || is_equivalent(&earlier) {
                 return Ok(earlier);
             } else if !has_application_failed {
                 bail!(

@@ -37,6 +37,7 @@ mod simulation;
 mod slurm_topology;
 mod snapshots;
 mod stalls;
+mod startup_caches;
 mod supervisor;
 
 use std::num::NonZeroU16;
