@@ -239,11 +239,15 @@ def test_killed_launch_continues_with_a_shorter_snapshot_interval(tmp_path: Path
     assert list_snapshots(tmp_path / "run") == [15, 30]
 
 
-def start_two_components(workspace: Workspace, delay_code: str, is_plain: bool = False) -> None:
+def start_two_components(
+    workspace: Workspace, delay_code: str, is_plain: bool = False, has_limit: bool = True
+) -> None:
+    """Without a first limit, only a snapshot keeps the first component below step 20."""
     second_start = "run.start_model(Cell, [(2, 3), (3, 2)])"
     if is_plain:
         second_start = "[run.send(Address(Cell, key), 5 - key) for key in (2, 3)]"
     calls = f"""def train_model(run: Run) -> None:
+    {"run.set_step_limit(20)" * has_limit}
     run.start_model(Cell, [(0, 1), (1, 0)])
     {delay_code}
     {second_start}
@@ -284,14 +288,16 @@ SNAPSHOT_WAIT = """deadline = time.monotonic() + {}
 @pytest.mark.parametrize("flag", ["--stop-at-step=5", "--snapshot-every=5"])
 def test_snapshot_has_a_component_that_the_hook_starts_later(tmp_path: Path, flag: str) -> None:
     workspace = create_workspace(tmp_path)
-    start_two_components(workspace, SNAPSHOT_WAIT.format(10))
+    start_two_components(workspace, SNAPSHOT_WAIT.format(10), has_limit=False)
     workspace.launch_run("run", 0, flag)
     check_snapshot_and_fork(workspace)
 
 
 def test_step_limit_does_not_end_the_start_phase(tmp_path: Path) -> None:
     workspace = create_workspace(tmp_path)
-    start_two_components(workspace, f"run.set_step_limit(20)\n    {SNAPSHOT_WAIT.format(10)}")
+    start_two_components(
+        workspace, f"run.set_step_limit(20)\n    {SNAPSHOT_WAIT.format(10)}", has_limit=False
+    )
     workspace.launch_run("run", 0, "--stop-at-step=5")
     check_snapshot_and_fork(workspace)
 
@@ -301,7 +307,7 @@ def test_snapshot_does_not_wait_for_a_hook_whose_thread_waits_for_steps(tmp_path
     code = """from concurrent.futures import ThreadPoolExecutor
     has_steps = lambda: getattr(run.client.read(Address(Cell, 0)), "score", 0) > 5
     ThreadPoolExecutor().submit(run.wait_until, has_steps, key="steps").result()"""
-    start_two_components(workspace, f"run.set_step_limit(20)\n    {code}")
+    start_two_components(workspace, code)
     assert "the steps have waited" not in workspace.launch_run("run", 0, "--snapshot-every=5")
     assert read_cell_scores(tmp_path / "run/checkpoints") == [20] * 4
 
@@ -339,3 +345,38 @@ def test_changed_fork_streams_input_to_started_actors(tmp_path: Path) -> None:
     )
     workspace.launch_run("run", 0, "--stop-at-step=5")
     check_snapshot_and_fork(workspace)
+
+
+FACTORY = """@app.actor(2)
+class Factory:
+    def __init__(self, key): pass
+    def handle(self, context, sender, keys):
+        [context.send(Address(Cell, key), 5 - key) for key in keys]
+
+@app.on_start"""
+
+
+@pytest.mark.parametrize(
+    ("calls", "flags", "expected_status"),
+    [
+        ("{}", [], 1),
+        ("{}", ["--stop-at-step=10"], 1),
+        ("{}; run.run_to_step(20)", [], 1),
+        ("run.send(Address(Factory, 0), ()); run.run_to_step(20); {}", [], 0),
+    ],
+)
+def test_changed_fork_refuses_a_start_through_another_actor_before_any_wait(
+    tmp_path: Path, calls: str, flags: list[str], expected_status: int
+) -> None:
+    workspace = create_workspace(tmp_path)
+    stream = "[run.send(Address(Factory, 0), ()) for _ in range(20)]"
+    start_two_components(workspace, f"{stream}\n    {SNAPSHOT_WAIT.format(200)}")
+    start = calls.format("run.send(Address(Factory, 0), (2, 3))")
+    workspace.edit_model("run.start_model(Cell, [(2, 3), (3, 2)])", start)
+    workspace.edit_model("@app.on_start", FACTORY)
+    workspace.edit_model("first_skipped_step: int = 20", "first_skipped_step: int = -1")
+    workspace.launch_run("run", 0, "--stop-at-step=5")
+    options = "--from=run", "--from-step=5", "--set=rate=100", *flags
+    for _ in range(1 + expected_status):
+        output = workspace.launch_run("fork", expected_status, *options)
+        assert ("the snapshot of step 5 precedes the start" in output) == bool(expected_status)

@@ -17,3 +17,5 @@ The fix's test showed a worse case: without `check`, the child's partial output 
 **Left.** A child whose end the hook sees before the driver has the signal still counts. Any other exception that a hook does not catch is stored as the manual says, and needs a new key.
 
 **Test.** `test_child_that_a_stop_signal_kills_gives_no_input` in `python/tests/test_hook_interruptions.py`.
+
+A later test found the same cause where a hook read a killed child's pipe: it returned early, and the run could finish with a part of its input. The hold covers that, since a hook cannot return during it.

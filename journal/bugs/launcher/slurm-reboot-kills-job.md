@@ -18,3 +18,5 @@ The template also passes leading flags to `launch`, because `--abandon` and `--d
 ## Test
 
 `python/tests/test_slurm_template.py` with mocks, and the reboot in `scripts/test-slurm`.
+
+A later run of that script showed what the retry covers: Slurm's abort of the launchers' step, 6 s after the power loss. The first retry continued the launch on the other three nodes, with equal results.

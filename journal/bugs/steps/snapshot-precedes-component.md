@@ -21,7 +21,9 @@ See `test_step_limit_does_not_end_the_start_phase`, and the second case of the f
 **Plain sends** after a stream of input started a component without that error, so the fork was silently wrong. The check has moved from `start_model` to every new message to a step actor. A cut tells whether that actor has started.
 It takes one cut in such a fork, and refuses a message to an actor that a later step would have started, as ambiguous.
 
-**What remains.** A component that an actor without steps starts for the hook gets no such error. A lower bound on step numbers in the table would find it, but would also refuse a model whose actors start others at step 0.
+**A start through an actor without steps** passed that check, and the fork's scores were 2,000 for 1,505. No recipient shows it. So the fork stores which actors had started before its first such message (`late_starts.rs`).
+Before the first message that follows a wait, at `--stop-at-step` and at the finish, a cut must have no other actor that has started at step 0. That also refuses a model whose steps start actors at step 0 beside streamed input, which no cut tells apart. Its remedy is the same `pause_steps`.
+The cut misses an actor that has skipped steps or been removed since, or whose start is still queued after a wait that ends at once.
 
 **Cost.** A hook that makes no call after its start and does not return delays the first snapshot by that timeout.
 

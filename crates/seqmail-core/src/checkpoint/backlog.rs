@@ -32,8 +32,8 @@ pub struct Backlog {
     pub vote_count: u64,
     /// Each actor whose next step has all its votes, with the number of that step.
     pub ready_steps: Vec<(ActorId, u64)>,
-    /// The actors that have voters, or are beyond step 0.
-    pub started_actors: Vec<ActorId>,
+    /// The actors that have voters, or are beyond step 0, each with its `StepProgress::first_step`.
+    pub started_actors: Vec<(ActorId, u64)>,
     /// The actors with a `wake_when_room` timer.
     pub retrying_actors: Vec<ActorId>,
     /// For each of those timers, its actor and the recipient that it waits for.

@@ -124,9 +124,9 @@ impl VoteGraph {
     }
 
     /// Returns `Backlog::started_actors`.
-    pub fn list_started_actors(&self) -> Vec<ActorId> {
+    pub fn list_started_actors(&self) -> Vec<(ActorId, u64)> {
         let is_started = |it: &&Vertex| it.progress.next_step > 0 || !it.voters.is_empty();
-        self.vertices.iter().filter(is_started).map(|it| it.id).collect()
+        self.vertices.iter().filter(is_started).map(|it| (it.id, it.progress.first_step)).collect()
     }
 
     /// Returns `Backlog::next_steps`.

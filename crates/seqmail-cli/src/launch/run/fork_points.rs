@@ -115,6 +115,12 @@ impl Run {
         self.lock_fork_points().last().map(|point| point.step)
     }
 
+    /// Returns that of the latest fork, once `on_fork` has run.
+    pub(super) fn find_fork_record_path(&self) -> Option<PathBuf> {
+        let number = Some(self.lock_fork_points().len()).filter(|number| *number > 0)?;
+        Some(build_record_path(self.shared.launch.get()?, number))
+    }
+
     fn lock_fork_points(&self) -> MutexGuard<'_, Vec<ForkPoint>> {
         self.shared.fork_points.lock().unwrap_or_else(PoisonError::into_inner)
     }

@@ -7,6 +7,7 @@ mod fork_points;
 mod held_steps;
 mod inbox;
 mod input;
+mod late_starts;
 mod recorder;
 mod start_phase;
 mod step_limits;
@@ -31,6 +32,7 @@ use self::held_steps::{HeldSteps, HeldWait};
 pub(super) use self::held_steps::{SendWait, StepGate};
 use self::inbox::Inbox;
 use self::input::Input;
+use self::late_starts::LateStarts;
 use self::recorder::{LiveGuard, Recorder, check_not_skippable, is_rayon_thread};
 use self::step_limits::HookLimit;
 pub(super) use self::step_limits::RepeatedPause;
@@ -139,6 +141,7 @@ impl Run {
             request_count: AtomicU64::new(0),
             held_steps: Mutex::default(),
             fork_points: Mutex::default(),
+            late_starts: LateStarts::default(),
         });
         Ok(Self {
             shared,
@@ -607,6 +610,7 @@ struct Shared {
     request_count: AtomicU64,
     held_steps: Mutex<Option<HeldSteps>>,
     fork_points: Mutex<Vec<ForkPoint>>,
+    late_starts: LateStarts,
 }
 
 impl Shared {

@@ -2,20 +2,18 @@
 //!
 //! The input hook is *starting* the model until one of its threads waits or reads, or until it returns
 //! or streams input. No cut shows that another component follows, so a snapshot waits for that point.
-//! A later start can still miss the snapshot, and a fork with changed parameters then refuses it.
 
 use std::collections::HashSet;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError, TryLockError};
+use std::sync::{Mutex, MutexGuard, PoisonError, TryLockError};
 use std::thread::{self, ThreadId};
 use std::time::Instant;
 
 use anyhow::Result;
-use seqmail::{ActorId, PauseWait};
+use seqmail::PauseWait;
 
 use super::step_waits::WATCH_INTERVAL;
 use super::{Run, poll_until};
-use crate::launch::parameters::find_changed_parameter;
 
 /// More messages to one recipient are a stream, and not its start and its parameters.
 pub(super) const MAX_START_MESSAGE_COUNT: u64 = 16;
@@ -29,10 +27,6 @@ pub struct StartPhase {
     waited_threads: Mutex<HashSet<ThreadId>>,
     /// It is set once the phase has ended and its messages are accepted.
     pub is_accepted: AtomicBool,
-    /// In a fork, as of the last cut of `check_start`.
-    started_actors: Mutex<HashSet<ActorId>>,
-    /// In a fork, a parameter that differs from the origin's.
-    changed_key: OnceLock<Option<String>>,
 }
 
 impl StartPhase {
@@ -48,7 +42,7 @@ impl StartPhase {
     }
 
     /// Whether the current thread or the hook's own has waited.
-    fn follows_wait(&self) -> bool {
+    pub fn follows_wait(&self) -> bool {
         self.has_hook_thread_waited.load(Ordering::Relaxed)
             || self.lock_waited_threads().contains(&thread::current().id())
     }
@@ -90,36 +84,5 @@ impl Run {
             );
         }
         Ok(())
-    }
-
-    /// Call before each input message. It fails in a fork if the message may start an actor that the
-    /// snapshot has not waited for, since the changed parameters would apply to that from step 0.
-    pub(super) fn check_start(&self, recipient: ActorId) -> Result<()> {
-        let Some(step) = self.get_fork_step().filter(|step| *step > 0) else { return Ok(()) };
-        let (app, phase) = (&self.shared.app, &self.shared.recorder.start_phase);
-        let has_steps =
-            app.get_group(recipient.group).is_some_and(|it| !it.voter_groups.is_empty());
-        if !has_steps || phase.follows_wait() {
-            return Ok(());
-        }
-        let find_key = || find_changed_parameter(self.earlier_configs.last()?, &self.config);
-        let Some(key) = phase.changed_key.get_or_init(find_key) else { return Ok(()) };
-        if self.lock_input().skip_counts.contains_key(&recipient) {
-            return Ok(());
-        }
-        let mut started_actors =
-            phase.started_actors.lock().unwrap_or_else(PoisonError::into_inner);
-        if !started_actors.contains(&recipient) {
-            started_actors.extend(self.get_live_client().measure_backlog(app)?.started_actors);
-        }
-        if started_actors.contains(&recipient) {
-            return Ok(());
-        }
-        Err(self.shared.fail_launch(format!(
-            "the snapshot of step {step} precedes the start of actor {}, which would have the new \
-             application.{key} from step 0. Call run.pause_steps before the hook's first message and \
-             run.release_steps after its last start, and run the origin again",
-            app.format_address(recipient)
-        )))
     }
 }
