@@ -60,3 +60,19 @@ Neither evicted a running node on the majority's side.
 
 One run of `f30aca4a` needed over 13 s to regain its rate after a heal, and its logs did not show why. The simulator has no CPU time and no stolen time, and one host has no machines
 of different speeds, so neither shows it. Where does that time go, and does the main job verify with racks through a power loss, two partitions, a wiped disk and a lost rack?
+
+One run of `c4ed25ad` with traces, in ten racks of 20, on hosts where a step took 217 ms. It verified, needed no operator, and evicted only the 381 nodes that a fault had hit.
+
+| Fault | From | All shards active | 80% of the rate |
+|-|-|-|-|
+| Power loss of all | The last process's start | 2.0 s | 4 s |
+| Partition of 80 and 120 | The first link's return | 1.6 s | 2.6 s |
+| The other 80 | The same | 2.0 s | 4.5 s |
+| A power loss and an empty disk on one machine | The loss | | One second at half the rate |
+| A rack's loss, and its return with empty disks | The loss | | One second at a third |
+
+The links returned within 0.5 s, and the admission followed 0.7 to 0.8 s after the first. The rest was a slow machine that had its shards back:
+`../bugs/overload/plan-during-partition-undoes-reliefs.md`. The run of `f30aca4a` had no plan during its partition, so its 13 s are not explained by that.
+
+The logs of `f30aca4a` also explain two of its three evictions without a fault. Neither machine answered a ping for 0.5 to 0.85 s, and one found all its own partners silent in that time. Their hosts
+had taken up to 3.2 of their four cores, on which the network's tunnel runs too. So they were unreachable, and the first was admitted again 0.4 s later.
