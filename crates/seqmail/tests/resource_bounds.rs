@@ -179,7 +179,6 @@ fn measure_bytes(path: &Path) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "the finished turn is not recorded")]
 fn read_sees_a_finished_turn_while_the_next_one_hangs() {
     let (_cluster, client) = start_cluster();
     // A commit can fall between the two turns of one worker by chance.

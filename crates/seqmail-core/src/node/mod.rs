@@ -164,6 +164,7 @@ pub struct Node {
     detector: FailureDetector,
     load: LoadMeter,
     crashes: Crashes,
+    has_prompt_saves: bool,
     discarded_turns: BTreeMap<(ShardId, ActorId), DiscardedTurn>,
     is_report_due: bool,
     sessions: BTreeMap<ConnectionId, (ShardId, Slot)>,
@@ -266,6 +267,7 @@ impl Node {
             detector: FailureDetector::new(config.timeouts.failure),
             load: LoadMeter::default(),
             crashes: Crashes::recover(now.monotonic, recovered.crashes),
+            has_prompt_saves: false,
             discarded_turns: BTreeMap::new(),
             is_report_due: true,
             sessions: BTreeMap::new(),
@@ -408,6 +410,12 @@ impl Node {
                 && (may_batch || self.admit_turn(batch));
         self.meter.running_batch_count += usize::from(has_started);
         has_started
+    }
+
+    /// Lets each shard that starts later record its turns at once while it has few. That helps only a
+    /// driver whose handlers can run long.
+    pub fn enable_prompt_saves(&mut self) {
+        self.has_prompt_saves = true;
     }
 
     /// Takes the effects of turns that have run. They are dropped if their shard has moved, or

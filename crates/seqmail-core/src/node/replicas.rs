@@ -8,7 +8,7 @@ use crate::frame::FrameWriter;
 use crate::id::{Position, ShardId};
 use crate::image::ShardLog;
 use crate::replication::{Effect, Replica, Transmit};
-use crate::shard::ShardHost;
+use crate::shard::{PromptSaves, ShardHost};
 use crate::storage::{Owner, Storage};
 
 impl Node {
@@ -60,6 +60,7 @@ impl Node {
         let mut host =
             ShardHost::new(shard, primary_epoch, table.version, application, self.now, log);
         host.set_window_budget(self.window_budget);
+        host.prompt_saves = self.has_prompt_saves.then(PromptSaves::new).unwrap_or_default();
         for ((_, actor), turn) in self.discarded_turns.iter().filter(|(key, _)| key.0 == shard) {
             host.add_discarded_turn(*actor, turn);
         }

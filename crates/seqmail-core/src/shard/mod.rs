@@ -26,6 +26,7 @@ mod outbox_excess;
 mod overdue_votes;
 mod pacing;
 mod parking;
+mod prompt_saves;
 mod recipients;
 mod reclamation;
 mod replies;
@@ -62,6 +63,7 @@ pub(crate) use self::discarded_turns::DiscardedTurn;
 pub(crate) use self::group_summaries::{may_have_consumer, summarize_groups};
 pub(crate) use self::inspection::VoteWaiter;
 pub(crate) use self::pacing::SendCredit;
+pub(crate) use self::prompt_saves::PromptSaves;
 #[cfg(feature = "fuzzing")]
 pub(crate) use self::routes::{DeliverySink, InstalledRoutes, TargetIndex};
 pub(crate) use self::window::WindowBudget;
@@ -119,6 +121,7 @@ pub(crate) struct ShardHost {
     running_batches: Vec<RunningBatch>,
     /// The start of each turn that this node still runs for an earlier primary.
     discarded_turns: BTreeMap<ActorId, WallTime>,
+    pub prompt_saves: PromptSaves,
     pub cohorts: Cohorts,
     rate_waiters: RateWaiters,
     voterless_actors: VoterlessActors,
@@ -216,6 +219,7 @@ impl ShardHost {
             pointee_prefetcher: PointeePrefetcher::default(),
             running_batches: Vec::new(),
             discarded_turns: BTreeMap::new(),
+            prompt_saves: PromptSaves::default(),
             cohorts: Cohorts::default(),
             rate_waiters: RateWaiters::new(),
             voterless_actors: VoterlessActors::new(),

@@ -1,7 +1,7 @@
 //! Starts turns, and records or rolls back their effects.
 //!
 //! A turn with outputs is recorded at once. One without waits for the actor's next record, so an
-//! actor that handles 25 messages and then sends is recorded once.
+//! actor that handles 25 messages and then sends is recorded once. `prompt_saves.rs` has the exception.
 
 use std::mem;
 use std::sync::Arc;
@@ -81,6 +81,7 @@ impl ShardHost {
     /// Queues the actors whose receipts or batches have waited long enough. Call once for each tick.
     pub fn wake_overdue_actors(&mut self, now: Instant, config: &NodeConfig) {
         self.abandon_overdue_batches(now, &config.timeouts);
+        self.prompt_saves.handle_tick();
         if let Some(cutoff) = now.0.checked_sub(config.timeouts.receipt_delay.as_micros() as u64) {
             self.scheduler.wake_unrecorded(Instant(cutoff), &mut self.runtimes);
         }
@@ -243,6 +244,11 @@ impl ShardHost {
             },
         }
         turn.should_save |= is_save_due;
+        if !turn.should_save && !turn.inputs.is_empty() {
+            turn.should_save = self.prompt_saves.try_charge_turn(|| {
+                log.image.get_actor(slot).state.as_ref().map_or(0, SavedState::get_length)
+            });
+        }
         if let Some(failures) = &self.runtimes[slot].failures {
             turn.should_save |= failures.is_split(turn);
         }

@@ -92,13 +92,14 @@ pub(super) struct Clock {
 
 impl Runtime {
     pub fn new(
-        core: Core,
+        mut core: Core,
         application: Arc<Application>,
         io: Io,
         markers: TurnMarkers,
         clock: Clock,
         app: &App,
     ) -> io::Result<Self> {
+        core.enable_prompt_saves();
         let core_count = thread::available_parallelism().map_or(1, NonZeroUsize::get);
         let scheduler = if app.has_global_lock {
             Scheduler::with_global_lock()
