@@ -48,10 +48,11 @@ pub(super) struct Allowances {
 }
 
 /// For a sender that a probe has named.
-struct CycleAllowance {
-    message_count: u32,
+#[derive(Clone, Copy)]
+pub(super) struct CycleAllowance {
+    pub message_count: u32,
     /// The mean cost of its messages at that time.
-    message_bytes: usize,
+    pub message_bytes: usize,
 }
 
 struct GroupAllowance {
@@ -100,6 +101,33 @@ impl Allowances {
         let of_sender = self.step_senders.get(&(recipient.group, sender));
         let allowances = of_sender.into_iter().chain(self.pairs.get(&(recipient, sender)));
         allowances.max_by_key(|allowance| allowance.message_count)
+    }
+
+    /// Returns the allowance that `queue` gets in an uncertain cycle, if any. Its messages have a mean
+    /// cost of `message_bytes`.
+    pub fn plan_uncertain_growth(
+        &self,
+        FullQueue { recipient, sender, length }: FullQueue,
+        message_bytes: usize,
+        limits: &Limits,
+    ) -> Option<u32> {
+        let [soft_limit, hard_limit] = [false, true].map(|it| get_growth_limit(limits, it));
+        let queue_bytes = message_bytes * length as usize;
+        // Other queues may be outside the cycle, and drain only after it ends. So one with less than an
+        // equal share grows beyond the bound. The last eighth is left to certain cycles.
+        if queue_bytes < soft_limit / (self.cycle_queue_count + 1)
+            && self.cycle_bytes < hard_limit / 8 * 7
+        {
+            return Some(length.saturating_mul(2));
+        }
+        // A longer one is charged its new size. With those that have yet to fill their allowances, the
+        // long queues then stay below three quarters.
+        let is_counted = self.find_cycle_allowance(recipient, sender).is_some();
+        let used_bytes = self.cycle_bytes + if is_counted { 0 } else { queue_bytes };
+        let free_count = (hard_limit / 2).saturating_sub(used_bytes) / message_bytes.max(1);
+        let added_count = free_count.min(length as usize) as u32;
+        (self.cycle_bytes < soft_limit && added_count > 0)
+            .then(|| length.saturating_add(added_count))
     }
 
     /// Whether any pair that ends at `recipient` may have a raised allowance.
@@ -225,25 +253,13 @@ impl ShardHost {
         allowances.are_groups_full = stored_bytes >= max_bytes;
     }
 
-    /// Whether `queue` has less than an equal share of the bound for uncertain cycles, and so may grow
-    /// although other queues have reached it. Those may be outside the cycle, and drain only after it ends.
-    pub(super) fn has_unused_share(
+    /// Returns the mean cost of the messages from `sender` in the actor's mailbox.
+    pub(super) fn measure_message_bytes(
         &mut self,
         slot: Slot,
-        queue: FullQueue,
-        limits: &Limits,
+        sender: ActorId,
         log: &ShardLog,
-    ) -> bool {
-        let Allowances { cycle_bytes, cycle_queue_count, .. } = self.flow.allowances;
-        let message_bytes = self.measure_message_bytes(slot, queue.sender, log);
-        let share_bytes = get_growth_limit(limits, false) / (cycle_queue_count + 1);
-        // The last quarter is left to certain cycles.
-        cycle_bytes < get_growth_limit(limits, true) / 4 * 3
-            && message_bytes * (queue.length as usize) < share_bytes
-    }
-
-    /// Returns the mean cost of the messages from `sender` in the actor's mailbox.
-    fn measure_message_bytes(&mut self, slot: Slot, sender: ActorId, log: &ShardLog) -> usize {
+    ) -> usize {
         let inbound = &log.image.get_actor(slot).inbound;
         let (mut message_count, mut byte_count) = (0, 0);
         for envelope in self.runtimes[slot].inputs.open_mailbox().iter_envelopes(..) {
@@ -255,17 +271,17 @@ impl ShardHost {
         byte_count / message_count.max(1)
     }
 
-    /// Also lifts the pauses and holds that `allowance` makes unnecessary.
+    /// Also lifts the pauses and holds that `cycle_allowance` makes unnecessary.
     pub(super) fn raise_allowance(
         &mut self,
         slot: Slot,
         FullQueue { recipient, sender, length }: FullQueue,
-        allowance: u32,
+        cycle_allowance: CycleAllowance,
         is_certain: bool,
         limits: &Limits,
         log: &ShardLog,
     ) {
-        let message_bytes = self.measure_message_bytes(slot, sender, log);
+        let CycleAllowance { message_count: allowance, message_bytes } = cycle_allowance;
         let allowances = &mut self.flow.allowances;
         if !is_certain && allowances.find_cycle_allowance(recipient, sender).is_none() {
             // The queue may already be long, from its group's allowance. Unless it counts before the
@@ -274,7 +290,6 @@ impl ShardHost {
             allowances.cycle_bytes = cycle_bytes.min(log.image.get_inbox_bytes());
             allowances.cycle_queue_count += 1;
         }
-        let cycle_allowance = CycleAllowance { message_count: allowance, message_bytes };
         let sender_group = self.application.groups.get(&sender.group);
         let is_step_sender = sender_group.is_some_and(|group| !group.voter_groups.is_empty());
         if is_step_sender && is_certain {
@@ -313,5 +328,32 @@ impl ShardHost {
             self.flow.record_handled_pairs(slot, 0..pair_count as u32);
             self.resume_senders(slot, limits, log);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn long_queues_leave_room_for_a_short_one() {
+        const MIB: usize = 1 << 20;
+        let (mut allowances, limits) = (Allowances::default(), Limits::default());
+        let build_queue = |key, length| FullQueue {
+            length,
+            recipient: ActorId::default(),
+            sender: ActorId { group: 1, key },
+        };
+        // The first is just below the bound, and the second is long from its group's allowance.
+        let first = build_queue(0, 31);
+        let allowance = CycleAllowance { message_count: 31, message_bytes: MIB };
+        allowances.pairs.insert((first.recipient, first.sender), allowance);
+        (allowances.cycle_bytes, allowances.cycle_queue_count) = (31 * MIB, 1);
+        let plan_length =
+            |queue| allowances.plan_uncertain_growth(queue, MIB, &limits).unwrap_or(0);
+        assert_eq!(plan_length(first), 62);
+        let max_length = (17..128).map(|length| plan_length(build_queue(1, length))).max().unwrap();
+        allowances.cycle_bytes = (62 + max_length as usize) * MIB;
+        assert_eq!(allowances.plan_uncertain_growth(build_queue(2, 4), 1000, &limits), Some(8));
     }
 }

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
 
-use super::allowances::{GROWTH_DELAY, get_growth_limit};
+use super::allowances::{CycleAllowance, GROWTH_DELAY, get_growth_limit};
 use crate::config::{Limits, NodeConfig};
 use crate::format::waits::{FullQueue, Probe, Wait, WaitMessage};
 use crate::id::{ActorId, CLIENT_GROUP, SequenceNumber, Slot};
@@ -240,13 +240,17 @@ impl ShardHost {
         if self.find_full_queue(slot, sender, log).is_none_or(|current| current.length > length) {
             return true;
         }
-        let max_bytes = get_growth_limit(limits, is_certain);
-        if self.flow.allowances.cycle_bytes < max_bytes
-            || (!is_certain && self.has_unused_share(slot, queue, limits, log))
-        {
-            tracing::debug!(?queue, is_certain, "doubled an allowance to end a cycle of waits");
+        let message_bytes = self.measure_message_bytes(slot, sender, log);
+        let (allowances, max_bytes) = (&self.flow.allowances, get_growth_limit(limits, true));
+        let message_count = match is_certain {
+            true => (allowances.cycle_bytes < max_bytes).then(|| length.saturating_mul(2)),
+            false => allowances.plan_uncertain_growth(queue, message_bytes, limits),
+        };
+        if let Some(message_count) = message_count {
+            tracing::debug!(?queue, is_certain, "raised an allowance to end a cycle of waits");
             self.flow.allowances.has_uncertain_growth |= !is_certain;
-            self.raise_allowance(slot, queue, length.saturating_mul(2), is_certain, limits, log);
+            let allowance = CycleAllowance { message_count, message_bytes };
+            self.raise_allowance(slot, queue, allowance, is_certain, limits, log);
         } else if !is_certain {
             return false;
         } else if self.runtimes[slot].schedule.state == TurnState::Idle {
