@@ -342,8 +342,9 @@ impl<T: ReceivedCount> PairCounters<T> {
         }
     }
 
+    /// Like `push`, but `update_hash_index` must precede the next search.
     #[inline(always)]
-    fn push_entry(&mut self, peer: ActorId, last_recorded: SequenceNumber) {
+    pub(super) fn push_entry(&mut self, peer: ActorId, last_recorded: SequenceNumber) {
         let index = self.entries.len();
         self.reserve_pairs(1);
         let high_key = (peer.key >> 32) as u32;

@@ -27,6 +27,8 @@ use crate::id::{ActorId, CLIENT_GROUP, Epoch, Position, RecordIndex, SequenceNum
 use crate::prefetch::prefetch_range;
 use crate::turn::{StepProgress, Timer, TimerId, TurnContext, Vote};
 
+/// From this many deliveries, a turn's new pairs are added together.
+const MIN_BULK_DELIVERY_COUNT: usize = 4096;
 const MAX_PREFERRED_DELTA_BYTES: usize = 16 << 20;
 
 /// A replica's image and, on a primary, the record that is being written.
@@ -267,22 +269,33 @@ impl ShardLog {
     fn number_deliveries(&mut self, slot: Slot, context: &TurnContext) -> Range<u32> {
         let (actor, chunk) = (&mut self.image.actors[slot], &mut self.outbox_chunk);
         let sends = TurnSends { recipients: &context.recipients, send_ends: &context.send_ends };
+        let first_new_index = (context.recipients.len() >= MIN_BULK_DELIVERY_COUNT)
+            .then(|| actor.add_new_recipients(&mut self.operations, slot, context))
+            .flatten()
+            .unwrap_or(usize::MAX);
+        let get_kind = |index: usize| match index < first_new_index {
+            true => DeliveryKind::Next,
+            false => DeliveryKind::First,
+        };
         // Actors usually send to their neighbors in the same order every time.
         let (mut run, mut message_offset) = (0..0, 0);
         for (length, positions) in sends.iter_messages() {
             chunk.write_entry(length, positions.len());
             for &recipient in &context.recipients[positions] {
                 let tag = match actor.outbound.increment_at(run.end as usize, recipient) {
-                    Some(sequence) => DeliveryTag::new(recipient, sequence, DeliveryKind::Next),
+                    Some(sequence) => {
+                        DeliveryTag::new(recipient, sequence, get_kind(run.end as usize))
+                    }
                     None => {
-                        let mut kind = DeliveryKind::Next;
-                        let index = actor.outbound.find_index(recipient).unwrap_or_else(|| {
-                            kind = DeliveryKind::First;
-                            let vote = (context.is_vote(recipient)).then(|| {
-                                Message::read_validated(&context.messages, message_offset).payload
-                            });
-                            actor.add_recipient(&mut self.operations, slot, recipient, vote)
-                        });
+                        let (index, kind) = match actor.outbound.find_index(recipient) {
+                            Some(index) => (index, get_kind(index)),
+                            None => {
+                                let delivery = (recipient, message_offset);
+                                actor.add_recipient(&mut self.operations, slot, context, delivery);
+                                actor.outbound.update_hash_index();
+                                (actor.outbound.get_length() - 1, DeliveryKind::First)
+                            }
+                        };
                         self.pair_runs.push(mem::replace(&mut run, index as u32..index as u32));
                         DeliveryTag::new(recipient, actor.outbound.increment(index), kind)
                     }
@@ -461,15 +474,52 @@ impl ShardLog {
 }
 
 impl ActorImage {
-    /// Returns the new pair's index. `vote` is the payload of its first message, if that is a vote.
+    /// Adds the turn's new pairs before it indexes any, so that their cache misses overlap. Returns the
+    /// index of the first, or `None` if few are new or a new one has several deliveries.
+    #[cold]
+    fn add_new_recipients(
+        &mut self,
+        operations: &mut Vec<u8>,
+        slot: Slot,
+        context: &TurnContext,
+    ) -> Option<usize> {
+        let sends = TurnSends { recipients: &context.recipients, send_ends: &context.send_ends };
+        let is_new = |recipient: &ActorId| self.outbound.find_index(*recipient).is_none();
+        // A sample spares a regular turn the searches.
+        if !sends.recipients.iter().step_by(MIN_BULK_DELIVERY_COUNT / 8).any(is_new) {
+            return None;
+        }
+        let (mut deliveries, mut message_offset) = (Vec::new(), 0);
+        for (length, positions) in sends.iter_messages() {
+            let recipients = sends.recipients[positions].iter().copied().filter(is_new);
+            deliveries.extend(recipients.map(|recipient| (recipient, message_offset)));
+            message_offset += length as u32;
+        }
+        if !deliveries.is_sorted_by(|first, second| first.0 < second.0) {
+            let mut recipients = Vec::from_iter(deliveries.iter().map(|delivery| delivery.0));
+            recipients.sort_unstable();
+            if recipients.windows(2).any(|pair| pair[0] == pair[1]) {
+                return None;
+            }
+        }
+        let first_index = self.outbound.get_length();
+        self.outbound.reserve_pairs(deliveries.len());
+        deliveries.into_iter().for_each(|it| self.add_recipient(operations, slot, context, it));
+        self.outbound.update_hash_index();
+        Some(first_index)
+    }
+
+    /// Adds a pair for the message at `message_offset`. The caller must update the hash index.
     #[cold]
     fn add_recipient(
         &mut self,
         operations: &mut Vec<u8>,
         slot: Slot,
-        recipient: ActorId,
-        vote: Option<&[u8]>,
-    ) -> usize {
+        context: &TurnContext,
+        (recipient, message_offset): (ActorId, u32),
+    ) {
+        let vote = (context.is_vote(recipient))
+            .then(|| Message::read_validated(&context.messages, message_offset).payload);
         let step = vote.and_then(|payload| Vote::decode(payload).ok()?.step.get_number());
         if step > Some(0) {
             self.record_edge_change(
@@ -486,9 +536,8 @@ impl ActorImage {
         } else {
             self.sequence_floor
         };
-        let index = self.outbound.push(recipient, start);
-        write_pairs(operations, ADD_OUTBOUND, slot, &self.outbound, index);
-        index
+        self.outbound.push_entry(recipient, start);
+        write_pairs(operations, ADD_OUTBOUND, slot, &self.outbound, self.outbound.get_length() - 1);
     }
 }
 
@@ -534,6 +583,42 @@ fn freeze_buffer(buffer: Vec<u8>, size_hint: &mut usize) -> Bytes {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Returns each delivery's tag, after a turn for each of `turns` with one multicast for each list.
+    fn record_multicasts(turns: &[&[&[u64]]]) -> Vec<DeliveryTag> {
+        let mut log = ShardLog::default();
+        let slot = log.create_actor(ActorId::default());
+        for lists in turns {
+            let mut context = TurnContext::default();
+            for keys in *lists {
+                context.recipients.extend(keys.iter().map(|&key| ActorId { group: 1, key }));
+                Message::write_header(&mut context.messages, ActorId::default(), 0);
+                let ends = (context.messages.len() as u32, context.recipients.len() as u32);
+                context.send_ends.push(ends);
+            }
+            log.record_sends(slot, &context);
+        }
+        let mut tags = Vec::new();
+        log.outbox_chunk.get_view().visit_deliveries(|_, _, tag| tags.push(tag));
+        tags
+    }
+
+    #[test]
+    fn pairs_that_are_added_together_number_their_deliveries_like_single_ones() {
+        let known = Vec::from_iter((0..6000).step_by(7));
+        let [ascending, shuffled] =
+            [1, 7919].map(|it| Vec::from_iter((0..6000).map(|key| key * it % 6000)));
+        for lists in [&[&ascending[..]][..], &[&shuffled, &known, &[6000]], &[&ascending, &[1]]] {
+            let (keys, all) = (lists.concat(), Vec::from_iter(ascending.chunks(100)));
+            let parts =
+                Vec::from_iter([&known[..]].into_iter().chain(keys.chunks(100)).map(|it| [it]));
+            let small_turns = Vec::from_iter(parts.iter().map(|it| &it[..]).chain([&all[..]]));
+            assert_eq!(
+                record_multicasts(&[&[&known], lists, &all]),
+                record_multicasts(&small_turns)
+            );
+        }
+    }
 
     #[test]
     fn close_waits_for_the_next_record_only_while_a_send_is_unacknowledged() {
