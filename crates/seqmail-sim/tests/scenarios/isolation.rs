@@ -1,8 +1,9 @@
 //! Many stalled actors at once, with the default buffers scaled down by 1,024.
 
 use seqmail_core::id::ActorId;
-use seqmail_sim::{Fault, Reaction, World, WorldConfig, assert_scenario};
+use seqmail_sim::{Fault, Reaction, StepGraph, World, WorldConfig, assert_scenario};
 
+use super::steps::{build_graph, get_vertex};
 use super::support::*;
 
 fn build_scaled_buffers(seed: u64) -> WorldConfig {
@@ -20,6 +21,65 @@ fn flood_stalled_actor(world: &mut World, sender: ActorId, recipient: ActorId) -
     world.inject(Fault::FailingActor(recipient))?;
     world.send_reaction(1, sender, Reaction::Multicast(vec![vec![recipient]; 1000]));
     world.run_for(seconds(1))
+}
+
+/// Returns how many round trips along `route` and how many steps end within two seconds.
+fn measure_rates(world: &mut World, route: &[ActorId]) -> Outcome<[usize; 2]> {
+    let (vertex, end) = (get_vertex(world, 0), world.get_time() + seconds(2));
+    let (mut round_trip_count, initial_count) = (0, world.get_confirmed_turn_count(vertex));
+    while world.get_time() < end {
+        let message = world.send(0, route);
+        let [.., sender, recipient, _] = *route else { unreachable!("the route has two actors") };
+        let expected = world.get_pair_totals(sender, recipient).handled_count + 1;
+        world.run_until("the healthy actor replies", |world| {
+            world.get_pair_totals(sender, recipient).handled_count == expected
+        })?;
+        assert!(is_confirmed(world, message));
+        round_trip_count += 1;
+    }
+    Ok([round_trip_count, world.get_confirmed_turn_count(vertex) - initial_count])
+}
+
+/// The healthy actors share their sender, their shards and their lanes with the stalled ones.
+#[test]
+fn healthy_actors_keep_their_rates_beside_hung_suspended_and_absent_recipients() {
+    let build_config = |seed| {
+        let mut config = build_scaled_buffers(seed);
+        config.limits.client_backlog_bytes = 16 << 10;
+        let graph = build_graph(&[&[1, 3], &[0, 2], &[1, 3], &[0, 2]], 300);
+        config.workload.step_graph = StepGraph { step_period: millis(50), ..graph };
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        world.start_steps();
+        let find_shard = |world: &World, actor| world.get_table().shard_map.get_shard(actor);
+        let shards = [0, 1, 2, 3].map(|index| find_shard(world, get_vertex(world, index)));
+        let (sender, absent) = (world.add_actor(shards[0]), world.get_client_actor(1));
+        let [hung, suspended] = [(); 2].map(|()| shards.map(|shard| world.add_actor(shard)));
+        let shard = [shards[1], find_shard(world, absent)][world.get_config().seed as usize % 2];
+        let route = [sender, world.add_actor(shard), world.get_client_actor(0)];
+        world.run_for(millis(500))?;
+        let expected = measure_rates(world, &route)?;
+
+        world.inject_all(hung.map(|actor| Fault::SlowActor(actor, seconds(20))))?;
+        world.inject_all(suspended.map(Fault::FailingActor))?;
+        world.inject(Fault::KillClient(1))?;
+        let recipients = [&hung[..], &suspended, &[absent]].concat();
+        let ticks = Reaction::Tick { recipients, period: millis(10), tick_count: 1000 };
+        world.send_reaction(0, sender, ticks);
+        for window in 0..5 {
+            let counts = measure_rates(world, &route)?;
+            assert!(
+                counts.iter().zip(expected).all(|(count, expected)| count * 10 >= expected * 9),
+                "window {window} had {counts:?} round trips and steps, instead of {expected:?}"
+            );
+        }
+        for recipient in [hung[1], suspended[1], absent] {
+            assert!(world.get_pair_totals(sender, recipient).refused_count > 0, "{recipient}");
+        }
+        world.check_convergence()
+    });
 }
 
 #[test]
