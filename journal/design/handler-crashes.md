@@ -65,7 +65,7 @@ A cleared signal is kept for good, since a node that was down during `resume` st
 reproduces these cases.
 
 An actor that blocks in one turn while its nodes are killed three times from outside is still delayed. Nothing on the node tells that
-from a handler that computes and then calls `_exit`.
+from a handler that computes and then calls `_exit`. [Its launcher can](../bugs/runtime/innocent-actor-suspended.md).
 
 ## Results
 

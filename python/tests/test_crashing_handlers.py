@@ -1,15 +1,18 @@
 """A handler that ends its node's process fails the launch by name, and the run resumes."""
 
 import json
+import os
+import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
 
 # Each actor has a timer too, whose turns commit between the attempts at the fatal message.
 SCRIPT = """
-import ctypes, functools, json, os, pathlib, resource, signal
+import ctypes, functools, json, os, pathlib, resource, signal, time
 import seqmail
 
 resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
@@ -84,3 +87,27 @@ def test_launch_names_the_actor_and_resumes_after_a_fix(
     assert result.returncode == 0, result.stderr
     values = json.loads((tmp_path / "run/results/values.json").read_text())
     assert values == [list(range(50))] * 24
+
+
+def test_launch_outlasts_outside_kills_during_one_long_turn(tmp_path: Path) -> None:
+    statement = "time.sleep(3); os.symlink(str(os.getpid()), 'pid'); time.sleep(3600)"
+    script = SCRIPT.format(condition="context.key == 17", statement=statement)
+    (tmp_path / "model.py").write_text(script)
+    (tmp_path / "config.toml").write_text("[launch]\nsuspension_timeout = '0.1s'")
+    (tmp_path / "bug").touch()
+    command = [sys.executable, "model.py", "launch", "--run-dir", "run", "--config", "config.toml"]
+    link, log_path = tmp_path / "pid", tmp_path / "log"
+    with log_path.open("w") as log, subprocess.Popen(command, cwd=tmp_path, stderr=log) as launcher:
+        try:
+            for index in range(8):
+                while not link.is_symlink():
+                    assert launcher.poll() is None, log_path.read_text()
+                    time.sleep(0.05)
+                process_id = int(link.readlink().name)
+                link.unlink()
+                if index == 7:
+                    (tmp_path / "bug").unlink()
+                os.kill(process_id, signal.SIGKILL)
+            assert launcher.wait(300) == 0, log_path.read_text()
+        finally:
+            launcher.kill()

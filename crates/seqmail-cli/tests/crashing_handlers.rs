@@ -188,7 +188,7 @@ fn innocent_actor_finishes_after_repeated_kills() {
     run.supervise_until("no actor is suspended", |run| run.get_errors().is_empty().then_some(()));
 }
 
-/// An expected failure: a node cannot tell these kills from those of `Action::Kill`.
+/// An expected failure: without a launcher, a node cannot tell these kills from those of `Action::Kill`.
 fn kills_from_outside_suspend_no_actor() {
     const FAILURE: &str = "an innocent actor is suspended";
     let result = std::panic::catch_unwind(|| {

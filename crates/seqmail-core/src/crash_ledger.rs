@@ -13,6 +13,7 @@ use rustc_hash::FxBuildHasher;
 
 use crate::format::crash::Crash;
 use crate::id::{ActorId, GroupId, NodeId};
+use crate::status::OUTSIDE_KILL_ERROR;
 use crate::time::Instant;
 
 /// After one signal, the cause may be memory that another handler has corrupted.
@@ -119,12 +120,14 @@ impl CrashLedger {
     pub fn update_groups(&mut self, now: Instant) {
         // A node that was down for long can still report a signal, which would need another `resume`.
         self.cleared.retain(|_, (crash, cleared_at)| {
-            crash.signal.is_some() || now - *cleared_at < RETENTION
+            crash.get_own_signal().is_some() || now - *cleared_at < RETENTION
         });
         // By node, because a power loss ends one turn on each of many nodes.
         let mut by_node = BTreeMap::<(GroupId, NodeId), Vec<&Crash>>::new();
         let entries = self.crashes.values().flatten();
-        let entries = entries.filter(|(_, learned_at)| now - *learned_at < RETENTION);
+        let entries = entries.filter(|(crash, learned_at)| {
+            now - *learned_at < RETENTION && !crash.is_outside_kill()
+        });
         // The crash of a batch stays for a while, even if its actor is innocent.
         for (crash, _) in
             entries.filter(|(crash, _)| crash.signal.is_some() || crash.source.is_some())
@@ -167,22 +170,33 @@ impl CrashLedger {
             Vec::from_iter(machines).join(", ")
         };
         let count = crashes().count();
-        if let Some(signal) = crashes().flat_map(|crash| &crash.signal).nth(MAX_SIGNAL_COUNT - 1) {
+        if let Some(signal) = crashes().filter_map(Crash::get_own_signal).nth(MAX_SIGNAL_COUNT - 1)
+        {
             let machines = format_machines();
             let cause =
                 format!("its handler crashed nodes {count} times with {signal}, on {machines}");
             return Some(Verdict { max_delay: None, cause });
         }
         let source = source?;
-        let repeat_count = crashes().filter(|crash| crash.source == Some(source)).count()
-            + usize::from(crashes().any(|crash| crash.source.is_none()));
-        let excess_count = repeat_count.checked_sub(MIN_DELAYED_CRASH_COUNT)?;
-        let cause = format!(
-            "nodes ended {count} times during its turn, on {}; the handler may run out of \
-             memory, or kill or exit its process",
-            format_machines()
-        );
-        Some(Verdict { max_delay: Some(compute_delay(excess_count, MAX_DOUBLING_COUNT)), cause })
+        let count_excess = |is_counted: fn(&&Crash) -> bool| {
+            let crashes = || crashes().filter(is_counted);
+            let repeat_count = crashes().filter(|crash| crash.source == Some(source)).count()
+                + usize::from(crashes().any(|crash| crash.source.is_none()));
+            repeat_count.checked_sub(MIN_DELAYED_CRASH_COUNT)
+        };
+        if let Some(excess_count) = count_excess(|crash| !crash.is_outside_kill()) {
+            let cause = format!(
+                "nodes ended {count} times during its turn, on {}; the handler may run out of \
+                 memory, or kill or exit its process",
+                format_machines()
+            );
+            let max_delay = Some(compute_delay(excess_count, MAX_DOUBLING_COUNT));
+            return Some(Verdict { max_delay, cause });
+        }
+        // The handler itself can have sent those signals, so it is still delayed.
+        let max_delay = Some(compute_delay(count_excess(|_| true)?, MAX_GROUP_DOUBLING_COUNT));
+        let cause = format!("{OUTSIDE_KILL_ERROR} {count} times, on {}", format_machines());
+        Some(Verdict { max_delay, cause })
     }
 }
 
@@ -255,6 +269,16 @@ mod tests {
         assert!(crashes.iter().all(|crash| ledger.clear_crash(NOW, crash.clone())));
         assert!(!crashes.into_iter().any(|crash| ledger.add_crash(NOW, crash)));
         assert!(ledger.is_empty());
+    }
+
+    #[test]
+    fn outside_kills_delay_no_group_and_their_actor_for_at_most_a_minute() {
+        let mut ledger = CrashLedger::default();
+        for number in 0..60 {
+            ledger.add_crash(NOW, build_crash(number % 3, 1, number, Some("SIGKILL")));
+        }
+        assert_eq!(get_max_delay(&mut ledger, 0), Some(Duration::from_secs(64)));
+        assert_eq!(get_max_delay(&mut ledger, 3), None);
     }
 
     #[test]

@@ -134,6 +134,16 @@ pub enum ActorFault {
     UnknownStep { actor: ActorId },
 }
 
+/// Starts the error of an actor that is only delayed, because its nodes were killed from outside.
+pub(crate) const OUTSIDE_KILL_ERROR: &str = "nodes were killed during its turn";
+
+impl ActorFault {
+    /// Whether it ends without an operator, and is probably not the handler's doing.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Suspended { error, .. } if error.starts_with(OUTSIDE_KILL_ERROR))
+    }
+}
+
 /// Returns one line: the first line of `error` and its [`find_cause_line`], each cut to a bounded length.
 /// A panic has its cause in the first.
 pub fn summarize_error(error: &str) -> String {

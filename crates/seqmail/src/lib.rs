@@ -93,6 +93,8 @@ pub use dynamic::{ActorLoader, DynamicActor, DynamicTurn};
 pub use export::{ExportedTable, StoredOutputs, TableKind};
 pub use group::{AddressError, GroupInfo};
 pub use node::lock_wait::{begin_lock_wait, record_lock_wait};
+#[doc(hidden)]
+pub use node::record_outside_kill;
 pub use node::{Node, NodeError, NodeOptions, TurnCheck};
 pub use query::{BlockedFile, DiskSpace, Usage};
 pub use random::Random;

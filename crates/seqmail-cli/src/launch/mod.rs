@@ -24,6 +24,7 @@ mod outage;
 mod outcome;
 pub(crate) mod output_log;
 mod output_sessions;
+mod outside_kills;
 mod parameters;
 pub(crate) mod plots;
 mod records;

@@ -286,5 +286,6 @@ pub fn describe_faults(status: &ClusterStatus, app: &App) -> BTreeMap<ActorId, S
         }
     };
     let shards = status.nodes.iter().flat_map(|node| &node.status).flat_map(|node| &node.shards);
-    shards.flat_map(|shard| &shard.faults).map(describe).collect()
+    let faults = shards.flat_map(|shard| &shard.faults);
+    faults.filter(|fault| !fault.is_transient()).map(describe).collect()
 }

@@ -14,6 +14,7 @@ use super::Launch;
 use super::code::get_code_record_path;
 use super::journal_owner::{JournalClaim, claim_journals};
 use super::node_log::NodeLog;
+use super::outside_kills::KillClassifier;
 use super::rendezvous::Registration;
 use super::saved_code::RunCode;
 use super::signals::ignore_stop_signals;
@@ -60,6 +61,7 @@ impl Nodes {
                 log: NodeLog::start(log_directory.join(format!("{name}.log")))?,
                 start_time: Instant::now(),
                 failure_count: 0,
+                kill_classifier: KillClassifier::default(),
             })
         });
         Ok(Self {
@@ -129,7 +131,13 @@ impl Nodes {
     fn poll_node(&mut self, index: usize) -> Result<Option<ExitStatus>> {
         let node = &mut self.nodes[index];
         if let Some(process) = &mut node.process {
-            return Ok(process.poll_exit()?);
+            let status = process.poll_exit()?;
+            if status.is_some_and(|status| node.kill_classifier.is_outside_kill(status))
+                && let Err(error) = seqmail::record_outside_kill(&node.data_directory)
+            {
+                tracing::warn!(%error, "the kill of node {} counts against its turns", node.address);
+            }
+            return Ok(status);
         } else if Instant::now() < node.start_time {
             return Ok(None);
         }
@@ -147,6 +155,7 @@ impl Nodes {
         command.arg("--code-record").arg(&self.code_record_path);
         ignore_stop_signals(&mut command);
         let executable = PathBuf::from(command.get_program());
+        node.kill_classifier = KillClassifier::new();
         let process = ChildProcess::spawn(command, node.log.open_pipe()?);
         node.process =
             Some(process.with_context(|| format!("cannot start {}", executable.display()))?);
@@ -169,6 +178,7 @@ struct SupervisedNode {
     start_time: Instant,
     /// The consecutive exits.
     failure_count: u32,
+    kill_classifier: KillClassifier,
 }
 
 impl SupervisedNode {

@@ -16,7 +16,22 @@ pub struct Crash {
     pub incarnation: Incarnation,
     pub machine: String,
     /// The fatal signal that the turn's own thread raised. Without one, the turn may be innocent.
+    /// [`OUTSIDE_KILL`] says that it probably is.
     pub signal: Option<String>,
+}
+
+/// The node's supervisor has seen a SIGKILL without a lack of memory, during a long turn.
+pub const OUTSIDE_KILL: &str = "SIGKILL";
+
+impl Crash {
+    pub fn is_outside_kill(&self) -> bool {
+        self.signal.as_deref() == Some(OUTSIDE_KILL)
+    }
+
+    /// Returns the signal, if the turn's own thread has raised it.
+    pub fn get_own_signal(&self) -> Option<&str> {
+        self.signal.as_deref().filter(|_| !self.is_outside_kill())
+    }
 }
 
 /// Also the stored form of a node's ledger.

@@ -125,7 +125,7 @@ impl Crashes {
 /// Whether a committed turn of `source` shows that the crash was not the handler's doing. Turns of
 /// other sources can commit before the fatal one in every attempt.
 fn is_cleared_by(crash: &Crash, source: Option<NonZeroU64>) -> bool {
-    crash.signal.is_none() && source.is_some() && crash.source == source
+    crash.get_own_signal().is_none() && source.is_some() && crash.source == source
 }
 
 impl Node {

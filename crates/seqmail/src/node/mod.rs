@@ -55,6 +55,7 @@ use self::queries::{create_query_queue, serve_queries};
 use self::replay_checks::{Replayer, send_samples};
 use self::runtime::{Clock, Runtime};
 use self::turn_markers::TurnMarkers;
+pub use self::turn_markers::record_outside_kill;
 pub use self::unchecked_turns::TurnCheck;
 use self::watchdog::run_watchdog;
 use crate::checkpoint::describe_run;

@@ -29,6 +29,9 @@ const MIN_STALL_CPU_TIME: Duration = SLICE_DURATION;
 /// After this many periods it counts as stalled anyway, so that the node's I/O continues.
 const MAX_PREEMPTED_PERIOD_COUNT: u32 = 16;
 
+/// After about 0.5 s, a kill from outside is no longer an unlikely end of a turn.
+const LONG_TURN_PERIOD_COUNT: u32 = 125;
+
 /// After about 2 s, a turn that still computes no longer counts as the occupant of a core.
 const OVERDUE_PERIOD_COUNT: u32 = 500;
 
@@ -236,6 +239,9 @@ fn check_worker(runtime: &Arc<Runtime>, index: usize, sample: &mut Sample) -> Re
         return Ok(());
     }
     sample.period_count += 1;
+    if sample.period_count == LONG_TURN_PERIOD_COUNT {
+        runtime.markers.get_worker_marker(index).mark_long();
+    }
     let workload = match sample.period_count {
         1 => Some(monitor.sample_workload()),
         OVERDUE_PERIOD_COUNT => None,

@@ -31,6 +31,8 @@ const FILE_BYTES: usize = MARKER_COUNT * size_of::<Marker>();
 const RUNNING_FLAG: u64 = 1 << 32;
 /// The actor is only the first of several, so a signal is not counted against it.
 const BATCH_FLAG: u64 = 1 << 33;
+/// The turn has run long enough to meet an outside kill by chance. Only the last process's have it.
+const LONG_FLAG: u64 = 1 << 34;
 const SIGNAL_SHIFT: u32 = 16;
 
 pub(super) struct TurnMarkers {
@@ -87,13 +89,14 @@ impl TurnMarkers {
             .filter_map(|(index, marker)| Some((index, read_crash(marker)?)))
             .collect();
         // A signal clears the other turns that its process was running.
-        let signaled = crashes.iter().filter(|(_, crash)| crash.signal.is_some());
+        let signaled = crashes.iter().filter(|(_, crash)| crash.get_own_signal().is_some());
         let signaled: Vec<_> = signaled.map(|(_, crash)| crash.incarnation).collect();
         crashes
             .retain(|(_, crash)| crash.signal.is_some() || !signaled.contains(&crash.incarnation));
-        crashes.sort_by_key(|(_, crash)| crash.signal.is_none());
+        crashes.sort_by_key(|(_, crash)| crash.get_own_signal().is_none());
         crashes.truncate(MARKER_COUNT - MAX_WORKER_COUNT);
 
+        markers.iter().for_each(|marker| _ = marker.state.fetch_and(!LONG_FLAG, Relaxed));
         let is_free = |index: &usize| crashes.iter().all(|(other, _)| other != index);
         let free_indexes: Vec<_> = (0..MARKER_COUNT).filter(is_free).collect();
         for marker in free_indexes.iter().map(|index| &markers[*index]) {
@@ -132,6 +135,23 @@ impl TurnMarkers {
     }
 }
 
+/// For a supervisor whose node in `data_directory` was killed with SIGKILL, and not for its memory.
+/// Call it before the restart.
+#[doc(hidden)]
+pub fn record_outside_kill(data_directory: &Path) -> io::Result<()> {
+    let path = data_directory.join(FILE_NAME);
+    if !path.try_exists()? {
+        return Ok(());
+    }
+    let markers = TurnMarkers { mapping: map_file(&path)?, worker_indexes: Vec::new() };
+    for marker in markers.get_markers() {
+        if marker.state.load(Relaxed) & LONG_FLAG != 0 {
+            marker.state.fetch_or((libc::SIGKILL as u64) << SIGNAL_SHIFT, Relaxed);
+        }
+    }
+    Ok(())
+}
+
 impl Marker {
     #[inline]
     pub fn begin_turn(&self, actor: ActorId, source: Option<NonZeroU64>) {
@@ -155,6 +175,14 @@ impl Marker {
     #[inline]
     pub fn end_turn(&self) {
         self.state.store(0, Relaxed);
+    }
+
+    /// Any thread may call it.
+    pub fn mark_long(&self) {
+        // A turn that has just raised a signal keeps it.
+        let is_running = |state| state & RUNNING_FLAG != 0 && (state >> SIGNAL_SHIFT) as u8 == 0;
+        let mark = |state| is_running(state).then_some(state | LONG_FLAG);
+        let _ = self.state.fetch_update(Relaxed, Relaxed, mark);
     }
 
     pub fn get_actor(&self) -> Option<ActorId> {
@@ -228,6 +256,22 @@ mod tests {
         markers.end_all_turns();
         assert_eq!(open("a", 4).1, crashes);
         assert_eq!(open("b", 5).1, []);
+    }
+
+    #[test]
+    fn outside_kill_excuses_only_the_long_turns_of_the_last_process() {
+        let directory = tempfile::tempdir().unwrap();
+        for (number, keys) in [(1, 0..1), (2, 1..3)] {
+            let markers = open_markers(directory.path(), "a", number).0;
+            for key in keys.clone() {
+                markers.get_worker_marker(key as usize).begin_turn(ActorId { group: 1, key }, None);
+            }
+            markers.get_worker_marker(keys.start as usize).mark_long();
+        }
+        record_outside_kill(directory.path()).unwrap();
+        let crashes = open_markers(directory.path(), "a", 3).1;
+        let excuses = crashes.iter().map(|crash| (crash.actor.key, crash.is_outside_kill()));
+        assert_eq!(Vec::from_iter(excuses), [(0, false), (1, true), (2, false)]);
     }
 
     /// Only a `TMPDIR` on Btrfs has the flag.

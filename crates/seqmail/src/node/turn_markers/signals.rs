@@ -8,6 +8,8 @@ use std::marker::PhantomData;
 use std::sync::OnceLock;
 use std::{mem, process, ptr};
 
+use seqmail_core::format::crash::OUTSIDE_KILL;
+
 use super::Marker;
 use super::signal_stack::SignalStack;
 
@@ -51,7 +53,8 @@ impl Drop for SignalScope<'_> {
 }
 
 pub(super) fn get_name(signal: u8) -> Option<&'static str> {
-    SIGNALS.iter().find(|(number, _)| *number == c_int::from(signal)).map(|(_, name)| *name)
+    let mut signals = SIGNALS.into_iter().chain([(libc::SIGKILL, OUTSIDE_KILL)]);
+    signals.find(|(number, _)| *number == c_int::from(signal)).map(|(_, name)| name)
 }
 
 fn set_thread_marker(marker: *const Marker) {
