@@ -30,7 +30,7 @@ On 200 machines a batch of moves cost 0.6 to 2 s of steps. The controller's logs
 - **Size.** The copy travels during the pause, twice if the backup is new too. The limit is 1/48 of the repair rate for the actors, 1 MiB, and four times that for messages. The lab's shards have about 0.4 MiB with 256-byte states, and 3 MiB with 16 KiB.
   Such large shards still move stepwise. An idle shard near the limit now pauses for longer on a slow link: by arithmetic, 1.3 s for a node's 16 roles at 100 Mbit/s.
 - **Events.** Only the current replicas are known to reproduce an event-sourced state. The table's flag can be 2 s old, so the incoming primary checks the fetched copy and refuses it.
-- **Clocks.** The old primary has not measured the new one's offset. The new one requests a sample ahead of its probe, on the same link.
+- **Clocks.** The old primary has not measured the new one's offset. The new one requests a sample ahead of its probe, on the same link, and waits for one of each complete replica.
 
 The primary reports the flag, because the controller knows no sizes. It shares a byte with the pin, so the stored tables of version 5 stay valid.
 

@@ -26,6 +26,8 @@ pub(super) struct PeerClocks {
     /// The replicas that had a copy of each shard before this node began to take it over. The
     /// offset 0 of any other replica is not a measurement.
     previous_replicas: BTreeMap<ShardId, Vec<NodeId>>,
+    /// The shards whose incoming primary waits for a sample before it starts its host.
+    pub waiting_shards: BTreeSet<ShardId>,
 }
 
 #[derive(Default)]
@@ -51,6 +53,13 @@ impl PeerClocks {
                 || (assignment.standby == Some(*node_id) && assignment.is_standby_ready)
         };
         *previous = assignment.iter_replicas().filter(has_had_copy).collect();
+    }
+
+    /// Whether an incoming primary can measure its offset. It needs each complete replica, since the
+    /// fetched copy may lack a step of one's clock.
+    pub fn has_samples(&self, assignment: &Assignment, table: &Table) -> bool {
+        let mut peers = assignment.complete.into_iter().filter(|peer| table.is_up(*peer));
+        peers.all(|peer| self.peers.get(&peer).is_some_and(|clock| clock.sample.is_some()))
     }
 
     /// Corrects the offset of the new primary `node_id` if its clock has jumped ahead unrecorded.
@@ -92,6 +101,7 @@ impl Node {
         let step_micros = offset.wrapping_sub(old_offset) as i64;
         if step_micros.abs() > TOLERANCE_MICROS {
             self.clocks.peers.clear();
+            self.clocks.last_update = None;
             self.links.sender.send_to_partners(&PeerMessage::Clock(ClockMessage::Stepped));
             for local in self.shards.iter().filter(|local| local.host.is_none()) {
                 let recorded = local.replica.copy.log.get_clock_offset(self.config.node_id);
@@ -123,6 +133,11 @@ impl Node {
                 clock.sample = Some(ClockSample { min, max });
                 clock.next_request_at = now + SAMPLE_INTERVAL;
                 self.clocks.last_update = None;
+                for shard in std::mem::take(&mut self.clocks.waiting_shards) {
+                    if self.shards.get_mut(shard).is_some() {
+                        self.start_host_if_due(shard);
+                    }
+                }
             }
         }
     }

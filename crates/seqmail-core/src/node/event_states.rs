@@ -130,6 +130,10 @@ impl Node {
             let assignment = local.replica.copy.get_assignment();
             let is_portable = local.is_portable();
             let is_refused = local.host.is_none() && assignment.has_incoming_primary();
+            if is_refused && self.clocks.waiting_shards.contains(&local.id) {
+                report = None;
+                return None;
+            }
             // By itself, the report would cancel a move that is about to end.
             let is_due = is_refused || assignment.is_active() || report.is_some();
             report.take_if(|_| is_refused);

@@ -36,19 +36,25 @@ impl Node {
         }
     }
 
-    /// Starts the host of a primary whose takeover has ended. An incoming one refuses a state with events,
-    /// which only the previous replicas are known to reproduce.
+    /// Starts the host of a primary whose takeover has ended. An incoming one first measures its clock.
+    /// It refuses a state with events, which only the previous replicas are known to reproduce.
     pub(super) fn start_host_if_due(&mut self, shard: ShardId) {
         let (node_id, local) = (self.config.node_id, &mut self.shards[shard]);
         let table = self.tables.table.as_ref().filter(|table| !table.run.is_restoring());
         let primary_epoch = local.replica.get_primary_epoch().filter(|_| local.host.is_none());
         let Some((table, primary_epoch)) = table.zip(primary_epoch) else { return };
         let has_events = build_actor_filter(&self.application, self.state_filter);
-        if local.replica.copy.get_assignment().has_incoming_primary()
-            && has_matching_actor(&mut local.replica.copy.log, &has_events)
-        {
+        let assignment = local.replica.copy.get_assignment();
+        if assignment.has_incoming_primary() {
+            if !self.clocks.has_samples(assignment, table) {
+                self.clocks.waiting_shards.insert(shard);
+                return;
+            }
+            self.clocks.waiting_shards.remove(&shard);
             self.is_report_due = true;
-            return;
+            if has_matching_actor(&mut local.replica.copy.log, &has_events) {
+                return;
+            }
         }
         tracing::debug!(%shard, epoch = primary_epoch.0, "started a primary");
         local.check_portability(self.now, &self.config.limits, &has_events);

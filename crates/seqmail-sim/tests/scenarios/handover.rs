@@ -221,8 +221,8 @@ fn shard_returns_to_its_complete_replicas_if_its_incoming_primary_or_its_source_
     }
 }
 
-#[test]
-fn relative_timer_keeps_its_delay_on_a_primary_whose_clock_was_never_measured() {
+/// Returns a shard with a timer to a machine whose clock is a minute off, and calls `disturb_move`.
+fn check_timer_through_return(disturb_move: impl Fn(&mut World, Subject) -> Outcome) {
     let (delay, max_error) = (seconds(5), millis(200));
     assert_scenario(build_config, |world| {
         world.create_cluster()?;
@@ -234,12 +234,30 @@ fn relative_timer_keeps_its_delay_on_a_primary_whose_clock_was_never_measured() 
         world.run_for(seconds(1))?;
         start_return(world, subject)?;
         assert!(world.get_assignment(subject.shard).has_incoming_primary());
+        let epoch = world.get_assignment(subject.shard).epoch;
+        disturb_move(world, subject)?;
         world.run_until("the timer fires", |world| {
             world.get_pair_totals(subject.actor, recipient).admitted_count > 0
         })?;
         let elapsed = world.get_time() - start;
         assert!(elapsed.abs_diff(delay) < max_error, "after {elapsed:?}");
+        assert_eq!(world.get_assignment(subject.shard).epoch, epoch, "the move was cancelled");
         world.check_convergence()
+    });
+}
+
+#[test]
+fn relative_timer_keeps_its_delay_on_a_primary_whose_clock_was_never_measured() {
+    check_timer_through_return(|_, _| Ok(()));
+}
+
+#[test]
+fn relative_timer_keeps_its_delay_if_the_clock_of_an_incoming_primary_steps() {
+    check_timer_through_return(|world, subject| {
+        (0..400).try_for_each(|index| {
+            world.inject(Fault::ClockStep(subject.primary, [100_000, -100_000][index % 2]))?;
+            world.run_for(millis(1) / 4)
+        })
     });
 }
 
