@@ -132,7 +132,6 @@ def test_client_that_dies_after_some_replies_does_not_block_their_sender() -> No
         cluster.wait_until(lambda: count_requests(feeder, BULK_RESPONDER) == 0)
 
 
-@pytest.mark.xfail(raises=TimeoutError, reason="the name has another mailbox after the restore")
 def test_replies_are_discarded_after_a_restore_onto_other_machines(tmp_path: Path) -> None:
     names = [f"client-{index}" for index in range(8)]
     with LocalCluster(app, 4) as cluster:

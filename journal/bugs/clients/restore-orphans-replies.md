@@ -1,9 +1,8 @@
-# A restore onto another number of machines leaves replies queued
+# A restore onto another number of machines left replies queued
 
-**Found by** a model that tested the new reply mailbox, which causes it. **Open.**
-
-**Cause.** A name's mailbox depends on the shard map, so the name gets another. No session reads the earlier one, and it discards its replies only at its limit. Nothing that a client awaits is lost, but `audit` counts them as queued.
-
-**To try.** Discard the transient replies of a mailbox that has had no session since the restore.
-
-**Test.** The expected failure `test_replies_are_discarded_after_a_restore_onto_other_machines`.
+- **Found by** a model that tested the reply mailbox.
+- **Symptom.** Replies to requests from before the checkpoint stayed queued for good, even after their names had connected again.
+- **Cause.** A name's mailbox depends on the shard count. No client read the former one.
+- **Fix.** A primary checks each client actor once. Unless a name of its shard has that mailbox under the current map, it discards the replies there, also on arrival.
+- **Cost.** None measured. Numbered replies and outputs are never discarded.
+- **Test.** `test_replies_are_discarded_after_a_restore_onto_other_machines`.

@@ -1,11 +1,17 @@
-# A hung step actor triples each node's memory
+# A hung step actor tripled each node's memory
 
-**Found by** a model that tested large Python step models. It is open, and has no test.
+**Found by** a model that tested large Python step models.
 
-**Symptom.** Four nodes run two components of 600 and 400 actors, with eight votes of 32 kB each. One actor of the second hangs at step 5. The largest node takes 1.4 to 1.8 GiB,
-against 0.6 without the hang, and 0.9 with it at `2330046f`. No result is wrong.
+**Symptom.** Four nodes run two components of 600 and 400 actors, with eight votes of 32 kB each. One actor of the second hangs at step 5. The largest node took 1.4 to 2.0 GiB,
+against 0.6 without the hang, and 0.9 with it at `2330046f`. No result was wrong.
 
-**Cause, by reading.** Probably [the fix for parked votes](votes-beyond-the-window-are-parked.md); it was not bisected. The waiting votes count as regular, so `extend_vote_windows`
-extends their lanes while the other component fills them. The bound is `shard_inbox_bytes` for each shard.
+**Cause.** [The fix for parked votes](votes-beyond-the-window-are-parked.md). A stopped actor's vote keeps every later section of its lane unacknowledged. The lanes were extended
+while votes were a quarter of those bytes, to three times as much: twelve steps, in three replicas of the senders' outboxes.
 
-**To try.** Count only the votes of steps that have not stopped, or bound a node's total.
+**Fix.** Running steps leave at most `1 + 2 * delay` steps of votes unacknowledged. Beyond that a shard withdraws its extensions, and the oldest votes are parked. The script then had 1.1 GiB.
+
+**Rejected by reasoning.** Counting only sections that are not finished: while the stop spreads, nearly every section has a waiting vote. Counting the other actors' steps: a fast, small component would have a large one parked.
+
+**Cost.** Beside a stopped component, a large model's steps are slower until that component's votes are parked: by 1.7 times in the simulator.
+
+**Test.** `hung_step_actor_beside_a_running_component_keeps_few_steps_in_the_outboxes`: the outboxes peak at 3.9 times those without the hang, and at 5.6 without the fix.

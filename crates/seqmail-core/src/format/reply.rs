@@ -3,6 +3,8 @@
 //! That mailbox is a second actor without a handler in the shard of the client's name. Replies thus
 //! have their own pairs, window and backlog, and never wait behind an unacknowledged output.
 
+use std::ops::RangeInclusive;
+
 use crate::id::{ActorId, CLIENT_GROUP};
 use crate::placement::ShardMap;
 
@@ -28,6 +30,12 @@ pub fn find_reply_mailbox(client: ActorId, shard_map: &ShardMap) -> ActorId {
         .map(|mask| ActorId { group: CLIENT_GROUP, key: client.key ^ u64::from(mask) })
         .find(|mailbox| shard_map.get_shard(*mailbox) == shard)
         .expect("2^32 hashed keys cover every shard")
+}
+
+/// Returns the keys of the names whose reply mailbox can be `mailbox`.
+pub(crate) fn get_name_keys(mailbox: ActorId) -> RangeInclusive<u64> {
+    let mask = u64::from(u32::MAX);
+    mailbox.key & !mask..=mailbox.key | mask
 }
 
 /// Returns the id of a request whose reply goes to `mailbox`.

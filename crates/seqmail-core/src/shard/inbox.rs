@@ -91,6 +91,10 @@ impl Inbox {
         self.lanes.iter().map(|(_, lane)| lane.get_unacked_bytes() as usize).sum()
     }
 
+    pub fn has_extension(&self) -> bool {
+        self.lanes.iter().any(|(_, lane)| lane.extension_bytes > 0)
+    }
+
     /// Extends the congested lanes' windows. If all extensions would then exceed `max_bytes`, the lanes
     /// share those by their present needs. Calls `send` for each lane that has a new extension.
     pub fn extend_windows(&mut self, max_bytes: usize, mut send: impl FnMut(NodeId, LaneId, u64)) {

@@ -95,7 +95,7 @@ use self::unused_votes::VoterlessActors;
 use crate::format::client::Response;
 use crate::format::encode_value;
 use crate::format::peer::PeerMessage;
-use crate::id::{ActorId, Epoch, NodeId, RecordIndex, ShardId, Slot};
+use crate::id::{ActorId, CLIENT_GROUP, Epoch, NodeId, RecordIndex, ShardId, Slot};
 use crate::image::{ActorImage, ShardLog};
 use crate::link::Sender;
 use crate::metrics::WorkCounts;
@@ -146,6 +146,8 @@ pub(crate) struct ShardHost {
     vote_parking_at: Option<Instant>,
     /// When a lane's sender last had to stop.
     sender_blocked_at: Option<Instant>,
+    /// The highest `VoteEstimate::max_running_cost` so far.
+    max_running_vote_cost: usize,
     /// What overload has added to the node's failure timeout.
     pub overload_time: Duration,
     /// When votes were last parked for their age alone.
@@ -239,6 +241,7 @@ impl ShardHost {
             flow: FlowControl::default(),
             vote_parking_at: None,
             sender_blocked_at: None,
+            max_running_vote_cost: 0,
             overload_time: Duration::ZERO,
             votes_parked_at: None,
             parking_scanned_at: Instant(0),
@@ -437,6 +440,9 @@ impl ShardHost {
             ..ActorRuntime::default()
         });
         self.slots.insert(id, slot);
+        if id.group == CLIENT_GROUP {
+            self.reply_mailboxes.add_client(id.key, slot);
+        }
         slot
     }
 }

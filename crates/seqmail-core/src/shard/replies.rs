@@ -6,9 +6,10 @@ use super::ShardHost;
 use super::flow::get_session_allowance;
 use crate::config::Limits;
 use crate::format::client::Response;
-use crate::format::reply::is_transient_reply;
+use crate::format::reply::{find_reply_mailbox, get_name_keys, is_transient_reply};
 use crate::id::{ActorId, Slot};
-use crate::image::ShardLog;
+use crate::image::{ActorImage, ShardLog};
+use crate::placement::ShardMap;
 use crate::time::Instant;
 
 /// For how many ticks a full mailbox waits for its client to connect: 10 s. Only the ticks of a
@@ -25,6 +26,18 @@ pub(super) struct ReplyMailboxes {
     pub abandoned: BTreeSet<ActorId>,
     /// For each of `FlowControl::idle_clients`, that entry and the ticks since.
     idle_ticks: BTreeMap<Slot, (Instant, u32)>,
+    /// The shard's names and mailboxes, by key.
+    client_slots: BTreeMap<u64, Slot>,
+    /// Those that `abandon_orphaned_mailboxes` has yet to check.
+    unchecked_slots: Vec<Slot>,
+}
+
+impl ReplyMailboxes {
+    /// Call for each actor of `CLIENT_GROUP`.
+    pub fn add_client(&mut self, key: u64, slot: Slot) {
+        self.client_slots.insert(key, slot);
+        self.unchecked_slots.push(slot);
+    }
 }
 
 impl ShardHost {
@@ -51,6 +64,28 @@ impl ShardHost {
             tracing::info!(%mailbox, "discarding the replies to a client that does not take them");
             self.reply_mailboxes.abandoned.insert(mailbox);
             self.discard_abandoned_replies(slot, limits, log);
+        }
+    }
+
+    /// A restore onto another number of shards gives each name another mailbox, and no client reads the
+    /// former one. Call once for each tick in which the shard commits.
+    pub fn abandon_orphaned_mailboxes(
+        &mut self,
+        shard_map: &ShardMap,
+        limits: &Limits,
+        log: &mut ShardLog,
+    ) {
+        for slot in std::mem::take(&mut self.reply_mailboxes.unchecked_slots) {
+            let mailbox = log.image.get_actor(slot).id;
+            // A name gets its state with its first session, before any request.
+            let is_in_use = |(_, other): (_, &Slot)| {
+                let ActorImage { id, state, .. } = log.image.get_actor(*other);
+                state.is_some() && (*id == mailbox || find_reply_mailbox(*id, shard_map) == mailbox)
+            };
+            if !self.reply_mailboxes.client_slots.range(get_name_keys(mailbox)).any(is_in_use) {
+                self.reply_mailboxes.abandoned.insert(mailbox);
+                self.discard_abandoned_replies(slot, limits, log);
+            }
         }
     }
 

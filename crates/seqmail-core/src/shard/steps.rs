@@ -156,6 +156,14 @@ impl StepState {
             && message_count <= self.get_max_plane_count() * voter_count
     }
 
+    /// Returns the most votes that are unacknowledged while the actor's steps run: those of its last step,
+    /// until that commits, and of voters that are a vote delay ahead.
+    pub fn count_running_votes(&self, actor: &ActorImage) -> usize {
+        let voter_count = Some(actor.voters.len()).filter(|count| *count > 0);
+        (1 + 2 * usize::from(self.max_vote_delay))
+            * voter_count.unwrap_or(actor.inbound.get_length())
+    }
+
     fn get_max_plane_count(&self) -> usize {
         PLANES_PER_DELAY * usize::from(self.max_vote_delay)
     }

@@ -3,6 +3,9 @@
 //! A step needs all its votes in this node's memory, whether they are parked or not. Parking them frees
 //! none, and writes each to three replicas. So a shard's lanes may together exceed their windows by
 //! about what parking would store: `Limits::shard_inbox_bytes`, and the votes that it takes beyond that.
+//!
+//! A stopped actor's vote keeps all later ones of its lane unacknowledged, and parking does free those. So
+//! the extensions end once the lanes hold more than running steps can leave unacknowledged.
 
 use super::inputs::InputCounts;
 use super::{ActorRuntime, ShardHost};
@@ -24,6 +27,8 @@ struct VoteEstimate {
     cost: usize,
     /// About what parking them would store. The recipients of a large vote would share it.
     stored_bytes: usize,
+    /// The most that those actors leave unacknowledged while their steps run.
+    max_running_cost: usize,
 }
 
 impl ShardHost {
@@ -32,16 +37,32 @@ impl ShardHost {
         if !self.cohorts.has_members() {
             return false;
         }
-        let VoteEstimate { cost, stored_bytes } = self.estimate_votes(log);
-        if cost * VOTE_SHARE_DIVISOR < self.inbox.get_unacked_bytes() {
+        let VoteEstimate { cost, stored_bytes, max_running_cost } = self.estimate_votes(log);
+        // An actor that has just run has no vote to sample.
+        self.max_running_vote_cost = self.max_running_vote_cost.max(max_running_cost);
+        let unacked_bytes = self.inbox.get_unacked_bytes();
+        let max_bytes = if unacked_bytes > self.max_running_vote_cost {
+            0
+        } else if cost * VOTE_SHARE_DIVISOR >= unacked_bytes {
+            limits.shard_inbox_bytes.saturating_add(2 * stored_bytes)
+        } else {
             return false;
-        }
-        let (shard, max_bytes) =
-            (self.shard, limits.shard_inbox_bytes.saturating_add(2 * stored_bytes));
+        };
+        let shard = self.shard;
         self.inbox.extend_windows(max_bytes, |peer, lane_id, extension_bytes| {
             self.flow.queue_message(peer, LaneMessage::Extend { shard, lane_id, extension_bytes })
         });
-        !self.has_blocked_sender()
+        max_bytes > 0 && !self.has_blocked_sender()
+    }
+
+    /// Call once for each tick.
+    pub(super) fn limit_vote_windows(&mut self, limits: &Limits, log: &ShardLog) {
+        if self.max_running_vote_cost > 0
+            && self.inbox.has_extension()
+            && self.inbox.get_unacked_bytes() > self.max_running_vote_cost
+        {
+            self.extend_vote_windows(limits, log);
+        }
     }
 
     fn estimate_votes(&self, log: &ShardLog) -> VoteEstimate {
@@ -50,13 +71,15 @@ impl ShardHost {
         for slot in Slot::iter_range(0..self.runtimes.len()).step_by(stride) {
             let ActorRuntime { step, inputs, .. } = &self.runtimes[slot];
             let InputCounts { message_count, parked_count, .. } = inputs.get_counts();
+            let actor = log.image.get_actor(slot);
             if let Some(step) = step
-                && step.has_only_regular_votes(message_count, log.image.get_actor(slot))
+                && step.has_only_regular_votes(message_count, actor)
                 && let Some(cost) = inputs.get_sample_cost(&self.inbox)
             {
                 let count = (message_count - parked_count) * stride;
                 estimate.cost += count * cost;
                 estimate.stored_bytes += count * cost.min(MIN_SHARED_BYTES);
+                estimate.max_running_cost += step.count_running_votes(actor) * stride * cost;
             }
         }
         estimate

@@ -50,6 +50,7 @@ impl ShardHost {
     ) {
         self.update_idle_clients(now);
         self.measure_raised_queues(&config.limits, log);
+        self.limit_vote_windows(&config.limits, log);
         let is_blocking = self.poll_blocked_sender(now, config, log);
         let interval =
             if is_blocking { URGENT_SCAN_INTERVAL_PER_ACTOR } else { SCAN_INTERVAL_PER_ACTOR };
