@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use seqmail_core::id::ActorId;
-use seqmail_sim::{Reaction, World, WorldConfig, assert_scenario};
+use seqmail_sim::{PairTotals, Reaction, World, WorldConfig, assert_scenario};
 
 use super::support::*;
 
@@ -45,6 +45,36 @@ fn start_ticks(world: &mut World, sender: ActorId) -> Vec<ActorId> {
     recipients
 }
 
+/// Runs until each pair has had exactly the messages of `tick_count` periods. Returns that time and the
+/// peak outbox bytes.
+fn run_ticks(
+    world: &mut World,
+    pairs: &[(ActorId, ActorId)],
+    tick_count: u32,
+) -> Outcome<(Duration, u64)> {
+    let (start_time, mut outbox_bytes, mut peak_bytes) = (world.get_time(), 0, 0);
+    let list_counts = |world: &World, select: fn(PairTotals) -> usize| {
+        Vec::from_iter(
+            pairs.iter().map(|pair| select(world.get_pair_totals(pair.0, pair.1)) as u32),
+        )
+    };
+    // These include the uncommitted turns that have run again after a move.
+    let list_admitted_counts = |world: &World| list_counts(world, |it| it.admitted_count);
+    while outbox_bytes > 0 || list_admitted_counts(world).iter().any(|count| *count < tick_count) {
+        assert!(world.get_time() - start_time < tick_count * seconds(3), "a tick is missing");
+        world.run_for(millis(50))?;
+        outbox_bytes = get_max_outbox_bytes(world);
+        peak_bytes = peak_bytes.max(outbox_bytes);
+    }
+    let (duration, admitted_counts) = (world.get_time() - start_time, list_admitted_counts(world));
+    // This sends one more message on each pair.
+    world.check_convergence()?;
+    let expected = Vec::from_iter(admitted_counts.iter().map(|count| count + 1));
+    assert_eq!(list_admitted_counts(world), expected, "a tick has followed the measurement");
+    assert_eq!(list_counts(world, |it| it.handled_count), vec![tick_count + 1; pairs.len()]);
+    Ok((duration, peak_bytes))
+}
+
 #[test]
 fn overloaded_network_delays_timers_and_keeps_the_outbox_small() {
     assert_overload_keeps_the_outbox_small(build_slow_network);
@@ -64,20 +94,11 @@ fn assert_overload_keeps_the_outbox_small(build_config: fn(u64) -> WorldConfig) 
             let sender = world.add_actor(status.shard);
             pairs.push((sender, start_ticks(world, sender)[0]));
         }
-        let (start_time, mut peak_bytes) = (world.get_time(), 0);
-        // `admitted_count` includes the uncommitted turns that run again after a move.
-        let has_finished = |world: &World, &(sender, recipient): &(ActorId, ActorId)| {
-            world.get_pair_totals(sender, recipient).admitted_count >= TICK_COUNT as usize
-        };
-        while !pairs.iter().all(|pair| has_finished(world, pair)) {
-            assert!(world.get_time() - start_time < seconds(60), "a tick is missing");
-            world.run_for(millis(50))?;
-            peak_bytes = peak_bytes.max(get_max_outbox_bytes(world));
-        }
-        assert!(world.get_time() - start_time > 2 * TICK_COUNT * millis(100), "no overload");
+        let (duration, peak_bytes) = run_ticks(world, &pairs, TICK_COUNT)?;
+        assert!(duration > 2 * TICK_COUNT * millis(100), "no overload");
         // All ticks together take about 700 KiB.
         assert!(peak_bytes < 320 << 10, "the outbox reached {peak_bytes} bytes");
-        world.check_convergence()
+        Ok(())
     });
 }
 
@@ -118,46 +139,24 @@ fn measure_overload(config: WorldConfig, tick_count: u32) -> (f64, u64) {
             Reaction::Tick { recipients, period: millis(100), tick_count },
         );
     }
-    let (start_time, mut peak_bytes) = (world.get_time(), 0);
-    let has_finished = |world: &World, sender: ActorId| {
-        world.get_pair_totals(sender, recipients[0]).admitted_count >= tick_count as usize
-    };
-    let mut outbox_bytes = 0;
-    while outbox_bytes > 0 || !senders.iter().all(|sender| has_finished(&world, *sender)) {
-        assert!(world.get_time() - start_time < tick_count * seconds(3), "a tick is missing");
-        world.run_for(millis(50)).unwrap();
-        outbox_bytes = get_max_outbox_bytes(&world);
-        peak_bytes = peak_bytes.max(outbox_bytes);
-    }
-    ((world.get_time() - start_time).as_secs_f64() / f64::from(tick_count), peak_bytes)
+    let pairs: Vec<_> = senders.iter().map(|sender| (*sender, recipients[0])).collect();
+    let (duration, peak_bytes) = run_ticks(&mut world, &pairs, tick_count).unwrap();
+    (duration.as_secs_f64() / f64::from(tick_count), peak_bytes)
 }
 
-/// The shards that return to the saturated node bring their outboxes, which at most doubles its peak.
 #[test]
-fn longer_overload_costs_no_throughput_and_bounded_memory() {
-    assert_cost_of_longer_overload(build_slow_network, 200);
-}
-
-/// An expected failure: with this seed, portable shards still gather their outboxes on one node.
-#[test]
-#[should_panic(expected = "outbox peaks")]
-fn shards_that_move_under_overload_at_most_double_an_outbox() {
-    let [short_bytes, long_bytes] =
-        [TICK_COUNT, 10 * TICK_COUNT].map(|count| measure_overload(build_slow_network(0), count).1);
-    assert!(long_bytes < 2 * short_bytes, "outbox peaks: {short_bytes} and {long_bytes} bytes");
+fn longer_overload_costs_neither_throughput_nor_memory() {
+    (0..4).for_each(|seed| assert_cost_of_longer_overload(build_slow_network(seed)));
 }
 
 #[test]
 fn longer_overload_costs_neither_throughput_nor_memory_without_moves() {
-    assert_cost_of_longer_overload(build_slow_network_without_moves, 150);
+    assert_cost_of_longer_overload(build_slow_network_without_moves(1));
 }
 
-fn assert_cost_of_longer_overload(build_config: fn(u64) -> WorldConfig, max_peak_percent: u64) {
+fn assert_cost_of_longer_overload(config: WorldConfig) {
     let results @ [(short_seconds, short_bytes), (long_seconds, long_bytes)] =
-        [TICK_COUNT, 10 * TICK_COUNT].map(|count| measure_overload(build_config(1), count));
+        [TICK_COUNT, 10 * TICK_COUNT].map(|count| measure_overload(config.clone(), count));
     assert!(short_seconds > 0.2, "no overload: {results:?}");
-    assert!(
-        long_seconds < 1.1 * short_seconds && long_bytes < short_bytes * max_peak_percent / 100,
-        "{results:?}"
-    );
+    assert!(long_seconds < 1.1 * short_seconds && long_bytes < short_bytes * 3 / 2, "{results:?}");
 }

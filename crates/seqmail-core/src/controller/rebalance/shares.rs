@@ -38,6 +38,8 @@ pub(super) struct Candidate {
     /// Whether it may get back what it has lost.
     pub may_return: bool,
     pub is_load_suspect: bool,
+    /// One of its shards runs on a node with a full link.
+    pub has_backlogged_shard: bool,
     /// Whether it may be without other roles. Set by `select_relievable`.
     pub is_relievable: bool,
 }
@@ -73,6 +75,7 @@ impl Candidates {
             cost: PathCost::FAST,
             may_return: false,
             is_load_suspect: false,
+            has_backlogged_shard: false,
             is_relievable: false,
         });
         let mut candidates =
@@ -188,6 +191,9 @@ impl Candidates {
         match (node.has_lost_roles(), node.may_return) {
             (true, false) => node.current.primary_count,
             (true, true) if node.needs_probation() => self.get_min_count(node),
+            (true, true) if node.has_backlogged_shard => {
+                (node.current.primary_count + 1).max(self.get_min_count(node))
+            }
             _ if node.is_relievable => node.home_count,
             _ => {
                 node.home_count

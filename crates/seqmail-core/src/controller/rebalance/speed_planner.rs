@@ -155,11 +155,13 @@ impl SpeedPlanner {
         let mut candidates = Candidates::new(table, policy);
         let is_enabled = period != Duration::MAX && candidates.nodes.len() >= MIN_NODE_COUNT;
         let mut latest_costs = vec![PathCost::FAST; candidates.nodes.len()];
+        let backlogged_homes = self.congestion.list_backlogged_homes(table);
         for (node, latest) in candidates.nodes.iter_mut().zip(&mut latest_costs) {
             node.may_return = node.has_lost_roles() && self.nodes.contains_key(&node.node_id);
             if let Some(history) = self.nodes.get(&node.node_id).filter(|_| is_enabled) {
                 let held_cost = history.get_held_cost(now, period, return_interval);
                 node.is_load_suspect = history.is_load_suspect();
+                node.has_backlogged_shard = backlogged_homes.contains(&node.node_id);
                 *latest = history.latest_cost;
                 node.cost =
                     history.expected_cost.select_slower(held_cost.unwrap_or(PathCost::FAST));
@@ -171,6 +173,7 @@ impl SpeedPlanner {
                 node.may_return &= (is_return_time || has_steps)
                     && history.changed_at.is_none_or(|time| now - time >= return_interval)
                     && held_cost.is_none()
+                    && !self.congestion.is_link_full(node.node_id)
                     && 1.0 + node.cost.delay < RETURN_SLOWDOWN;
             }
         }
