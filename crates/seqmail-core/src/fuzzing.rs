@@ -121,7 +121,7 @@ pub fn apply_updates(updates: impl Iterator<Item = Bytes>) {
 /// snapshot. Its actors must be the imported ones.
 pub fn import_and_snapshot(records: &[Record]) -> Vec<Record> {
     let mut primary = ShardLog::new(ShardImage::default());
-    primary.import_records(records);
+    primary.import_records(records, &mut Default::default(), |sender, _| sender % 2 == 0);
     let (header, body) = primary.seal_record(Epoch(1)).take_fragment(usize::MAX);
     let mut backup = ShardLog::new(ShardImage::default());
     backup

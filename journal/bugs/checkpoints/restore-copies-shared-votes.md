@@ -9,10 +9,9 @@
   Files of versions 1 and 2 have the copies in a row, so a message of 1 KiB or more joins an equal one directly before it in its shard.
   Neither step moves a delivery, so each mailbox keeps its order. A repeated import skips deliveries instead of whole records, and so does not depend on how they are grouped.
 - **Cost.** The restore compares each large parked payload with its predecessor.
-- **Open.** If the number of nodes changes, a shard has one copy for each former shard from which it has recipients: up to 2 on more nodes, and
-  one more than the ratio, rounded up, on fewer. Joining those would have to interleave mailboxes from distant parts of the file.
-  `restore_onto_fewer_shards_stores_a_parked_multicast_once` is an expected failure. By the code, these copies can take a shard past a bound for grown queues,
-  which stops their senders or suspends an actor of a confirmed cycle. So can unshared queues that fewer shards hold together, as in a run that starts on
-  that many nodes. The checkpoint is unchanged, and can be restored with a higher `shard_inbox_bytes`.
+- **Second fix.** With another number of nodes, a shard still had one copy for each former shard. The importing primary now adds the deliveries to an earlier chunk with an equal message
+  (`image/import.rs`), if that follows the recipients' earlier ones. Former shards park votes in different orders, so votes keep only each voter's order, which is all that a step reads.
+  Other messages keep their mailbox's order, and stay separate copies where that differs. So do those after a failover during the restore.
+- **Its tests.** `restore_onto_fewer_shards_stores_a_parked_multicast_once` and `restore_shares_the_votes_that_former_shards_have_parked_in_different_orders`.
 - **Tests.** `parked_multicast_stays_shared_through_checkpoints_and_restores`, `restore_shares_the_copies_that_earlier_versions_wrote` and
   `restore_keeps_the_order_of_each_mailbox` in `checkpoint/import/tests.rs`.

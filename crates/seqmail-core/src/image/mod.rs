@@ -7,6 +7,7 @@ mod actor_access;
 mod actor_copy;
 mod clock_offsets;
 mod edges;
+mod import;
 mod operation;
 mod pair_counters;
 mod pending;
@@ -26,6 +27,7 @@ use bytes::Bytes;
 pub(crate) use actor_access::ActorMut;
 pub(crate) use clock_offsets::{ClockSample, TOLERANCE_MICROS};
 pub(crate) use edges::EdgeChange;
+pub(crate) use import::ImportedChunks;
 pub(crate) use pair_counters::Arrival;
 pub(crate) use pending::PendingTransfer;
 pub(crate) use record::ShardLog;
@@ -104,6 +106,9 @@ pub(crate) struct ChunkId {
 struct Chunk {
     bytes: Bytes,
     modified_index: RecordIndex,
+    /// At least the index of the last record that changed the first `prefix_length` bytes.
+    prefix_index: RecordIndex,
+    prefix_length: usize,
 }
 
 impl ActorImage {
@@ -169,6 +174,10 @@ impl ShardImage {
             && self.estimate_copy_bytes() - chunk_bytes <= max_actor_bytes
     }
 
+    pub fn find_chunk(&self, id: ChunkId) -> Option<&Bytes> {
+        self.chunks.get(&id).map(|chunk| &chunk.bytes)
+    }
+
     /// Iterates over all chunks, in order.
     pub fn iter_chunks(&self) -> impl Iterator<Item = (ChunkId, &Bytes)> {
         self.iter_chunks_from(RecordIndex::default())
@@ -198,7 +207,16 @@ impl ShardImage {
     fn put_chunk(&mut self, id: ChunkId, bytes: Bytes, modified_index: RecordIndex) {
         self.remove_chunk(id);
         *self.get_chunk_total(id) += bytes.len();
-        self.chunks.insert(id, Chunk { bytes, modified_index });
+        let (prefix_index, prefix_length) = (modified_index, bytes.len());
+        self.chunks.insert(id, Chunk { bytes, modified_index, prefix_index, prefix_length });
+    }
+
+    /// `bytes` start with `prefix_length` bytes of the existing inbox chunk.
+    fn patch_chunk(&mut self, id: ChunkId, bytes: Bytes, prefix_length: usize, index: RecordIndex) {
+        let chunk = self.chunks.get_mut(&id).expect("a patched chunk exists");
+        self.inbox_bytes = self.inbox_bytes - chunk.bytes.len() + bytes.len();
+        (chunk.bytes, chunk.modified_index) = (bytes, index);
+        chunk.prefix_length = chunk.prefix_length.min(prefix_length);
     }
 
     fn remove_chunk(&mut self, id: ChunkId) {

@@ -21,7 +21,7 @@ const MIN_SHARED_CHUNK_BYTES: usize = 8 << 10;
 const MAX_PINNED_RATIO: usize = 4;
 const UNKNOWN_PAIR: DecodeError = DecodeError("unknown pair index");
 
-// Each tag up to `STATE`, and each from `STEP_PROGRESS` but `CLOCK_OFFSETS` and `STANDBY_INDEX`, is
+// Each tag up to `STATE`, and each from `STEP_PROGRESS` to `SEND_SOURCE` but `CLOCK_OFFSETS`, is
 // followed by the actor's slot.
 /// An address, a sequence floor and the two message totals. Creates the actor in the next slot, or
 /// empties an existing actor's pair tables.
@@ -68,6 +68,8 @@ pub(super) const EDGE_CHANGE: u8 = 21;
 pub(super) const SEND_SOURCE: u8 = 22;
 /// An optional record index, as `postcard`.
 pub(super) const STANDBY_INDEX: u8 = 23;
+/// An inbox chunk's id, the length of the prefix that it keeps, then the bytes that follow it.
+const PATCH_CHUNK: u8 = 24;
 
 #[inline(always)]
 pub(super) fn write_tag(buffer: &mut Vec<u8>, tag: u8, slot: Slot) {
@@ -160,6 +162,19 @@ pub(super) fn write_put_chunk(buffer: &mut Vec<u8>, id: ChunkId, length: usize) 
     buffer.push(PUT_CHUNK);
     write_chunk_id(buffer, id);
     buffer.write_length(length);
+}
+
+pub(super) fn write_patch_chunk(
+    buffer: &mut Vec<u8>,
+    id: ChunkId,
+    bytes: &[u8],
+    prefix_length: usize,
+) {
+    buffer.push(PATCH_CHUNK);
+    write_chunk_id(buffer, id);
+    buffer.write_length(prefix_length);
+    buffer.write_length(bytes.len() - prefix_length);
+    buffer.extend_from_slice(&bytes[prefix_length..]);
 }
 
 pub(super) fn write_remove_chunk(buffer: &mut Vec<u8>, id: ChunkId) {
@@ -262,6 +277,14 @@ impl ShardImage {
                         Bytes::copy_from_slice(bytes)
                     };
                     self.put_chunk(id, bytes, range.end_index);
+                }
+                PATCH_CHUNK => {
+                    let (id, prefix_length) = (read_chunk_id(&mut reader)?, reader.read_integer()?);
+                    let prefix = (self.find_chunk(id).filter(|_| !id.is_outbox()))
+                        .and_then(|bytes| bytes.get(..prefix_length))
+                        .ok_or(DecodeError("a patch needs a longer inbox chunk"))?;
+                    let bytes = [prefix, reader.read_bytes()?].concat().into();
+                    self.patch_chunk(id, bytes, prefix_length, range.end_index);
                 }
                 REMOVE_CHUNK => self.remove_chunk(read_chunk_id(&mut reader)?),
                 RETAIN_CHUNKS => {

@@ -11,7 +11,8 @@ use bytes::Bytes;
 use super::operation::{
     ADD_INBOUND, ADD_OUTBOUND, IncrementWriter, RECEIPTS, REMOVE_INBOUND, REMOVE_OUTBOUND, SENDS,
     SET_INBOUND, STANDBY_INDEX, STATE, STEP_PROGRESS, TIMER_CHANGES, VOTERS, write_clock_offsets,
-    write_pairs, write_put_chunk, write_remove_chunk, write_reset_actor, write_tag, write_value,
+    write_pairs, write_patch_chunk, write_put_chunk, write_remove_chunk, write_reset_actor,
+    write_tag, write_value,
 };
 use super::send_pattern::TurnSends;
 use super::{
@@ -426,6 +427,15 @@ impl ShardLog {
         write_put_chunk(&mut self.operations, id, bytes.len());
         self.operations.extend_from_slice(&bytes);
         self.image.put_chunk(id, bytes, self.image.get_open_index());
+    }
+
+    /// Replaces an inbox chunk. If it keeps its messages, the record has only its directory.
+    pub fn replace_deliveries(&mut self, id: ChunkId, mut chunk: ChunkWriter) {
+        let stored = self.image.find_chunk(id).expect("a replaced chunk exists");
+        let prefix_length = chunk.messages.len() * usize::from(stored.starts_with(&chunk.messages));
+        let bytes = Bytes::from(chunk.finish());
+        write_patch_chunk(&mut self.operations, id, &bytes, prefix_length);
+        self.image.patch_chunk(id, bytes, prefix_length, self.image.get_open_index());
     }
 
     pub fn remove_chunk(&mut self, id: ChunkId) {

@@ -1,17 +1,15 @@
-//! Converts between a shard's image and checkpoint records.
+//! Converts a shard's image to checkpoint records.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 
 use super::actor_copy::CopyHandle;
-use super::{ActorImage, EdgeChange, SavedState, ShardImage, ShardLog};
+use super::{ActorImage, SavedState, ShardLog};
 use crate::checkpoint::{ActorRecord, Delivery, DeliveryKind, ExtentContent, PART_BYTES, Record};
-use crate::format::chunk::{ChunkView, ChunkWriter};
+use crate::format::append_value;
+use crate::format::chunk::ChunkView;
 use crate::format::client::SnapshotContent;
-use crate::format::message::Message;
-use crate::format::{append_value, encode_value};
-use crate::id::{ActorId, SequenceNumber};
 use crate::turn::MAX_VOTE_HEADER_BYTES;
 
 /// A copy of an image that shares its states and chunks, and frees them as it is read.
@@ -181,95 +179,6 @@ impl ActorImage {
             step_progress: self.step_progress.as_deref().cloned(),
             vote_history: self.vote_history.clone(),
             edge_history: self.edge_history.clone(),
-        }
-    }
-}
-
-impl ShardImage {
-    /// Returns the number of actors and deliveries. It reads every chunk.
-    pub fn count_items(&self) -> u64 {
-        let mut item_count = self.actors.len() as u64;
-        for (_, chunk) in self.iter_chunks() {
-            ChunkView::parse_valid(chunk).visit_deliveries(|_, _, _| item_count += 1);
-        }
-        item_count
-    }
-}
-
-impl ShardLog {
-    /// Adds validated records to the open record.
-    pub fn import_records(&mut self, records: &[Record]) {
-        self.request_commit();
-        // No primary of this cluster can resend a message of a pair that was closed before it.
-        let close_notice = encode_value(&0_u64);
-        // As when they were parked, a chunk has one recipient's messages, one multicast or one close.
-        let get_parked_recipient = |record: &Record| match record {
-            Record::Parked { deliveries, .. } => match deliveries[..] {
-                [delivery] if delivery.kind != DeliveryKind::Close => Some(delivery.recipient),
-                _ => None,
-            },
-            _ => None,
-        };
-        let shares_chunk = |left: &Record, right: &Record| {
-            get_parked_recipient(left).is_some_and(|left| Some(left) == get_parked_recipient(right))
-        };
-        for run in records.chunk_by(shares_chunk) {
-            let mut inbox_chunk = ChunkWriter::default();
-            for record in run {
-                let build_message = |sender: &ActorId, payload| {
-                    let is_close = record.get_deliveries()[0].kind == DeliveryKind::Close;
-                    Message {
-                        actor: *sender,
-                        payload: if is_close { &close_notice } else { payload },
-                    }
-                };
-                match record {
-                    Record::Actor(actor) => self.import_actor(actor),
-                    Record::Sent { sender, payload, deliveries } => {
-                        let tags = deliveries.iter().map(|delivery| (*delivery).into());
-                        self.insert_send(build_message(sender, &payload[..]), tags);
-                    }
-                    Record::Parked { sender, payload, deliveries } => {
-                        let tags = deliveries.iter().map(|delivery| (*delivery).into());
-                        inbox_chunk.write_message(build_message(sender, &payload[..]), tags);
-                    }
-                }
-            }
-            if inbox_chunk.get_length() > 0 {
-                self.add_inbox_chunk(inbox_chunk.finish().into());
-            }
-        }
-    }
-
-    fn import_actor(&mut self, record: &ActorRecord) {
-        let ActorRecord { id, accepted_total, handled_total, .. } = *record;
-        let sequence_floor = SequenceNumber(record.sequence_floor);
-        let mut actor =
-            ActorImage { id, accepted_total, handled_total, sequence_floor, ..Default::default() };
-        for &(sender, count) in &record.inbound {
-            actor.inbound.add_sender(sender, SequenceNumber(count));
-        }
-        for &(recipient, count) in &record.outbound {
-            actor.outbound.push(recipient, SequenceNumber(count));
-        }
-        let slot = self.insert_actor(actor);
-        if !record.voters.is_empty() {
-            self.record_voters(slot, &record.voters);
-        }
-        if let Some(progress) = &record.step_progress {
-            self.record_step_progress(slot, progress);
-        }
-        if let Some(history) = record.vote_history.as_deref() {
-            self.record_vote_history(slot, history.clone());
-        }
-        if let Some(history) = record.edge_history.as_deref() {
-            self.record_edge_change(slot, EdgeChange::Replace(history.clone()));
-        }
-        if !record.timers.is_empty() {
-            self.record_timers(slot, record.timers.iter().map(|timer| (timer.id, Some(*timer))));
-        }
-        if let Some(state) = &record.state {
-            self.record_state(slot, state);
         }
     }
 }

@@ -45,6 +45,9 @@ enum Step {
         choice: usize,
     },
     Park,
+    RenumberParked {
+        sequence: u64,
+    },
     ReleaseOldestChunk,
     Seal {
         is_new_epoch: bool,
@@ -70,6 +73,7 @@ fn generate_step() -> impl Strategy<Value = Step> {
         (slots(), any::<u64>()).prop_map(|(slot, due)| Step::SetTimer { slot, due }),
         (slots(), any::<usize>()).prop_map(|(slot, choice)| Step::RemovePairs { slot, choice }),
         Just(Step::Park),
+        (1..100_000_u64).prop_map(|sequence| Step::RenumberParked { sequence }),
         Just(Step::ReleaseOldestChunk),
         any::<(bool, bool)>().prop_map(|(is_new_epoch, is_standby_updated)| Step::Seal {
             is_new_epoch,
@@ -118,6 +122,13 @@ fn describe_image(image: &ShardImage) -> String {
     let actors: Vec<_> = image.actors.iter().map(describe_actor).collect();
     let chunks: Vec<_> = image.iter_chunks().collect();
     format!("{:?}", (image.position, actors, chunks, image.outbox_bytes, image.inbox_bytes))
+}
+
+fn build_parked_chunk(sequence: u64) -> ChunkWriter {
+    let mut chunk = ChunkWriter::default();
+    let tag = DeliveryTag::new(get_actor(0), SequenceNumber(sequence), DeliveryKind::Next);
+    chunk.write_message(Message { actor: get_actor(7), payload: &[] }, [tag]);
+    chunk
 }
 
 fn record_step(log: &mut ShardLog, states: &mut [Vec<u8>], step: Step) {
@@ -180,10 +191,11 @@ fn record_step(log: &mut ShardLog, states: &mut [Vec<u8>], step: Step) {
             }
         }
         Step::Park => {
-            let mut chunk = ChunkWriter::default();
-            let tag = DeliveryTag::new(get_actor(0), SequenceNumber(1), DeliveryKind::Next);
-            chunk.write_message(Message { actor: get_actor(7), payload: &[] }, [tag]);
-            log.add_inbox_chunk(chunk.finish().into());
+            log.add_inbox_chunk(build_parked_chunk(1).finish().into());
+        }
+        Step::RenumberParked { sequence } => {
+            let id = log.image.iter_chunks().map(|(id, _)| id).find(|id| !id.is_outbox());
+            id.into_iter().for_each(|id| log.replace_deliveries(id, build_parked_chunk(sequence)));
         }
         Step::ReleaseOldestChunk => {
             let oldest: Option<ChunkId> = log.image.iter_chunks().map(|(id, _)| id).next();

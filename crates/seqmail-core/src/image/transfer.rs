@@ -9,8 +9,8 @@ use bytes::{Bytes, BytesMut};
 
 use super::operation::{
     ADD_INBOUND, ADD_OUTBOUND, EDGE_CHANGE, GROUP, GROUP_HEADER_BYTES, STATE, STEP_PROGRESS,
-    TIMERS, VOTE_HISTORY, VOTERS, write_clock_offsets, write_pairs, write_put_chunk,
-    write_reset_actor, write_retain_chunks, write_tag, write_value,
+    TIMERS, VOTE_HISTORY, VOTERS, write_clock_offsets, write_pairs, write_patch_chunk,
+    write_put_chunk, write_reset_actor, write_retain_chunks, write_tag, write_value,
 };
 use super::state::MIN_LOGGED_STATE_BYTES;
 use super::{
@@ -57,8 +57,12 @@ impl ShardImage {
             if id.is_outbox() {
                 outbox_ids.push(id);
                 outbox_bytes += chunk.bytes.len();
-            } else {
+            } else if is_changed(chunk.prefix_index) {
                 writer.write_chunk(id, chunk);
+            } else {
+                writer.write_group(None, |buffer| {
+                    write_patch_chunk(buffer, id, &chunk.bytes, chunk.prefix_length)
+                });
             }
         }
         writer.parts.push(writer.buffer.into());

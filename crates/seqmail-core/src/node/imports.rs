@@ -11,12 +11,14 @@ use crate::checkpoint::{ImportBatch, Record, decode_records};
 use crate::format::client::{ImportContent, RequestId, Response};
 use crate::format::{DecodeError, encode_value};
 use crate::id::{ConnectionId, Epoch, RecordIndex};
+use crate::image::ImportedChunks;
 use crate::placement::RunPhase;
 
 /// One primary's progress.
 pub(super) struct ShardImport {
     primary_epoch: Epoch,
     item_count: u64,
+    chunks: ImportedChunks,
     /// Each request with the record index that its response waits for, in order.
     uncommitted: VecDeque<(RecordIndex, ConnectionId, RequestId)>,
 }
@@ -79,6 +81,7 @@ impl Node {
         let import = self.imports.entry(batch.shard).or_insert_with(|| ShardImport {
             primary_epoch,
             item_count: log.image.count_items(),
+            chunks: ImportedChunks::default(),
             uncommitted: VecDeque::new(),
         });
         if batch.previous_item_count > import.item_count {
@@ -97,7 +100,9 @@ impl Node {
                 imported_count
             }));
         }
-        log.import_records(&records);
+        log.import_records(&records, &mut import.chunks, |sender, recipient| {
+            self.application.is_vote(sender, recipient)
+        });
         import.item_count = import.item_count.max(item_count);
         let index = if planted_bug!(CheckpointImportBeforeCommit) {
             RecordIndex::default()

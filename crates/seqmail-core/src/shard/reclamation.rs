@@ -339,8 +339,7 @@ impl ShardHost {
             distances_by_recipient.insert(recipient, distances);
         }
         for id in chunk_ids {
-            let stored = log.image.iter_chunks_from(id.index).find(|(other, _)| *other == id);
-            let (_, stored) = stored.expect("a parked message is in the image");
+            let stored = log.image.find_chunk(id).expect("a parked message is in the image");
             let (mut deliveries, mut chunk) = (Vec::new(), ChunkWriter::default());
             ChunkView::parse_valid(stored).visit_deliveries(|message, offset, tag| {
                 let distances = distances_by_recipient.get(&tag.get_recipient());
@@ -353,7 +352,7 @@ impl ShardHost {
                 chunk.write_message(run[0].1, run.iter().map(|(.., tag)| *tag));
             }
             if !planted_bug!(ParkedMessagesKeepOldNumbers) {
-                log.put_chunk(id, chunk.finish().into());
+                log.replace_deliveries(id, chunk);
             }
         }
     }

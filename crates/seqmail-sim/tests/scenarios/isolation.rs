@@ -283,16 +283,20 @@ fn check_multicast_rewrites(group_size: usize) {
         world.send_reaction(0, sender.actor, Reaction::Multicast(lists));
         world.run_for(seconds(4))?;
         let parking_bytes = world.take_traffic().0[subject.primary].byte_count;
+        let pair_count = world.get_subject_status(sender).pair_count;
+        assert!(
+            pair_count < stalled.len() as u64,
+            "{pair_count} pairs are open, and do not restart"
+        );
         for recipients in stalled.chunks(group_size) {
             world.send_reaction(0, sender.actor, Reaction::Multicast(vec![recipients.to_vec()]));
             world.run_for(millis(100) * group_size as u32)?;
         }
         let restart_bytes = world.take_traffic().0[subject.primary].byte_count;
         let byte_counts = [parking_bytes, restart_bytes];
-        assert!(restart_bytes > parking_bytes / 4, "no pair has restarted: {byte_counts:?}");
         world.destroy_machine(subject.primary)?;
         world.check_convergence()?;
-        assert!(restart_bytes < 2 * parking_bytes, "repeated rewrites: {byte_counts:?}");
+        assert!(restart_bytes < parking_bytes, "repeated rewrites: {byte_counts:?}");
         Ok(())
     });
 }
@@ -302,9 +306,7 @@ pub(super) fn pairs_that_restart_together_rewrite_a_parked_multicast_once() {
     check_multicast_rewrites(16);
 }
 
-/// An expected failure: each record with a restart contains the whole chunk.
 #[test]
-#[should_panic(expected = "repeated rewrites")]
 fn pairs_that_restart_separately_rewrite_a_parked_multicast_once() {
     check_multicast_rewrites(1);
 }

@@ -6,10 +6,11 @@ use super::*;
 use crate::checkpoint::{ActorRecord, decode_records};
 use crate::format::client::SnapshotContent;
 use crate::format::encode_value;
-use crate::id::Epoch;
-use crate::image::{ShardLog, ShardSnapshot};
+use crate::id::{Epoch, GroupId};
+use crate::image::{ImportedChunks, ShardLog, ShardSnapshot};
 
 const SENDER: ActorId = ActorId { group: 2, key: 0 };
+const VOTER_GROUP: GroupId = 3;
 const ACTOR_COUNT: u64 = 40;
 const VOTE_COUNT: u64 = 30;
 const VOTE_BYTES: usize = 50_000;
@@ -48,6 +49,7 @@ fn restore_records(records: &[Record], shard_count: u16) -> (Vec<Record>, usize)
     let mut router = ImportRouter::new(1, shard_map.clone());
     records.iter().for_each(|record| router.add_record(record));
     let mut logs: Vec<_> = (0..shard_count).map(|_| ShardLog::new(Default::default())).collect();
+    let mut chunks = BTreeMap::<_, ImportedChunks>::new();
     for batch in router.take_batches() {
         let log = &mut logs[batch.shard.to_index()];
         let ImportContent::Records(records) = &batch.content else { panic!("{batch:?}") };
@@ -55,7 +57,8 @@ fn restore_records(records: &[Record], shard_count: u16) -> (Vec<Record>, usize)
         let mut owners = records.iter().flat_map(Record::iter_owners);
         assert!(owners.all(|owner| shard_map.get_shard(owner) == batch.shard));
         assert_eq!(batch.previous_item_count, log.image.count_items());
-        log.import_records(&records);
+        let is_vote = |sender_group, _| sender_group == VOTER_GROUP;
+        log.import_records(&records, chunks.entry(batch.shard).or_default(), is_vote);
         log.seal_record(Epoch(1));
     }
     let mut restored = Vec::new();
@@ -103,11 +106,36 @@ fn restore_shares_the_copies_that_earlier_versions_wrote() {
     check_shared_votes(build_vote_records(1), &[2]);
 }
 
-/// An expected failure: a shard keeps the copy of each former shard from which it has recipients.
 #[test]
-#[should_panic(expected = "a shard has several copies")]
 fn restore_onto_fewer_shards_stores_a_parked_multicast_once() {
     check_shared_votes(build_vote_records(ACTOR_COUNT as usize), &[3, 2]);
+}
+
+#[test]
+fn restore_shares_the_votes_that_former_shards_have_parked_in_different_orders() {
+    let mut records = build_actor_records();
+    for (recipient, keys) in iter_actors().zip([[0, 1, 0, 1], [1, 1, 0, 0], [1, 0, 0, 1]]) {
+        let mut sequences = [0; 2];
+        records.extend(keys.map(|key| {
+            sequences[key] += 1;
+            let delivery =
+                Delivery { recipient, sequence: sequences[key], kind: DeliveryKind::Next };
+            let sender = ActorId { group: VOTER_GROUP, key: key as u64 };
+            Record::Parked {
+                sender,
+                payload: vec![0; VOTE_BYTES].into(),
+                deliveries: vec![delivery],
+            }
+        }));
+    }
+    let (restored, inbox_bytes) = restore_records(&records, 1);
+    let [actual, expected] = [restored, records].map(|records| {
+        let mut mailboxes = list_mailboxes(&records);
+        mailboxes.values_mut().for_each(|mailbox| mailbox.sort_by_key(|(sender, ..)| *sender));
+        mailboxes
+    });
+    assert!(actual == expected);
+    assert_eq!(inbox_bytes / VOTE_BYTES, 4);
 }
 
 /// A change of these bytes needs a new `FILE_VERSION`.
