@@ -7,7 +7,7 @@ use super::inputs::InputArrival;
 use super::scheduler::TurnState;
 use super::steps::StepState;
 use super::{ActorRuntime, SendCredit, ShardHost};
-use crate::id::{CLIENT_GROUP, GroupId};
+use crate::id::{CLIENT_GROUP, GroupId, Slot};
 use crate::image::{ActorImage, ShardLog};
 use crate::metrics::{DelayCause, DelayCondition};
 use crate::time::{Instant, Now};
@@ -35,10 +35,11 @@ impl ShardHost {
         log: &ShardLog,
         visit: &mut impl FnMut(DelayCause, Duration, Duration, Option<DelayCondition>),
     ) {
-        for (runtime, actor) in self.runtimes.iter().zip(log.image.iter_actors()) {
+        for ((slot, runtime), actor) in Slot::enumerate(&self.runtimes).zip(log.image.iter_actors())
+        {
             // A suspension is a fault, and a client reads when it chooses to.
             if runtime.schedule.state != TurnState::Suspended && actor.id.group != CLIENT_GROUP {
-                self.visit_actor_delays(context, runtime, actor, visit);
+                self.visit_actor_delays(context, slot, actor, visit);
             }
         }
         for (slot, since) in &self.flow.idle_clients {
@@ -63,10 +64,11 @@ impl ShardHost {
     fn visit_actor_delays(
         &self,
         context: DelayContext<'_>,
-        runtime: &ActorRuntime,
+        slot: Slot,
         actor: &ActorImage,
         visit: &mut impl FnMut(DelayCause, Duration, Duration, Option<DelayCondition>),
     ) {
+        let runtime = &self.runtimes[slot];
         let DelayContext { now, application, consumed_groups, .. } = context;
         let get_age = |time| {
             Duration::from_micros(now.wall.saturating_sub(time))
@@ -77,7 +79,7 @@ impl ShardHost {
         // A running turn's timer and messages are as late as they were at its start.
         let running_time = if is_running { turn_age } else { Duration::ZERO };
         let group = actor.id.group;
-        let is_blocked_source = runtime.schedule.is_waiting_for_room
+        let is_blocked_source = self.is_delayed_by_room(slot, actor)
             && (application.groups.iter())
                 .any(|(id, it)| *id != group && it.voter_groups.contains(&group));
         let if_unpaced = || is_blocked_source.then_some(DelayCondition::NoStepRate);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::ShardHost;
-use crate::id::GroupId;
+use crate::id::{GroupId, Slot};
 use crate::image::ShardLog;
 use crate::metrics::{GroupSummary, build_key_ranges};
 use crate::turn::{Application, VoteSource};
@@ -15,8 +15,10 @@ pub(crate) fn summarize_groups<'a>(
 ) -> BTreeMap<GroupId, GroupSummary> {
     let mut summaries = BTreeMap::<_, GroupSummary>::new();
     let mut voter_keys = BTreeMap::<_, Vec<_>>::new();
-    let actors = shards.flat_map(|(host, log)| host.runtimes.iter().zip(log.image.iter_actors()));
-    for (runtime, actor) in actors {
+    let actors = shards.flat_map(|(host, log)| {
+        Slot::enumerate(&host.runtimes).zip(log.image.iter_actors()).map(move |it| (host, it))
+    });
+    for (host, ((slot, runtime), actor)) in actors {
         let group = actor.id.group;
         if let step @ 1.. = actor.count_run_steps() {
             let summary = summaries.entry(group).or_default();
@@ -37,7 +39,7 @@ pub(crate) fn summarize_groups<'a>(
         {
             let summary = summaries.entry(group).or_default();
             summary.has_vote_timer = true;
-            summary.has_blocked_vote_timer |= runtime.schedule.is_waiting_for_room;
+            summary.has_blocked_vote_timer |= host.is_delayed_by_room(slot, actor);
         }
     }
     for ((group, voter_group), keys) in voter_keys {

@@ -5,6 +5,8 @@ use std::cell::OnceCell;
 use std::mem;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
+
 use super::blockers::Blockers;
 use super::scheduler::Schedule;
 use super::{ActorRuntime, ShardHost};
@@ -32,6 +34,8 @@ pub(super) struct RoomWaiters {
     /// What the room was at the last check.
     checked_room: Option<(u64, bool)>,
     next_check_at: Instant,
+    /// When each actor with a due timer last stopped waiting. Only monitoring reads this.
+    timer_wait_ends: FxHashMap<Slot, WallTime>,
 }
 
 impl<'a> SendCredit<'a> {
@@ -255,6 +259,13 @@ impl RoomWaiters {
 }
 
 impl ShardHost {
+    /// Whether the actor waits for room, or its next timer was already due when it last did.
+    pub(super) fn is_delayed_by_room(&self, slot: Slot, actor: &ActorImage) -> bool {
+        self.runtimes[slot].schedule.is_waiting_for_room
+            || (self.room_waiters.timer_wait_ends.get(&slot))
+                .is_some_and(|wait_end| actor.timers.has_due_timer(*wait_end))
+    }
+
     /// Queues the waiting actors that now have room. Returns when to call again at the latest.
     pub fn wake_room_waiters(
         &mut self,
@@ -290,6 +301,9 @@ impl ShardHost {
                 (runtime.schedule.is_timer_due, runtime.schedule.has_blocked_messages) =
                     (true, false);
                 self.scheduler.wake_actor(slot, &mut runtime.schedule);
+                if actor.timers.has_due_timer(now.wall) {
+                    waiters.timer_wait_ends.insert(slot, now.wall);
+                }
             }
             runtime.schedule.is_waiting_for_room
         });

@@ -434,6 +434,12 @@ fn check_paced_source(recipient_count: usize) {
         world.start_steps();
         world.run_for(seconds(3))?;
         assert_no_late_delay(world, 25)?;
+        // This includes the moments between the end of a wait for room and the end of the turn.
+        let end_time = world.get_time() + seconds(2);
+        world.run_until("two seconds have passed", |world| {
+            assert_eq!(list_late_delays(world), []);
+            world.get_time() >= end_time
+        })?;
         world.check_convergence()
     });
 }
