@@ -1,4 +1,4 @@
-//! An export's memory does not follow its number of rows. An allocation above the limit aborts.
+//! Exports generated outputs. An allocation above the limit aborts.
 
 use std::alloc::System;
 use std::collections::BTreeMap;
@@ -17,7 +17,7 @@ static ALLOCATOR: cap::Cap<System> = cap::Cap::new(System, 160 << 20);
 const ACTOR_COUNT: u64 = 1000;
 
 /// Returns the first `checked_count` rows of the export of `row_count` outputs to `client_name`.
-fn export_outputs(
+pub fn export_outputs(
     client_name: &str,
     row_count: u64,
     build_payload: impl Fn(u64) -> Vec<u8> + 'static,
@@ -56,10 +56,10 @@ fn export_outputs(
     rows.take(checked_count).map(Result::unwrap).collect()
 }
 
-type Counts = BTreeMap<String, BTreeMap<u8, BTreeMap<u8, BTreeMap<u8, u64>>>>;
+pub type Counts = BTreeMap<String, BTreeMap<u8, BTreeMap<u8, BTreeMap<u8, u64>>>>;
 
 /// The steps arrive in reverse order.
-fn check_recording(row_count: u64) {
+pub fn check_recording(row_count: u64) {
     let build_row = move |index: u64| {
         let step = (row_count - 1 - index) / ACTOR_COUNT;
         encode_value(&(step, "loss", ElementType::U64, &[0_usize; 0][..], &step.to_le_bytes()[..]))
@@ -69,27 +69,4 @@ fn check_recording(row_count: u64) {
         let cells = [step, row.get_ulong(1).unwrap(), row.get_ulong(2).unwrap()];
         assert_eq!(cells, [index / ACTOR_COUNT, index % ACTOR_COUNT, step]);
     }
-}
-
-/// One test, because the limit is for the whole process.
-#[test]
-fn long_recording_and_keys_that_differ_between_rows_fit_a_fixed_limit() {
-    check_recording(3_000_000);
-    let build_counts = |index| {
-        let mut random = fastrand::Rng::with_seed(index);
-        let mut counts = Counts::new();
-        for _ in 0..100 {
-            let trie = counts.entry(random.u8(..10).to_string()).or_default();
-            let leaf = trie.entry(random.u8(..)).or_default().entry(random.u8(..)).or_default();
-            leaf.insert(random.u8(..), index);
-        }
-        encode_value(&counts)
-    };
-    assert_eq!(export_outputs("counts", 3000, build_counts, 1).len(), 1);
-}
-
-#[test]
-#[ignore = "it takes a minute and 5 GB of disk"]
-fn hundred_million_recorded_rows_fit_the_same_limit() {
-    check_recording(100_000_000);
 }
