@@ -113,3 +113,36 @@ def test_actors_that_share_and_reuse_memory_save_every_change(seed: int) -> None
             recorders[index].save()
     for recorder, holder in zip(recorders, holders, strict=True):
         assert_saved(recorder, holder)
+
+
+def measure_resident_bytes() -> int:
+    return int(Path("/proc/self/statm").read_text().split()[1]) * mmap.PAGESIZE
+
+
+def test_rewritten_array_has_no_copy_for_comparison() -> None:
+    array_bytes, recorders = 8 * BYTE_COUNT, []
+    initial_bytes = measure_resident_bytes()
+    for key in range(32):
+        recorders.append(StateRecorder(app, Holder(key)))
+        recorders[-1].actor.array = np.ones(array_bytes, np.uint8)
+        for _ in range(3):
+            recorders[-1].actor.array += 1
+            recorders[-1].save()
+    # The array, and the recorder's saved state.
+    assert (measure_resident_bytes() - initial_bytes) / (len(recorders) * array_bytes) < 2.7
+
+
+@pytest.mark.parametrize("changes", ["AAA..", "A.A.A.", "AA.AA..", ".AAA-.", "AA+AA"])
+def test_only_the_save_after_two_rewrites_records_unchanged_bytes(changes: str) -> None:
+    holder = Holder(0)
+    recorder = start_tracking(holder)
+    for index, change in enumerate(changes):
+        if change == "A":
+            holder.array += 1
+        elif change == ".":
+            holder.array[5000] += 1
+        else:
+            holder.array = np.resize(holder.array, BYTE_COUNT + (100 if change == "+" else -100))
+        is_whole = change == "A" or changes[:index].endswith("AA")
+        assert (recorder.save() > BYTE_COUNT / 2) == is_whole, index
+    assert np.array_equal(recorder.reload().array, holder.array)

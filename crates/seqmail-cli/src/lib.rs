@@ -140,6 +140,10 @@ impl Command {
                 .and_then(|()| process::lifeline::bind_forked_children())
                 .context("cannot install fork handlers")?;
         }
+        #[cfg(feature = "mimalloc")]
+        if matches!(self, Self::Node(_)) {
+            allocator::start_peak_limiter().context("cannot start the allocator's thread")?;
+        }
         let app = &program.app;
         let result = match self {
             Self::Launch(arguments) => return arguments.run(&program),

@@ -6,8 +6,7 @@
 - **Fix.** The spool is an external merge sort with 32 MiB of rows. Beyond 65,536 nested fields, the rule for maps is applied at once, and a table has
   at most 4,096 columns. The shape is inferred from the sorted rows, so the columns do not depend on the order of a cut.
 - **Measured.** Peak resident memory, once each, in a development build on a loaded host: 161 MiB for the 1,200 actors; 192 MiB and 281 s for 300,000
-  actors with tries (a checkpoint of 198 MiB); 75 MiB and 139 s for 100 million generated rows (the ignored
-  `hundred_million_recorded_rows_fit_the_same_limit`).
+  actors with tries (a checkpoint of 198 MiB); 75 MiB and 139 s for 100 million generated rows (`cargo bench -p seqmail --bench long_export`).
 - **Rejected.** Collapsing a field as soon as it has 256 columns: `model.a` and `model.b` would become one column while both are still growing into
   maps.
 - **Cost.** Each state and output is decoded from the spool twice.

@@ -127,6 +127,7 @@ impl Node {
             if self.schedule.is_running_rounds(now) { self.config.limits.part_bytes } else { 0 };
         self.reporter.expire_suspects();
         self.is_report_due = true;
+        self.start_next_large_delta();
         let mut pass_cost = 0;
         for local in self.shards.iter_mut() {
             let is_committing = local.is_committing;
@@ -141,7 +142,10 @@ impl Node {
                 host.wake_overdue_actors(now, &self.config);
                 host.park_stalled_mailboxes(now, &self.config, log);
                 host.update_voterless_queues(now, &self.config, log);
-                if self.run.is_running() {
+                if self.run.is_running()
+                    && let Some(table) = &self.tables.table
+                {
+                    host.abandon_orphaned_mailboxes(&table.shard_map, &self.config.limits, log);
                     host.expire_replies(&self.config.limits, log);
                 }
             }

@@ -7,7 +7,7 @@ use crate::format::peer::PeerMessage;
 use crate::frame::FrameWriter;
 use crate::id::{Position, ShardId};
 use crate::image::ShardLog;
-use crate::replication::{Effect, Replica, Transmit};
+use crate::replication::{Effect, Replica, Transmit, select_next_delta};
 use crate::shard::{PromptSaves, ShardHost};
 use crate::storage::{Owner, Storage};
 
@@ -33,6 +33,16 @@ impl Node {
             &mut self.repair_limit,
         ) {
             self.send_transmit(shard, transmit);
+        }
+    }
+
+    /// Call once for each tick.
+    pub(super) fn start_next_large_delta(&mut self) {
+        let permits = self.shards.iter().map(|local| (local.id, local.replica.get_delta_permit()));
+        let now = self.now;
+        if let Some(shard) = select_next_delta(now, permits) {
+            self.update_replica(shard, |replica| replica.start_large_delta(now));
+            self.advance_replica(shard);
         }
     }
 

@@ -79,7 +79,6 @@ impl Feed {
             if pending_transfer.get_base().is_none() {
                 self.copy_end = pending_transfer.get_end();
             }
-            self.credit_bytes = 0;
             self.push_update(pending_transfer.finish(image));
         }
     }
@@ -90,6 +89,11 @@ impl Feed {
         if self.queued.is_some() {
             log.record_standby_index(Some(self.durable.max(self.copy_end).get_record_index()));
         }
+    }
+
+    /// Call when a delta is due. Only later records count for it.
+    pub fn reset_credit(&mut self) {
+        self.credit_bytes = 0;
     }
 
     /// Call on a standby's feed for each record. A new standby gets no credit, since many are

@@ -12,6 +12,7 @@ mod effect;
 mod evidence;
 mod feed;
 mod floors;
+mod large_deltas;
 mod primary;
 mod takeover;
 mod uncommitted;
@@ -29,6 +30,7 @@ use bytes::Bytes;
 pub(crate) use self::commit_index::CommitIndex;
 pub(crate) use self::effect::{Effect, Transmit};
 pub(crate) use self::evidence::Evidence;
+pub(crate) use self::large_deltas::{DeltaPermit, select_next_delta};
 pub use self::takeover::list_takeover_peers;
 pub(crate) use self::uncommitted::CommitTimes;
 pub(crate) use self::witness_requests::{FloorList, WitnessRequests};
@@ -193,6 +195,19 @@ impl Replica {
         match &self.role {
             Role::Primary(primary) => primary.get_standby_lag(now),
             _ => Duration::ZERO,
+        }
+    }
+
+    pub fn get_delta_permit(&self) -> DeltaPermit {
+        match &self.role {
+            Role::Primary(primary) => primary.delta_permit,
+            _ => DeltaPermit::Unused,
+        }
+    }
+
+    pub fn start_large_delta(&mut self, now: Instant) {
+        if let Role::Primary(primary) = &mut self.role {
+            primary.start_large_delta(now, &mut self.copy);
         }
     }
 

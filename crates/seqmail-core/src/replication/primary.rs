@@ -6,6 +6,7 @@ use std::mem;
 use std::time::Duration;
 
 use super::feed::{Feed, poll_urgent_fragment};
+use super::large_deltas::{DeltaPermit, is_large};
 use super::uncommitted::UncommittedRecords;
 use super::witness::Witnessing;
 use super::{CommitIndex, Effect, LocalCopy, Transmit};
@@ -16,7 +17,7 @@ use crate::rate_limit::RateLimit;
 use crate::time::Instant;
 
 /// How many standby intervals a delta waits for the release of more than a part of outbox chunks.
-/// For fewer bytes it waits one.
+/// For fewer bytes it waits one, and a large delta waits only for more bytes than its own.
 const MAX_DEFERRED_INTERVAL_COUNT: u32 = 3;
 /// A delta waits for the open record to be sealed for this fraction of the standby interval.
 const SEAL_WAIT_DIVISOR: u32 = 8;
@@ -44,6 +45,7 @@ pub(super) struct Primary {
     next_delta_at: Instant,
     /// When the standby last had an update with unsent fragments.
     standby_sending_at: Instant,
+    pub delta_permit: DeltaPermit,
     pub uncommitted: UncommittedRecords,
 }
 
@@ -266,14 +268,31 @@ impl Primary {
         }
     }
 
+    /// Call when the node grants `delta_permit`, which is returned if no delta can start now.
+    pub fn start_large_delta(&mut self, now: Instant, copy: &mut LocalCopy) {
+        (self.delta_permit, self.next_delta_at) = (DeltaPermit::Granted, Instant(0));
+        self.start_standby_delta(now, copy);
+        if self.delta_permit == DeltaPermit::Granted {
+            (self.delta_permit, self.next_delta_at) = (DeltaPermit::Unused, now);
+        }
+    }
+
     /// Coalesces everything since the standby's position, once it has stored the previous delta.
     fn start_standby_delta(&mut self, now: Instant, copy: &mut LocalCopy) {
+        let is_sending =
+            |feed: &Feed| feed.pending_transfer.is_some() || feed.has_unconfirmed_update();
+        if matches!(self.delta_permit, DeltaPermit::InUse { .. })
+            && !self.standby.as_ref().is_some_and(is_sending)
+        {
+            self.delta_permit = DeltaPermit::Unused;
+        }
         let Some(standby) = &self.standby else { return };
-        let position = standby.durable;
+        let (position, is_ready) = (standby.durable, copy.is_ready_standby(standby.peer));
         // A delta seals the open record, which costs a commit unless turns are about to seal it.
-        let should_wait = copy.log.has_open_record() && copy.is_ready_standby(standby.peer);
+        let should_wait = copy.log.has_open_record() && is_ready;
         let seal_wait = copy.config.timeouts.standby_interval / SEAL_WAIT_DIVISOR;
         if now < self.next_delta_at + seal_wait * should_wait.into()
+            || (is_ready && self.delta_permit.is_requested())
             || standby.pending_transfer.is_some()
             || standby.queued != Some(position)
             || position == copy.log.image.position
@@ -281,13 +300,19 @@ impl Primary {
         {
             return;
         }
-        self.last_delta_at = now;
         self.next_delta_at = now + copy.config.timeouts.standby_interval;
         self.seal_open_record(now, copy);
         let transfer = copy.log.start_transfer(position);
+        if self.delta_permit != DeltaPermit::Granted {
+            self.standby.iter_mut().for_each(Feed::reset_credit);
+        }
+        if is_ready && !self.delta_permit.try_use(now, transfer.get_length(), &copy.config) {
+            return;
+        }
+        self.last_delta_at = now;
         // A transfer shares large states, so loading one meanwhile copies it twice. One that takes
         // a while anyway lets the actors of a new primary load first.
-        let is_long = transfer.get_max_length() > copy.config.limits.repair_bytes_per_second / 4;
+        let is_long = is_large(transfer.get_max_length(), &copy.config);
         if !(mem::take(&mut self.is_new) && is_long)
             && let Some(standby) = &mut self.standby
         {
@@ -304,8 +329,15 @@ impl Primary {
             return;
         };
         let NodeConfig { limits, timeouts, .. } = &*copy.config;
-        let is_costly = transfer.get_max_length() - transfer.get_length() > limits.part_bytes;
-        let interval_count = if is_costly { MAX_DEFERRED_INTERVAL_COUNT } else { 1 };
+        let chunk_bytes = transfer.get_max_length() - transfer.get_length();
+        let has_permit = matches!(self.delta_permit, DeltaPermit::InUse { .. });
+        let interval_count = if has_permit && chunk_bytes < transfer.get_length() {
+            0
+        } else if chunk_bytes > limits.part_bytes {
+            MAX_DEFERRED_INTERVAL_COUNT
+        } else {
+            1
+        };
         if now - self.last_delta_at >= timeouts.standby_interval.saturating_mul(interval_count)
             || !copy.get_assignment().is_standby_ready
             || (!copy.log.has_open_record() && transfer.poll_released(&copy.log.image))

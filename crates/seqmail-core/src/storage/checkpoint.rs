@@ -8,6 +8,8 @@
 use std::mem;
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use super::{EntryHeader, Owner, Pin, Storage};
 use crate::format::peer::FragmentHeader;
 use crate::id::{Position, ShardId};
@@ -22,6 +24,8 @@ const ESTIMATE_INTERVAL_PER_ACTOR: Duration = Duration::from_micros(20);
 /// A chunk is released after the journal has grown by about the node's outbox bytes, on average.
 /// A checkpoint is prepared this many times as long before it is due.
 const LEAD_FACTOR: usize = 3;
+/// This fraction of a journal's limit is left for partly used files, bursts of records, and arriving copies that keep an old pin.
+const MARGIN_DIVISOR: usize = 4;
 
 pub(super) struct PreparedCheckpoint {
     lsn: Lsn,
@@ -73,9 +77,21 @@ impl Storage {
         if self.checkpoint.is_some() || retained_bytes <= self.target_bytes {
             return None;
         }
-        let (&owner, oldest) = self.pins.iter().min_by_key(|(_, pin)| pin.lsn)?;
-        (!self.is_blocked(owner, oldest) && retained_bytes > self.get_min_interval_bytes())
-            .then_some(owner)
+        let mut pins: SmallVec<[_; 32]> =
+            self.pins.iter().filter(|(owner, pin)| !self.is_blocked(**owner, pin)).collect();
+        pins.sort_unstable_by_key(|(owner, pin)| (pin.lsn, **owner));
+        let &(&owner, oldest) = pins.first()?;
+        let max_bytes = self.get_min_interval_bytes() / MARGIN_DIVISOR * (MARGIN_DIVISOR - 1);
+        // A pin moves only after all older ones, and the journal grows by twice their checkpoints meanwhile.
+        let mut added_bytes = 0;
+        let is_due = |(_, pin): &(_, &Pin)| {
+            let peak_bytes = self.journal.get_bytes_from(pin.lsn) as usize + added_bytes;
+            added_bytes += 2 * pin.checkpoint_bytes;
+            peak_bytes > max_bytes
+        };
+        (self.journal.get_bytes_from(oldest.lsn) as usize > self.target_bytes
+            && pins.iter().any(is_due))
+        .then_some(owner)
     }
 
     /// Returns a shard whose arriving copy must be discarded, because the journal has grown by its
@@ -170,18 +186,18 @@ impl Storage {
         self.continue_checkpoint();
     }
 
-    /// Appends one part, or as much as the other traffic since the last one. A checkpoint so keeps
+    /// Appends one part, or up to 16 for the other traffic that earlier ones have not matched. A checkpoint so keeps
     /// up with the journal's growth at any load, and takes half of a saturated disk.
     pub(super) fn continue_checkpoint(&mut self) {
         let other_bytes = mem::take(&mut self.recent_bytes);
         let Some(mut checkpoint) = self.checkpoint.take() else { return };
-        let max_bytes = other_bytes.clamp(self.part_bytes, 8 * self.part_bytes);
+        let max_bytes = other_bytes.clamp(self.part_bytes, 16 * self.part_bytes);
         let (fragment, body) = checkpoint.update.take_fragment(max_bytes);
         let owner = Owner::Shard(checkpoint.shard);
         let fragment = FragmentHeader { is_first: false, ..fragment };
         let header = EntryHeader::Checkpoint { shard: checkpoint.shard, fragment };
         self.append_entry(owner, false, &header, body);
-        self.recent_bytes = 0;
+        self.recent_bytes = other_bytes.saturating_sub(max_bytes);
         if fragment.is_last {
             self.pins.insert(owner, checkpoint.pin);
             self.release_unpinned();
@@ -202,16 +218,19 @@ impl Storage {
         target_bytes.saturating_add(self.segment_bytes as u64).saturating_mul(2)
     }
 
-    /// Returns the least distance in the journal between an owner's checkpoints, so that all
-    /// checkpoints together are at most a third of its bytes.
+    /// Returns the distance in the journal between an owner's checkpoints at which all checkpoints
+    /// together are a third of its bytes.
     fn get_min_interval_bytes(&self) -> usize {
         // Padding counts as live, or a journal of small checkpoints could never get short enough.
         let get_live_bytes = |pin: &Pin| {
             pin.checkpoint_bytes + BLOCK_BYTES * (1 + pin.checkpoint_bytes / self.part_bytes)
         };
-        let live_bytes: usize =
-            self.pins.values().chain(self.received_copies.values()).map(get_live_bytes).sum();
-        3 * live_bytes
+        // An arriving copy replaces its shard's checkpoint.
+        let added_bytes = self.received_copies.iter().map(|(shard, copy)| {
+            let pin = self.pins.get(&Owner::Shard(*shard));
+            get_live_bytes(copy).saturating_sub(pin.map_or(0, get_live_bytes))
+        });
+        3 * self.pins.values().map(get_live_bytes).chain(added_bytes).sum::<usize>()
     }
 
     /// A checkpoint frees nothing behind an arriving copy, and must not interleave with it.

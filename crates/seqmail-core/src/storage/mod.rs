@@ -109,7 +109,7 @@ pub(crate) struct Storage {
     pins: BTreeMap<Owner, Pin>,
     prepared_checkpoints: BTreeMap<ShardId, PreparedCheckpoint>,
     checkpoint: Option<Checkpoint>,
-    /// Appended since the last write began or the last part of a checkpoint was appended.
+    /// Appended since the last write began, and what the parts of a running checkpoint have not matched.
     recent_bytes: usize,
     /// Full copies that are arriving from other replicas. Each becomes its shard's checkpoint.
     received_copies: BTreeMap<ShardId, Pin>,

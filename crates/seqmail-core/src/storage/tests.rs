@@ -79,6 +79,35 @@ fn live_bytes_are_estimated_again_once_the_journal_is_idle() {
     assert_eq!(is_due, [true, true, false]);
 }
 
+#[test]
+fn journal_of_rewritten_states_holds_three_times_their_size() {
+    const SHARD_COUNT: usize = 24;
+    const STATE_BYTES: usize = 256 << 10;
+    const ROUND_COUNT: usize = 30;
+    let mut config = build_config();
+    let limits = &mut config.limits;
+    (limits.journal_target_bytes, limits.part_bytes) = (1 << 20, STATE_BYTES / 2);
+    let mut storage = Storage::recover(&config, Vec::new()).unwrap().0;
+    let mut logs = Vec::from_iter((0..SHARD_COUNT).map(|_| ShardLog::default()));
+    let slot = logs.iter_mut().map(|log| log.create_actor(ActorId::default())).max().unwrap();
+    let (mut peak_bytes, mut written_bytes) = (0, 0);
+    for index in 0..ROUND_COUNT * SHARD_COUNT {
+        let (shard, log) = (ShardId((index % SHARD_COUNT) as u16), &mut logs[index % SHARD_COUNT]);
+        log.record_state(slot, &vec![1 + (index / SHARD_COUNT) as u8; STATE_BYTES]);
+        storage.append_update(shard, log.seal_record(Epoch(1)), Priority::Commit);
+        if let Some(Owner::Shard(shard)) = storage.get_overdue_owner() {
+            storage.force_checkpoint(shard, &mut logs[shard.to_index()]);
+        }
+        peak_bytes = peak_bytes.max(storage.get_retained_bytes() as usize);
+        written_bytes += storage.poll_write(Instant(0)).unwrap().get_length();
+        storage.handle_synced(Instant(1));
+    }
+    let [peak_percent, written_percent] = [peak_bytes, written_bytes / ROUND_COUNT]
+        .map(|byte_count| 100 * byte_count / (SHARD_COUNT * STATE_BYTES));
+    assert!(peak_percent <= 300, "the journal has held {peak_percent}% of the states");
+    assert!(written_percent <= 175, "each round has written {written_percent}% of the states");
+}
+
 /// Counts the bytes that recovery has read and still holds.
 struct CountingSource {
     files: Vec<Bytes>,

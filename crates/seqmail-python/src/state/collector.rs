@@ -16,7 +16,6 @@ use super::event_sourced::{EventSourced, ValueSlot};
 use super::segments::{SegmentPlan, match_segments};
 use super::snapshot::{ALIGNMENT_BYTES, Dtype, Layout, Record, Snapshot};
 use super::type_filter::is_global_container;
-use super::write_tracker::WriteTracker;
 use crate::address::Address;
 use crate::array::{self, Array};
 use crate::errors::StateError;
@@ -168,7 +167,7 @@ impl Collector {
             // SAFETY: the extent is the union of overlapping ones of `objects`, which are alive,
             // and no Python code has run since they were measured.
             let memory = unsafe { array::get_memory(extent.clone()) };
-            WriteTracker::update_copy(&mut segment.write_tracker, &mut segment.bytes, memory);
+            segment.update_copy(memory);
             segment.misalignment = (extent.start % ALIGNMENT_BYTES) as u8;
         }
         if !bases.is_empty() {

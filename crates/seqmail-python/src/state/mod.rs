@@ -9,6 +9,7 @@ mod event_sourced;
 mod generators;
 mod page_table;
 mod pickler;
+mod rewrite_detector;
 mod segments;
 mod set_layout;
 mod snapshot;
@@ -35,7 +36,7 @@ pub use self::type_filter::add_global_containers;
 use self::collector::Contents;
 use self::generators::GeneratorLayout;
 use self::pickler::Pickler;
-use self::snapshot::{RestoredActor, Snapshot};
+use self::snapshot::{RestoredActor, Segment, Snapshot};
 pub use self::stacked::ReplacedArrays;
 use self::stacked::StackedValues;
 use self::verification::verify_snapshot;
@@ -44,6 +45,9 @@ use crate::errors::StateError;
 use crate::interpreter::import_cached;
 use crate::settings::run_with_settings;
 use crate::streams::lend_streams;
+
+/// After a record of this size, a capture adds little to a stacked step's save, and can drop its copies.
+const MIN_CAPTURED_STACK_BYTES: usize = 256 << 10;
 
 /// A live actor, and what its last save recorded.
 pub struct ActorState {
@@ -145,9 +149,17 @@ impl ActorState {
         )
     }
 
-    /// It does not need the interpreter.
+    /// Call once after each capture. It does not need the interpreter.
     pub fn write_captured(&mut self, output: &mut Vec<u8>) -> Result<SaveFormat, String> {
-        self.saver.save_state(&self.snapshot, false, output)
+        let format = self.saver.save_state(&self.snapshot, false, output)?;
+        // Without a capture, a stack's rows are written to the copies.
+        if self.is_captured() && output.len() >= MIN_CAPTURED_STACK_BYTES {
+            self.require_capture();
+        }
+        if !self.is_captured() {
+            self.snapshot.segments.iter_mut().for_each(Segment::drop_useless_copy);
+        }
+        Ok(format)
     }
 
     /// Applies the captured changes to `saved_state`, and returns their length.

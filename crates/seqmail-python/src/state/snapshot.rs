@@ -8,6 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
 use super::event_sourced::ValueSlot;
+use super::rewrite_detector::RewriteDetector;
 use super::write_tracker::WriteTracker;
 use crate::errors::StateError;
 use crate::interpreter::import_cached;
@@ -113,7 +114,25 @@ pub struct Segment {
     pub misalignment: u8,
     pub bytes: TrackedBuffer,
     #[serde(skip)]
-    pub write_tracker: Option<Box<WriteTracker>>,
+    write_tracker: Option<Box<WriteTracker>>,
+    #[serde(skip)]
+    rewrite_detector: RewriteDetector,
+}
+
+impl Segment {
+    #[inline]
+    pub fn update_copy(&mut self, memory: &[u8]) {
+        self.rewrite_detector.compare_memory(&self.bytes, memory);
+        WriteTracker::update_copy(&mut self.write_tracker, &mut self.bytes, memory);
+    }
+
+    /// Call after a save. The next one then needs `update_copy`, and records the whole segment.
+    #[inline]
+    pub fn drop_useless_copy(&mut self) {
+        if self.rewrite_detector.replace_copy(&self.bytes) {
+            (self.bytes, self.write_tracker) = Default::default();
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,8 +1,13 @@
 //! A standby's deltas.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use seqmail_core::format::peer::{PeerMessage, ReplicationMessage};
 use seqmail_core::id::ShardId;
-use seqmail_sim::{CapturedMessage, Fault, Reaction, WorldConfig, assert_scenario, run_scenario};
+use seqmail_sim::{
+    CapturedMessage, Fault, Reaction, World, WorldConfig, assert_scenario, run_scenario,
+};
 
 use super::support::*;
 
@@ -53,6 +58,79 @@ fn standby_keeps_up_with_ten_times_the_repair_rate() {
             let lag = world.get_shard_status(world.get_primary(actor), shard).unwrap().standby_lag;
             assert!(lag < seconds(2), "{index}: {lag:?}");
         }
+        world.check_convergence()
+    });
+}
+
+/// Gives each shard of one primary a state for a large delta, which takes half a second.
+fn store_large_states(world: &mut World) -> Vec<Subject> {
+    let primary = world.add_subject_apart(&world.list_client_nodes()).primary;
+    let shards = world.get_status(primary).unwrap().shards;
+    let subjects = Vec::from_iter(
+        shards.iter().map(|status| world.add_subject_where(|_, shard| shard == status.shard)),
+    );
+    for subject in &subjects {
+        world.send_reaction(0, subject.actor, Reaction::Store(vec![1; 32 << 10]));
+    }
+    subjects
+}
+
+fn build_large_state_config(seed: u64) -> WorldConfig {
+    let mut config = build_five_machines(seed);
+    (config.limits.part_bytes, config.limits.repair_bytes_per_second) = (1 << 10, 64 << 10);
+    config.workload.max_state_bytes = 32 << 10;
+    config
+}
+
+#[test]
+fn node_sends_one_large_delta_at_a_time() {
+    assert_scenario(build_large_state_config, |world| {
+        world.create_cluster()?;
+        let subjects = store_large_states(world);
+        let (mut sending, mut finished) = (BTreeSet::new(), BTreeSet::new());
+        for _ in 0..500 {
+            world.start_capture();
+            world.run_for(millis(20))?;
+            for subject in &subjects {
+                for captured in world.iter_captured(subject.primary, subject.standby) {
+                    if let PeerMessage::Replication { shard, message, .. } = &captured.message
+                        && let ReplicationMessage::Update(header, _) = message
+                        && *shard == subject.shard
+                    {
+                        if !header.is_last {
+                            sending.insert(*shard);
+                        } else if sending.remove(shard) {
+                            finished.insert(*shard);
+                        }
+                    }
+                }
+            }
+            assert!(sending.len() <= 1, "the shards {sending:?} send deltas together");
+        }
+        assert_eq!(finished.len(), subjects.len());
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn silent_standby_does_not_stop_the_large_deltas_of_other_shards() {
+    let build_config = |seed| {
+        let mut config = build_large_state_config(seed);
+        config.timeouts.failure = seconds(600);
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let subjects = store_large_states(world);
+        let Subject { primary, standby, .. } = subjects[0];
+        world.run_for(millis(100))?;
+        let block = world.build_block(&[primary], &[standby]);
+        world.inject(block.clone())?;
+        world.run_for(seconds(20))?;
+        let others = subjects.iter().filter(|it| !it.list_replicas().contains(&standby));
+        let lags = Vec::from_iter(others.map(|it| world.get_subject_status(*it).standby_lag));
+        assert!(!lags.is_empty() && lags.iter().all(Duration::is_zero), "{lags:?}");
+        world.lift(&block)?;
         world.check_convergence()
     });
 }
