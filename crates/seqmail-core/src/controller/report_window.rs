@@ -30,12 +30,16 @@ const MAX_JOIN_TIMEOUT: Duration = Duration::from_millis(200);
 /// The first join waits at most this many of those timeouts.
 const MAX_JOIN_TIMEOUT_FACTOR: u32 = 5;
 
+/// How long a change of a shard's mobility waits for the others. All nodes check it in the same tick.
+const MOBILITY_TIMEOUT: Duration = Duration::from_millis(100);
+
 /// When each kind of report first arrived after the previous plan.
 #[derive(Default)]
 pub(super) struct ReportWindow {
     first_takeover_at: Option<Instant>,
     first_repair_at: Option<Instant>,
     first_join_at: Option<Instant>,
+    first_mobility_at: Option<Instant>,
     last_join_at: Instant,
     join_count: usize,
 }
@@ -46,6 +50,7 @@ struct NewReports {
     joins: BTreeSet<NodeId>,
     takeovers: BTreeSet<ShardId>,
     repairs: BTreeSet<ShardId>,
+    has_mobility: bool,
 }
 
 impl ReportWindow {
@@ -64,7 +69,11 @@ impl ReportWindow {
             self.poll_takeover_deadline(now, table, &new_reports.takeovers),
         ];
         let repair_deadline = self.poll_repair_deadline(now, table, &new_reports, batch_deadline);
-        deadlines.into_iter().flatten().min().or(repair_deadline).filter(|deadline| now < *deadline)
+        let is_mobility_only = new_reports.has_mobility && new_reports.repairs.is_empty();
+        let mobility_deadline = update_start(&mut self.first_mobility_at, now, is_mobility_only)
+            .map(|start| start + MOBILITY_TIMEOUT);
+        let deadline = deadlines.into_iter().flatten().min().or(repair_deadline);
+        deadline.or(mobility_deadline).filter(|deadline| now < *deadline)
     }
 
     fn poll_join_deadline(
@@ -145,10 +154,15 @@ fn collect_new_reports(table: &Table, reports: &[&ControlReport]) -> Option<NewR
                     entry.witnesses.change_version == Some(change_version)
                 }
                 ShardReport::Unpinned => entry.is_pinned(),
-                ShardReport::Overloaded { .. }
-                | ShardReport::Pinned
-                | ShardReport::Portable(_)
-                | ShardReport::LongTurn => false,
+                ShardReport::Portable(is_portable) => {
+                    new_reports.has_mobility |= entry.is_active()
+                        && !entry.is_pinned()
+                        && entry.is_portable() != is_portable;
+                    false
+                }
+                ShardReport::Overloaded { .. } | ShardReport::Pinned | ShardReport::LongTurn => {
+                    false
+                }
                 ShardReport::Unconfirmed { .. } | ShardReport::Stale { .. } => return None,
             };
             new_reports.repairs.extend(is_new_repair.then_some(shard));

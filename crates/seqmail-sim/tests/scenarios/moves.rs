@@ -295,3 +295,29 @@ fn long_turn_commits_although_its_home_keeps_failing() {
     });
     assert!(report.result.is_ok(), "{report}");
 }
+
+#[test]
+fn shards_that_outgrow_portability_together_share_a_table_change() {
+    let build_config = |seed| {
+        let mut config = WorldConfig::new(seed, 8);
+        // Only a shard without actors is portable.
+        config.limits.repair_bytes_per_second = 48 * 16;
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        // The nodes then check their shards in different ticks.
+        world.inject_all((0..8).map(|machine| Fault::ClockStep(machine, 7000 * machine as i64)))?;
+        world.run_for(seconds(5))?;
+        let shards: Vec<_> = world.get_table().iter_assignments().map(|(shard, _)| shard).collect();
+        let recipients = Vec::from_iter(shards.into_iter().map(|shard| world.add_actor(shard)));
+        let start_version = world.get_table().version;
+        world.submit_command(recipients[0], Reaction::Multicast(vec![recipients]));
+        world.run_until("no shard is portable", |world| {
+            world.get_table().assignments.iter().all(|entry| !entry.is_portable())
+        })?;
+        let change_count = world.get_table().version - start_version;
+        assert!(change_count <= 2, "the table has changed {change_count} times");
+        Ok(())
+    });
+}
