@@ -5,6 +5,7 @@
 - **Cause.** The watchdog samples a turn's state once, after 4 to 8 ms.
 - **Fix.** A blocking turn with 1 ms of CPU time records its share of a core: its CPU time over its duration, without the waits for a core or the turn lock (`node/cpu_share.rs`).
   Such turns start while their shares sum to less than two for each core.
+- **A flaw of that fix,** found by reading. A turn kept its share for 2 s, so if such turns all hung, a healthy one waited 2 s for every four. A sleeping turn's share now falls as its duration grows.
 - **Rejected.** Sampling periodically, and counting any turn that is seen to compute as computing. Turns that wait 1 s and compute for 5 ms would run one at a time on each core.
   Counting samples also depends on the load: 448 such turns are runnable most of the time.
 - **Limit.** An actor's first turns on a node are not measured yet.

@@ -10,6 +10,19 @@ use super::scheduler::SLICE_DURATION;
 /// The share of a turn that never sleeps.
 pub(super) const FULL_CPU_SHARE: usize = 1024;
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct CpuUsage {
+    pub cpu_time: Duration,
+    pub share: usize,
+}
+
+impl CpuUsage {
+    pub fn new(cpu_time: Duration, duration: Duration) -> Self {
+        let fraction = cpu_time.div_duration_f64(duration.max(cpu_time));
+        Self { cpu_time, share: (fraction * FULL_CPU_SHARE as f64) as usize }
+    }
+}
+
 /// Start and finish it on the turn's thread.
 pub(super) struct CpuShareMeter {
     cpu_time: Duration,
@@ -22,12 +35,11 @@ impl CpuShareMeter {
     }
 
     /// Returns `None` if the turn has hardly computed. `duration` excludes its waits for the global lock.
-    pub fn finish(self, duration: Duration) -> Option<usize> {
+    pub fn finish(self, duration: Duration) -> Option<CpuUsage> {
         let cpu_time = read_cpu_time().saturating_sub(self.cpu_time);
         (cpu_time >= SLICE_DURATION).then(|| {
             let run_queue_time = read_run_queue_time().saturating_sub(self.run_queue_time);
-            let own_duration = duration.saturating_sub(run_queue_time).max(cpu_time);
-            (cpu_time.div_duration_f64(own_duration) * FULL_CPU_SHARE as f64) as usize
+            CpuUsage::new(cpu_time, duration.saturating_sub(run_queue_time))
         })
     }
 }

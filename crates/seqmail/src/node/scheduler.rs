@@ -20,7 +20,7 @@ use seqmail_core::id::{ActorId, GroupId};
 use seqmail_core::node::ReadyWork;
 use seqmail_core::turn::TurnBatch;
 
-use super::cpu_share::FULL_CPU_SHARE;
+use super::cpu_share::{CpuUsage, FULL_CPU_SHARE};
 use super::thread_quotas::ThreadQuotas;
 use super::watchdog::PERIOD;
 use super::worker::Slice;
@@ -89,8 +89,8 @@ pub(super) struct Scheduler {
     /// Indexed by worker: the group of its slow, offloaded or stalled turn.
     groups: Vec<Option<GroupId>>,
     quotas: ThreadQuotas<DeferredTurn>,
-    /// Indexed by worker: the share of its mixed turn, until that is overdue.
-    cpu_shares: Vec<usize>,
+    /// Indexed by worker: what its mixed turn is expected to use, until that is overdue.
+    cpu_usages: Vec<CpuUsage>,
     /// Includes the dispatched tasks.
     total_cpu_share: usize,
     /// The dispatched and running tasks of each role.
@@ -120,9 +120,7 @@ pub(super) enum Workload {
     Blocking,
     Computing,
     /// It blocks first, and then computes.
-    Mixed {
-        cpu_share: usize,
-    },
+    Mixed(CpuUsage),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -179,12 +177,12 @@ impl Scheduler {
         let task = self.tasks.pop_front()?;
         self.roles[worker] = Some(task.get_role());
         self.has_assigned_core[worker] = task.get_role() == Role::Computing;
-        (self.groups[worker], self.cpu_shares[worker]) = (task.get_group(), task.get_cpu_share());
+        (self.groups[worker], self.cpu_usages[worker]) = (task.get_group(), task.get_cpu_usage());
         Some(task)
     }
 
     pub fn end_task(&mut self, worker: usize) {
-        self.total_cpu_share -= std::mem::take(&mut self.cpu_shares[worker]);
+        self.total_cpu_share -= std::mem::take(&mut self.cpu_usages[worker]).share;
         if let Some(group) = self.groups[worker].take() {
             self.quotas.remove_thread(group);
         }
@@ -232,6 +230,11 @@ impl Scheduler {
     #[inline]
     pub fn try_offload_turns(&mut self, batch: &mut TurnBatch) -> bool {
         if self.pending_offload_count == 0 {
+            return false;
+        }
+        // The turns that have asked for it may have ended long ago.
+        if self.get_count(Role::Offloaded) >= self.get_max_offloaded_count() {
+            self.pending_offload_count = 0;
             return false;
         }
         self.pending_offload_count -= 1;
@@ -352,9 +355,9 @@ impl Scheduler {
     }
 
     /// Call after `handle_slow_turn_end`, if the turn has computed.
-    pub fn record_cpu_share(&mut self, actor: ActorId, cpu_share: usize) {
+    pub fn record_cpu_usage(&mut self, actor: ActorId, usage: CpuUsage) {
         if self.get_workload(actor) == Some(Workload::Blocking) {
-            Arc::make_mut(&mut self.slow_actors).insert(actor, Workload::Mixed { cpu_share });
+            Arc::make_mut(&mut self.slow_actors).insert(actor, Workload::Mixed(usage));
         }
     }
 
@@ -402,9 +405,19 @@ impl Scheduler {
         }
     }
 
+    /// `worker` is asleep, `duration` after its turn began. A mixed turn's share falls as it outlasts
+    /// its predecessor, so that turns which hang together still let the others start.
+    pub fn handle_long_sleep(&mut self, worker: usize, duration: Duration) {
+        let usage = &mut self.cpu_usages[worker];
+        let excess = usage.share.saturating_sub(CpuUsage::new(usage.cpu_time, duration).share);
+        usage.share -= excess;
+        self.total_cpu_share -= excess;
+        self.dispatch_deferred_turns();
+    }
+
     /// `worker` has been stalled for seconds.
     pub fn handle_overdue(&mut self, worker: usize) {
-        self.total_cpu_share -= std::mem::take(&mut self.cpu_shares[worker]);
+        self.total_cpu_share -= std::mem::take(&mut self.cpu_usages[worker]).share;
         match self.roles[worker] {
             Some(Role::Computing | Role::Sleeping) => self.set_role(worker, Some(Role::Overdue)),
             Some(Role::Blocking) => self.set_role(worker, Some(Role::OverdueBlocking)),
@@ -425,7 +438,7 @@ impl Scheduler {
             has_assigned_core: vec![false; MAX_WORKER_COUNT],
             groups: vec![None; MAX_WORKER_COUNT],
             quotas: ThreadQuotas::new(MAX_WORKER_COUNT - RESERVED_WORKER_COUNT),
-            cpu_shares: vec![0; MAX_WORKER_COUNT],
+            cpu_usages: vec![CpuUsage::default(); MAX_WORKER_COUNT],
             total_cpu_share: 0,
             role_counts: [0; 8],
             pending_offload_count: 0,
@@ -435,10 +448,14 @@ impl Scheduler {
         }
     }
 
+    fn get_max_offloaded_count(&self) -> usize {
+        MAX_OFFLOADED_COUNT.max(self.get_count(Role::Blocking))
+    }
+
     fn add_offloads(&mut self) {
         // A wait for a global lock also looks like blocking, and more threads would lengthen it.
         let max_count = match (self.has_global_lock, std::mem::take(&mut self.has_turn_ended)) {
-            (false, _) => MAX_OFFLOADED_COUNT.max(self.get_count(Role::Blocking)),
+            (false, _) => self.get_max_offloaded_count(),
             (true, false) => OFFLOADS_PER_STALL,
             (true, true) => 0,
         };
@@ -504,7 +521,7 @@ impl Scheduler {
             && match workload {
                 Workload::Blocking => true,
                 Workload::Computing => self.get_count(Role::Computing) < self.core_count,
-                Workload::Mixed { .. } => {
+                Workload::Mixed(_) => {
                     self.total_cpu_share < self.core_count * MIXED_CPU_SHARE_PER_CORE
                 }
             }
@@ -525,7 +542,7 @@ impl Scheduler {
 
     fn dispatch(&mut self, task: Task) {
         self.role_counts[task.get_role() as usize] += 1;
-        self.total_cpu_share += task.get_cpu_share();
+        self.total_cpu_share += task.get_cpu_usage().share;
         task.get_group().into_iter().for_each(|group| self.quotas.add_thread(group));
         match task {
             Task::Loop => self.tasks.push_front(task),
@@ -563,8 +580,12 @@ impl Task {
         }
     }
 
-    fn get_cpu_share(&self) -> usize {
-        if let Self::SlowTurn(_, Workload::Mixed { cpu_share }) = self { *cpu_share } else { 0 }
+    fn get_cpu_usage(&self) -> CpuUsage {
+        if let Self::SlowTurn(_, Workload::Mixed(usage)) = self {
+            *usage
+        } else {
+            CpuUsage::default()
+        }
     }
 }
 
@@ -573,7 +594,7 @@ impl Workload {
     fn get_queue_index(self) -> usize {
         match self {
             Self::Computing => 0,
-            Self::Mixed { .. } => 1,
+            Self::Mixed(_) => 1,
             Self::Blocking => 2,
         }
     }
@@ -586,7 +607,7 @@ fn find_group(batch: &TurnBatch) -> Option<GroupId> {
 impl From<Workload> for Role {
     fn from(workload: Workload) -> Self {
         match workload {
-            Workload::Blocking | Workload::Mixed { .. } => Self::Blocking,
+            Workload::Blocking | Workload::Mixed(_) => Self::Blocking,
             Workload::Computing => Self::Computing,
         }
     }
@@ -942,7 +963,7 @@ mod tests {
     #[test]
     fn mixed_turns_get_threads_by_their_cpu_shares_and_delay_no_blocking_one() {
         let mut scheduler = start_scheduler(2);
-        let workload = Workload::Mixed { cpu_share: FULL_CPU_SHARE / 2 };
+        let workload = Workload::Mixed(CpuUsage::new(LONG, LONG * 2));
         (0..100).for_each(|_| scheduler.defer_turn(Box::default(), workload));
         scheduler.defer_turn(Box::default(), Workload::Blocking);
         assert_eq!((1..).take_while(|worker| scheduler.take_task(*worker).is_some()).count(), 9);
@@ -950,5 +971,21 @@ mod tests {
         scheduler.handle_overdue(2);
         scheduler.end_task(2);
         assert_eq!(scheduler.tasks.len(), 2);
+        for (duration, expected) in [(LONG * 2, 2), (LONG * 4, 5)] {
+            (3..9).for_each(|worker| scheduler.handle_long_sleep(worker, duration));
+            assert_eq!(scheduler.tasks.len(), expected);
+        }
+    }
+
+    #[test]
+    fn burst_of_blocked_turns_that_has_ended_offloads_few_later_ones() {
+        let mut scheduler = start_scheduler(2);
+        for worker in 0..500 {
+            scheduler.handle_stall(worker, Workload::Blocking);
+            take_loop_task(&mut scheduler, worker + 1);
+        }
+        (0..500).for_each(|worker| scheduler.end_task(worker));
+        while scheduler.try_offload_turns(&mut TurnBatch::default()) {}
+        assert_eq!(scheduler.tasks.len(), MAX_OFFLOADED_COUNT);
     }
 }

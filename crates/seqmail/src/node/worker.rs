@@ -13,7 +13,7 @@ use super::lending::LoanJob;
 use super::lock_wait::{get_total_lock_wait, publish_lock_waits};
 use super::pool::IDLE_TIMEOUT;
 use super::runtime::{Runtime, StateGuard, Stopped};
-use super::scheduler::{SLICE_DURATION, Task};
+use super::scheduler::{SLICE_DURATION, Task, Workload};
 use super::turn_markers::{Marker, SignalScope};
 use super::turn_source::{LoanSource, NodeSource, TurnSource};
 use super::watchdog::{PERIOD, WorkerMonitor};
@@ -42,6 +42,8 @@ pub(super) fn run_worker(runtime: &Arc<Runtime>, index: usize) -> Result<(), Sto
             continue;
         };
         runtime.wake_workers(&mut state);
+        let is_mixed = matches!(task, Task::SlowTurn(_, Workload::Mixed(_)));
+        worker.monitor.is_mixed.store(is_mixed, Ordering::Relaxed);
         state = match task {
             Task::Loop => worker.run_loop(state, &mut batch)?,
             Task::Loans => worker.run_loans(state, &mut batch)?,
@@ -259,14 +261,14 @@ impl<'a> Worker<'a> {
         publish_lock_waits(&self.monitor.is_waiting_for_lock, || self.run_batch(&mut batch));
         let duration = start_time.elapsed();
         let own_duration = duration.saturating_sub(get_total_lock_wait() - earlier_lock_wait);
-        let cpu_share = meter.finish(own_duration).filter(|_| !is_save_only);
+        let cpu_usage = meter.finish(own_duration).filter(|_| !is_save_only);
         state = self.runtime.lock_state()?;
         self.monitor.end_slice(self.runtime, &mut state);
         state.core.set_time(self.runtime.clock.get_now());
         state.core.record_turn_duration(actor, duration / batch.get_length() as u32);
         state.finish_turns(&mut batch);
         state.scheduler.handle_slow_turn_end(self.index, actor, own_duration, is_save_only);
-        cpu_share.into_iter().for_each(|share| state.scheduler.record_cpu_share(actor, share));
+        cpu_usage.into_iter().for_each(|usage| state.scheduler.record_cpu_usage(actor, usage));
         Ok(state)
     }
 }
