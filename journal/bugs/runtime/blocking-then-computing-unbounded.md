@@ -8,6 +8,8 @@
 - **A flaw of that fix,** found by reading. A turn kept its share for 2 s, so if such turns all hung, a healthy one waited 2 s for every four. A sleeping turn's share now falls as its duration grows.
 - **Rejected.** Sampling periodically, and counting any turn that is seen to compute as computing. Turns that wait 1 s and compute for 5 ms would run one at a time on each core.
   Counting samples also depends on the load: 448 such turns are runnable most of the time.
+- **Result.** Beside 60 Python actors of one node that sleep for 30 ms and compute for 30 ms, the slowest request to a healthy actor took 0.15 and 0.18 s instead of 4.0 and 2.2 s, alternately on a loaded host.
+  They ran 22.6 turns a second in both runs, against 22.9 and 24.5.
 - **Limit.** An actor's first turns on a node are not measured yet.
 - **Cost.** Up to two reads of `/proc` for each slow turn.
 - **Tests.** `turns_that_block_and_then_compute_get_threads_in_proportion_to_the_cores`. It replaces an expected failure that no scheduler could pass without breaking a promise: it

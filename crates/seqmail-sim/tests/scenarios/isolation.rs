@@ -32,7 +32,9 @@ fn measure_rates(world: &mut World, route: &[ActorId]) -> Outcome<[usize; 2]> {
         let [.., sender, recipient, _] = *route else { unreachable!("the route has two actors") };
         let expected = world.get_pair_totals(sender, recipient).handled_count + 1;
         world.run_until("the healthy actor replies", |world| {
-            world.get_pair_totals(sender, recipient).handled_count == expected
+            let totals = world.get_pair_totals(sender, recipient);
+            assert_eq!(totals.refused_count, 0, "a healthy pair is refused");
+            totals.handled_count == expected
         })?;
         assert!(is_confirmed(world, message));
         round_trip_count += 1;
@@ -46,7 +48,7 @@ fn healthy_actors_keep_their_rates_beside_hung_suspended_and_absent_recipients()
     let build_config = |seed| {
         let mut config = build_scaled_buffers(seed);
         config.limits.client_backlog_bytes = 16 << 10;
-        let graph = build_graph(&[&[1, 3], &[0, 2], &[1, 3], &[0, 2]], 300);
+        let graph = build_graph(&[&[1, 3], &[0, 2], &[1, 3], &[0, 2]], 320);
         config.workload.step_graph = StepGraph { step_period: millis(50), ..graph };
         config
     };
@@ -59,15 +61,22 @@ fn healthy_actors_keep_their_rates_beside_hung_suspended_and_absent_recipients()
         let [hung, suspended] = [(); 2].map(|()| shards.map(|shard| world.add_actor(shard)));
         let shard = [shards[1], find_shard(world, absent)][world.get_config().seed as usize % 2];
         let route = [sender, world.add_actor(shard), world.get_client_actor(0)];
+        let recipients = [&hung[..], &suspended, &[absent]].concat();
+        let ticks = Reaction::Tick { recipients, period: millis(10), tick_count: 1400 };
+        world.send_reaction(0, sender, ticks);
         world.run_for(millis(500))?;
         let expected = measure_rates(world, &route)?;
 
         world.inject_all(hung.map(|actor| Fault::SlowActor(actor, seconds(20))))?;
         world.inject_all(suspended.map(Fault::FailingActor))?;
         world.inject(Fault::KillClient(1))?;
-        let recipients = [&hung[..], &suspended, &[absent]].concat();
-        let ticks = Reaction::Tick { recipients, period: millis(10), tick_count: 1000 };
-        world.send_reaction(0, sender, ticks);
+        // These bursts exceed the parking quotas, so the rest is held in the healthy sender's outbox.
+        for recipient in [hung[1], suspended[1], absent] {
+            let heavy = world.add_actor(shards[0]);
+            world.send_reaction(0, heavy, Reaction::Multicast(vec![vec![recipient]; 300]));
+            // A burst fills its lane for a moment, which refuses any sender.
+            world.run_for(millis(500))?;
+        }
         for window in 0..5 {
             let counts = measure_rates(world, &route)?;
             assert!(
