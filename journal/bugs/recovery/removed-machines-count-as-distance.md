@@ -15,3 +15,4 @@ A drain counts from its start. Otherwise stopping the drained node would lower t
 
 **What the fix exposed.** With six machines, one of them lost, a fifth is one machine. Replicas that had been recorded as unconfirmable stayed so, because only a new floor clears that, and their shard waited
 after a power loss (seed 144, once the simulator no longer took the table's word for it). The controller now asks for that floor: `replica_becomes_confirmable_once_a_loss_has_ended_its_adjacency`.
+The same tester then found that wait on real processes, after 16 machines were drained to 10: the distance of the larger cluster had kept the replicas unconfirmable.

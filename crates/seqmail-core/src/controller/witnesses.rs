@@ -97,8 +97,13 @@ fn choose_witnesses(replicas: ReplicaSet, ring: &Ring) -> [Option<NodeId>; 2] {
         (!domains.separates_names() || !ring.is_slow(*node_id))
             && replicas.into_iter().all(|replica| !domains.may_fail_together(*node_id, replica))
     };
-    let choose_distant =
-        |is_suitable: &dyn Fn(&NodeId) -> bool| choose(&|id| is_suitable(id) && is_distant(id));
+    // `find_best` keeps the first and last names apart too, which a confirmation does not need.
+    let is_distant_witness = |node_id: &NodeId| ring.is_preferred(*node_id) && is_distant(node_id);
+    let choose_distant = |is_suitable: &dyn Fn(&NodeId) -> bool| {
+        let witnesses = choose(&|id| is_suitable(id) && is_distant(id))?;
+        let pair = witnesses[1].is_none().then(|| choose(&is_distant_witness)).flatten();
+        pair.filter(|pair| pair[1].is_some()).or(Some(witnesses))
+    };
     (ring.find_best(replicas.into_iter(), |_| true, choose_distant))
         .or_else(|| ring.find_best(replicas.into_iter(), |_| true, choose))
         .unwrap_or_default()
@@ -214,6 +219,28 @@ mod tests {
         let record_floor =
             |it: &mut Assignment| it.witnesses = Witnesses::new(it.witnesses.current);
         assert_eq!(plan(&table, record_floor), (true, None));
+    }
+
+    #[test]
+    fn shard_has_two_witnesses_if_two_machines_are_a_fifth_from_its_replicas() {
+        for machine_count in 4..=32 {
+            let table = build_table(machine_count, None);
+            let ring = Ring::new(&table);
+            for Assignment { complete, .. } in &table.assignments {
+                let is_distant = |id: &&NodeId| {
+                    complete.iter().all(|it| it.0.abs_diff(id.0) >= machine_count.div_ceil(5))
+                };
+                let expected_count = table.members.keys().filter(is_distant).count().min(2);
+                let witnesses =
+                    Vec::from_iter(choose_witnesses(*complete, &ring).into_iter().flatten());
+                assert!(witnesses.iter().all(|id| is_distant(&id)));
+                assert_eq!(
+                    witnesses.len(),
+                    expected_count,
+                    "{machine_count} machines: {complete:?}"
+                );
+            }
+        }
     }
 
     #[test]
