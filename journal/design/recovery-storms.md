@@ -54,7 +54,6 @@ Neither evicted a running node on the majority's side.
 - While another takeover is late, a finished one waits for 0.5 ms for each member up to 200, and 0.25 ms for each paused shard. That is about 0.1 s after one loss among 200.
 - While some member is down, a returning node waits up to 0.2 s for it.
 - A partition that flaps moves the shards home up to twice before the delays begin.
-- In 2 of 13 seeds, three nodes of a healed partition hear of it 0.4 s late and miss the first admission. A frame from each evicted node to its former partners did not help.
 
 ## The question for 200 machines
 

@@ -94,11 +94,10 @@ fn restart_of_all_machines_takes_few_table_changes() {
 
 #[test]
 fn healed_partition_is_admitted_in_one_change_and_gets_its_shards_without_a_delay() {
-    check_healed_partition(|_| Ok(()), 0);
+    check_healed_partition(|_| Ok(()));
 }
 
-/// A recent admission must not make the partition count as repeated. Three nodes hear of this heal
-/// 0.4 s after the others.
+/// A recent admission must not make the partition count as repeated.
 #[test]
 fn healed_partition_after_a_restart_gets_its_shards_without_a_delay() {
     let restart_all = |world: &mut World| {
@@ -107,10 +106,10 @@ fn healed_partition_after_a_restart_gets_its_shards_without_a_delay() {
         wait_until_active(world, &[])?;
         world.wait_until_redundant()
     };
-    check_healed_partition(restart_all, 4);
+    check_healed_partition(restart_all);
 }
 
-fn check_healed_partition(prepare: fn(&mut World) -> Result<(), Violation>, max_late_count: usize) {
+fn check_healed_partition(prepare: fn(&mut World) -> Result<(), Violation>) {
     let mut config = build_large_config();
     // TCP repeats a SYN at this interval.
     config.network.max_backoff = Duration::from_secs(1);
@@ -140,7 +139,7 @@ fn check_healed_partition(prepare: fn(&mut World) -> Result<(), Violation>, max_
             world.get_table().members.values().filter(|it| it.join_version == version).count()
         };
         assert_eq!(count_admissions(join_version), right.len());
-        assert!(count_admissions(version + 1) >= left.len() - max_late_count);
+        assert_eq!(count_admissions(version + 1), left.len());
         let change_count = world.get_table().version - version;
         assert!(change_count <= 15, "{change_count} table changes");
         Ok(())

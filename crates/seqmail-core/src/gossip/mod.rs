@@ -48,6 +48,8 @@ pub(crate) struct TableCopy {
     deltas: VecDeque<TableDelta>,
     /// The version asked for, and when to ask another peer.
     pull: Option<(u64, Instant)>,
+    /// That peer had confirmed nothing recent. After a cut, each direction of a link resumes at its own time.
+    may_pull_be_stalled: bool,
     /// When a controller member first showed a version after this one.
     behind_since: Option<Instant>,
     pub conflicts: Conflicts,
@@ -134,7 +136,7 @@ impl TableCopy {
         }
     }
 
-    /// Asks `peer` for its newer table, unless another request is outstanding.
+    /// Asks `peer` for its newer table, unless another request is outstanding on an equally good link.
     pub fn pull_from(
         &mut self,
         now: Instant,
@@ -144,9 +146,15 @@ impl TableCopy {
         links: &mut Links,
     ) {
         let known_version = self.get_version();
+        if peer_version <= known_version || self.conflicts.is_rejected(peer_version) {
+            return;
+        }
+        let last_alive_at = links.get_link(peer).and_then(|link| link.last_alive_at);
+        let may_be_stalled =
+            last_alive_at.is_none_or(|time| now - time > links.get_failure_timeout());
         let is_waiting =
             self.pull.is_some_and(|(version, timeout)| version > known_version && now < timeout);
-        if peer_version <= known_version || is_waiting || self.conflicts.is_rejected(peer_version) {
+        if is_waiting && (may_be_stalled || !self.may_pull_be_stalled) {
             return;
         }
         // A controller member takes no Raft message of a later generation, so it cannot wait.
@@ -163,6 +171,7 @@ impl TableCopy {
         }
         let timeout = PULL_TIMEOUT_PER_SEED * config.seed_addresses.len() as u32;
         self.pull = Some((peer_version, now + timeout.max(MIN_PULL_TIMEOUT)));
+        self.may_pull_be_stalled = may_be_stalled;
         links.sender.send(peer, PeerMessage::Table(TableMessage::Request { known_version }));
     }
 
