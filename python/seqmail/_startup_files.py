@@ -14,6 +14,7 @@ import io
 import os
 import sys
 import threading
+import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from importlib.machinery import SourceFileLoader
@@ -46,6 +47,7 @@ class StartupFiles:
     ) -> None:
         """`parent_log` is the `get_log_path` of the starting process that has spawned this one."""
         self.script_directory, self.saved_directory = script_directory, saved_directory
+        self.start_time = time.time_ns()
         self.paths: dict[Access, set[Path]] = defaultdict(set)
         # Read before `import seqmail`, where the launcher cannot have recorded them.
         self.early_paths: list[Path] = []

@@ -25,6 +25,8 @@ from seqmail._startup_files import StartupFiles, get_stamp
 
 # Rust's `Code::METADATA_KEY`. The copy has this file, and the code's id does not cover it.
 METADATA_KEY = "launch-metadata.json"
+# The environment variable with the interval of a launcher's start. The metadata is only the first's.
+_LAUNCHER_TIMES_NAME = "SEQMAIL_LAUNCHER_START"
 # Allows for the clock of a file server.
 _CLOCK_MARGIN_NANOSECONDS = 10**9
 # A larger file, and a directory with more startup files, is a data set. The run keeps its digest.
@@ -96,8 +98,12 @@ class StartupManifest:
         if (key := self._files.get_key(path)) in metadata["arguments"]:
             digest = metadata["arguments"][key]
             return digest is None or digest == self._compute_content_digest(path)
-        # This process may have made it, as in a temporary directory.
-        is_own = path.stat().st_ctime_ns >= _get_process_start_time()
+        # This process or its own launcher may have made it, as in a temporary directory.
+        change_time, (start_time, end_time) = (
+            path.stat().st_ctime_ns,
+            json.loads(os.getenv(_LAUNCHER_TIMES_NAME, "[0, 0]")),
+        )
+        is_own = change_time >= _get_process_start_time() or start_time <= change_time <= end_time
         return is_own or self._is_unchanged(path, directory, metadata, may_lack_record=True)
 
     def _build_launcher_files(self, paths: list[Path]) -> dict[str, bytes]:
@@ -118,6 +124,8 @@ class StartupManifest:
             "start_time": _get_process_start_time(),
             "end_time": time.time_ns(),
         }
+        end_time = metadata["end_time"] + _CLOCK_MARGIN_NANOSECONDS
+        os.environ[_LAUNCHER_TIMES_NAME] = json.dumps([self._files.start_time, end_time])
         return files | {METADATA_KEY: json.dumps(metadata).encode()}
 
     def _read_files(self, paths: list[Path]) -> dict[str, bytes]:

@@ -400,10 +400,13 @@ subprocess.run(["true", *glob.glob("listed/*")], check=True)"""
     assert f"differs in {keys} from code" in result.stderr.rpartition("keeps its code")[2]
 
 
-def test_run_resumes_with_rebuilt_products_and_caches(tmp_path: Path) -> None:
+def test_run_resumes_with_rebuilt_products_and_caches(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
     code = """
 import gzip
 os.system("test -e part-a.bin || for name in a b; do echo $$ >part-$name.bin; done; cat part-*")
+os.system("test -e $SCRATCH.so || cp rate.txt $SCRATCH.so")
 if not os.path.exists("cache.gz"):
     pathlib.Path("cache.gz").write_bytes(gzip.compress(b"1", mtime=os.getpid()))
 pathlib.Path("cache.gz").read_bytes()"""
@@ -413,6 +416,7 @@ pathlib.Path("cache.gz").read_bytes()"""
         assert launcher.wait(120) == 75
     for name in "hold", "part-a.bin", "part-b.bin", "cache.gz":
         (tmp_path / name).unlink()
+    monkeypatch.setenv("SCRATCH", "next-job")
     result = run_python(tmp_path, "model.py", *LAUNCH)
     assert result.returncode == 0, result.stderr
 
