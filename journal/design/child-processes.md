@@ -18,7 +18,7 @@ had also inherited the launcher's ignored SIGTERM, so `terminate()` did nothing.
 ## Signals
 
 The launcher still starts nodes with the stop signals ignored, because a handler cannot be installed before
-`exec`. The node then replaces that with a handler that does nothing. `exec` resets a handler, and a fork
+`exec`. The node then replaces that with [a handler](../bugs/input-replay/signal-poisons-stored-record.md). `exec` resets a handler, and a fork
 handler does the same. The cost: a scheduler's signal to every process now ends a pool's workers, as it would
 without seqmail.
 

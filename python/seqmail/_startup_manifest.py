@@ -25,7 +25,7 @@ from seqmail._startup_files import StartupFiles, get_stamp
 
 # Rust's `Code::METADATA_KEY`. The copy has this file, and the code's id does not cover it.
 METADATA_KEY = "launch-metadata.json"
-# The environment variable with the interval of a launcher's start. The metadata is only the first's.
+# The environment variable with the interval of a launcher's start. The metadata has the first's.
 _LAUNCHER_TIMES_NAME = "SEQMAIL_LAUNCHER_START"
 # Allows for the clock of a file server.
 _CLOCK_MARGIN_NANOSECONDS = 10**9

@@ -2,9 +2,12 @@
 
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
+
+from process_support import wait_until
 
 SCRIPT = """
 import os, signal, threading
@@ -71,6 +74,8 @@ from pathlib import Path
 import seqmail
 
 app = seqmail.App("signals")
+if HAS_HANDLER:
+    signal.signal(signal.SIGUSR1, lambda *_: None)
 
 @app.actor(1)
 class Agent:
@@ -78,20 +83,20 @@ class Agent:
         self.frames = []
 
     def handle(self, context, sender, frame):
-        self.frames.append(frame)
+        self.frames.append(read_camera() if frame == "read" else frame)
 
 def read_camera():
     command = "echo frame"
     if not Path("signaled").exists():
         Path("signaled").touch()
-        # Like Slurm, it signals each process. The launcher is the last one to notice.
-        launcher_signal = f"(sleep 2; kill -USR1 {os.getppid()}) >/dev/null &"
-        command = f"kill -USR1 {os.getpid()}; {launcher_signal} sleep 0.5; kill -USR1 $$"
+        # Like Slurm, it signals each process. The test signals the launcher later.
+        command = f"kill -USR1 {os.getpid()}; sleep 0.5; kill -USR1 $$"
     return subprocess.run(command, shell=True, check=CHECK, stdout=subprocess.PIPE).stdout
 
 @app.on_start
 def send_frames(run):
-    future = ThreadPoolExecutor().submit(run.record, read_camera, key=1)
+    function = (lambda: "read") if IS_IN_ACTOR else read_camera
+    future = ThreadPoolExecutor().submit(run.record, function, key=1)
     future.exception()
     run.send(seqmail.Address(Agent, 1), None)
     run.wait_until(lambda: True)
@@ -101,7 +106,7 @@ def send_frames(run):
 
 @app.finish_when
 def is_finished(run):
-    return True
+    return run.client.read(seqmail.Address(Agent, 0)) is not None
 
 @app.on_finish
 def write_frames(run):
@@ -111,12 +116,22 @@ app.main()
 """
 
 
-@pytest.mark.parametrize("checks_status", [True, False])
-def test_child_that_a_stop_signal_kills_gives_no_input(tmp_path: Path, checks_status: bool) -> None:
-    (tmp_path / "model.py").write_text(SIGNAL_SCRIPT.replace("CHECK", str(checks_status)))
+@pytest.mark.parametrize("option", ["", "CHECK", "HAS_HANDLER", "IS_IN_ACTOR"])
+def test_child_that_a_stop_signal_kills_changes_no_result(tmp_path: Path, option: str) -> None:
+    options = "".join(
+        f"{name} = {name == option}\n" for name in ("CHECK", "HAS_HANDLER", "IS_IN_ACTOR")
+    )
+    (tmp_path / "model.py").write_text(options + SIGNAL_SCRIPT)
     command = [sys.executable, "model.py", "launch", "--run-dir=run"]
-    for expected_status in 75, 0:
-        result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=300)
-        assert result.returncode == expected_status, result.stderr
-        (tmp_path / "resumed").touch()
+    with subprocess.Popen(command, cwd=tmp_path) as launcher:
+        try:
+            wait_until(lambda: (tmp_path / "signaled").exists() or launcher.poll() is not None)
+            # The child's end can take effect meanwhile.
+            time.sleep(2)
+        finally:
+            launcher.terminate()
+    assert launcher.returncode == 75
+    (tmp_path / "resumed").touch()
+    result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=300)
+    assert result.returncode == 0, result.stderr
     assert (tmp_path / "frames").read_text() == "frame\n"

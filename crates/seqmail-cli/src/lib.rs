@@ -37,6 +37,8 @@ use anyhow::{Context, Result};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
+use crate::launch::child_signals::{ProcessKind, handle_stop_signals};
+
 pub use config::Config;
 pub use launch::{PendingReply, RecordFunction, RecordedCall, Run, Simulation};
 pub use path_expansion::expand_path;
@@ -136,10 +138,14 @@ impl Command {
         #[cfg(feature = "mimalloc")]
         allocator::configure_allocator();
         if matches!(self, Self::Node(_) | Self::Drive(_)) {
-            launch::signals::restore_signals_in_children()
-                .and_then(|()| process::lifeline::bind_forked_children())
-                .context("cannot install fork handlers")?;
+            process::lifeline::bind_forked_children().context("cannot install fork handlers")?;
         }
+        let launched_kind = match &self {
+            Self::Node(arguments) if arguments.is_launched() => Some(ProcessKind::Node),
+            Self::Drive(_) => Some(ProcessKind::Driver),
+            _ => None,
+        };
+        launched_kind.map_or(Ok(()), handle_stop_signals).context("cannot handle signals")?;
         #[cfg(feature = "mimalloc")]
         if matches!(self, Self::Node(_)) {
             allocator::start_peak_limiter().context("cannot start the allocator's thread")?;

@@ -68,6 +68,10 @@ pub struct NodeArguments {
 }
 
 impl NodeArguments {
+    pub(crate) fn is_launched(&self) -> bool {
+        self.code_record_path.is_some()
+    }
+
     /// Signals keep their default action: everything that was confirmed is already on disk.
     pub(crate) fn run(self, app: &App) -> Result<()> {
         if self.exit_with_stdin {

@@ -254,7 +254,10 @@ impl Run {
             |recipient, header| {
                 let (payload, fingerprint) =
                     build_start_message(py, &header, body.as_bytes(), digest)?;
-                let send = || run.send_with_fingerprint(recipient, &payload[..], Some(fingerprint));
+                let send = || {
+                    run.check_start(recipient)?;
+                    run.send_with_fingerprint(recipient, &payload[..], Some(fingerprint))
+                };
                 run_blocking(py, send)?.map_err(convert_error)
             },
         )

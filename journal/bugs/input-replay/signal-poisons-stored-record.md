@@ -16,6 +16,16 @@ The fix's test showed a worse case: without `check`, the child's partial output 
 
 **Left.** A child whose end the hook sees before the driver has the signal still counts. Any other exception that a hook does not catch is stored as the manual says, and needs a new key.
 
-**Test.** `test_child_that_a_stop_signal_kills_gives_no_input` in `python/tests/test_hook_interruptions.py`.
+**Test.** `test_child_that_a_stop_signal_kills_changes_no_result` in `python/tests/test_hook_interruptions.py`.
 
 A later test found the same cause where a hook read a killed child's pipe: it returned early, and the run could finish with a part of its input. The hold covers that, since a hook cannot return during it.
+
+**Two gaps,** found by a model that tested the fix. A handler that caught its child's failure committed a penalty, and a script's own signal handler replaced ours. Both gave a total of -981 for 20.
+Our handler now calls the script's (`child_signals.rs`). A node that has had a child since its start kills itself at the signal, and its launcher restarts it: a crash discards exactly the uncommitted turns, and a persistent child starts again.
+
+| Rejected | Why |
+|-|-|
+| Children that ignore SIGUSR1 and SIGUSR2 | `scancel` and preemption send SIGTERM, and some programs reset their signals |
+| Repeating only the running turns | Later turns would find a dead simulator or pool |
+
+**Cost.** With handlers that start processes, the cluster restarts before the checkpoint, which counts toward Slurm's `KillWait`. A signal handler that a hook or an actor installs later still replaces ours.

@@ -44,4 +44,6 @@ or waits for a futex without a timeout, in two passes over `/proc` with equal co
 
 **Cost.** With an open result file and a thread that has a timer, such as tqdm's, snapshots follow the last write by 2 s. An idle pool, or a hook that joins one, no longer delays them.
 
+The thread that watches the hook's sends briefly counted as one of the hook's, and delayed snapshots by up to 1 s. The driver's threads now bypass the gate.
+
 **Tests.** The last three of `python/tests/test_checkpoint_files.py`.

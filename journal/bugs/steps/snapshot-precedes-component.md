@@ -18,10 +18,9 @@ After `launch.client_timeout` it is written with a warning. A fork with a change
 A read inside a call of the run now counts only for `run.read`. The hook's own use of `live_client` still ends the snapshot's wait, but the fork fails at a later start.
 See `test_step_limit_does_not_end_the_start_phase`, and the second case of the fork's test.
 
-**Plain sends** after a stream of input started a component without that error, so the fork was silently wrong. The check has moved from `start_model` to every new message to a step actor. A cut tells whether that actor has started.
-It takes one cut in such a fork, and refuses a message to an actor that a later step would have started, as ambiguous.
-
-**A start through an actor without steps** passed that check, and the fork's scores were 2,000 for 1,505. No recipient shows it. So the fork stores which actors had started before its first such message (`late_starts.rs`).
+**Plain sends** after a stream of input started a component without that error, directly or through another actor, and the fork's scores were 2,000 for 1,505.
+A first fix refused each new message to a step actor that had not started. A model that tested it found that this refused frames for an input layer without voters, so it is undone: no recipient shows a start.
+The fork stores which actors had started before its first new message (`late_starts.rs`).
 Before the first message that follows a wait, at `--stop-at-step` and at the finish, a cut must have no other actor that has started at step 0. That also refuses a model whose steps start actors at step 0 beside streamed input, which no cut tells apart. Its remedy is the same `pause_steps`.
 The cut misses an actor that has skipped steps or been removed since, or whose start is still queued after a wait that ends at once.
 

@@ -322,7 +322,7 @@ impl Driver {
             match self.wait_for_final_cut(program.should_stop_steps)? {
                 Err(error) => return self.stop(error.into()),
                 Ok(cut) => {
-                    run.check_indirect_starts()?;
+                    run.check_late_starts()?;
                     if self.finish(cut)? {
                         return Ok(());
                     }

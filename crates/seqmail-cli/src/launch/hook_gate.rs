@@ -121,6 +121,11 @@ pub fn run_call<T>(call: impl FnOnce() -> T) -> T {
     call()
 }
 
+/// For a thread of the driver that uses the run's clients. It is never held, or taken for a hook's.
+pub fn exempt_current_thread() {
+    THREAD_STATE.set(ThreadState::InCall);
+}
+
 /// Whether the current thread runs the code of a call, and not a function that a hook has passed to it.
 pub fn is_in_call() -> bool {
     THREAD_STATE.get() == ThreadState::InCall

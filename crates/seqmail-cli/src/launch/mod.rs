@@ -4,6 +4,7 @@
 //! files in the run directory. One of them at a time also runs the driver, a process that creates
 //! the cluster and calls the application's hooks. `journal/design/launcher.md` explains the design.
 
+pub(crate) mod child_signals;
 mod code;
 mod disk;
 mod driver;

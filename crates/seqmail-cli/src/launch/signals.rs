@@ -1,18 +1,14 @@
 //! The signals that ask for a checkpoint and an exit.
 
-use std::ffi::c_int;
 use std::os::unix::process::CommandExt;
 use std::process::{self, Command};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use nix::errno::Errno;
-use nix::libc;
-use nix::sys::signal::{SaFlags, SigAction, SigHandler, SigSet, Signal, sigaction, signal};
+use nix::sys::signal::{SigHandler, Signal, signal};
 use signal_hook::iterator::Signals;
 
-use super::hook_gate;
 use super::outcome::DATA_ON_DISKS;
 use super::records::Status;
 use crate::background_log::get_standard_error;
@@ -122,41 +118,5 @@ pub fn ignore_stop_signals(command: &mut Command) {
     }
 }
 
-/// A child inherits an ignored signal, and then `terminate()` of a process pool does nothing. So this
-/// process discards those signals in a handler instead, which `exec` and our fork handler reset.
-#[allow(unsafe_code)]
-pub fn restore_signals_in_children() -> nix::Result<()> {
-    extern "C" fn discard_signal(_: c_int) {
-        hook_gate::report_stop_signal();
-    }
-    const DISCARDING: SigHandler = SigHandler::Handler(discard_signal);
-    extern "C" fn start_child() {
-        let _ = replace_handlers(DISCARDING, SigHandler::SigDfl);
-    }
-    // SAFETY: the handler is async-signal-safe.
-    match unsafe { libc::pthread_atfork(None, None, Some(start_child)) } {
-        0 => replace_handlers(SigHandler::SigIgn, DISCARDING),
-        code => Err(Errno::from_raw(code)),
-    }
-}
-
-/// Async-signal-safe. A handler of the application stays in place.
-#[allow(unsafe_code)]
-fn replace_handlers(old_handler: SigHandler, new_handler: SigHandler) -> nix::Result<()> {
-    let build_action = |handler| SigAction::new(handler, SaFlags::SA_RESTART, SigSet::empty());
-    let get_address = |action: SigAction| libc::sigaction::from(action).sa_sigaction;
-    for stop_signal in STOP_SIGNALS {
-        let mut current = std::mem::MaybeUninit::<libc::sigaction>::zeroed();
-        // SAFETY: the first call only fills `current`, and each handler that is passed is async-signal-safe.
-        unsafe {
-            libc::sigaction(stop_signal as c_int, std::ptr::null(), current.as_mut_ptr());
-            if current.assume_init().sa_sigaction == get_address(build_action(old_handler)) {
-                sigaction(stop_signal, &build_action(new_handler))?;
-            }
-        }
-    }
-    Ok(())
-}
-
-const STOP_SIGNALS: [Signal; 4] =
+pub(super) const STOP_SIGNALS: [Signal; 4] =
     [Signal::SIGINT, Signal::SIGTERM, Signal::SIGUSR1, Signal::SIGUSR2];

@@ -87,7 +87,7 @@ pub fn wait_for_writes(directory: &Path, writer: &Writer, hold: &HookHold) -> Re
         while may_write() && Instant::now() < end_time {
             thread::sleep(POLL_INTERVAL);
         }
-        if may_write() && !mem::replace(&mut has_logged, true) {
+        if Instant::now() >= end_time && may_write() && !mem::replace(&mut has_logged, true) {
             tracing::info!(
                 "waiting for the result files, which a thread or process may be writing"
             );

@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use seqmail::{LimitOwner, StepControl, StepCounts, StepError, WaitGoal};
 
 use super::{Driver, poll_until};
-use crate::launch::hook_gate::{HookHold, extend_timeout, run_call};
+use crate::launch::hook_gate::{HookHold, exempt_current_thread, extend_timeout};
 use crate::launch::monitor::spawn_final_task;
 use crate::launch::origin::read_origin;
 use crate::launch::outage::retry_storage_errors;
@@ -78,7 +78,8 @@ impl Driver {
                     &limits,
                     &[LimitOwner::Hook],
                 )?;
-                run_call(|| run.check_indirect_starts())?;
+                exempt_current_thread();
+                run.check_late_starts()?;
                 driver.stop_at_step(&limits, obstacle)
             })?;
         }

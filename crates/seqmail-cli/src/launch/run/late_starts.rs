@@ -1,18 +1,18 @@
 //! Fails a fork whose changed parameters would apply to an actor from step 0.
 //!
-//! A snapshot can precede a start that the input hook makes before any wait (`start_phase.rs`). A
-//! message to a step actor shows that at once. A start through another actor shows only in a later cut.
+//! A snapshot can precede a start that the input hook makes before any wait (`start_phase.rs`). Only
+//! `start_model` shows that at once. Whether another message has started an actor shows in a later cut.
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{Mutex, OnceLock, PoisonError};
 
 use anyhow::Result;
 use seqmail::ActorId;
 use serde::{Deserialize, Serialize};
 
-use super::{Run, Shared};
+use super::Run;
 use crate::launch::outage::retry_storage_errors;
 use crate::launch::parameters::find_changed_parameter;
 use crate::launch::shared_file::read_record;
@@ -21,8 +21,8 @@ use crate::launch::shared_file::read_record;
 pub(super) struct LateStarts {
     /// A parameter that differs from the origin's.
     changed_key: OnceLock<Option<String>>,
-    /// The actors that are known to need no start. `None` before the first new message.
-    started_actors: Mutex<Option<BTreeSet<ActorId>>>,
+    /// Whether this driver has published `StartedActors`. It is locked meanwhile.
+    has_record: Mutex<bool>,
     /// Whether a message has followed a wait. It may start actors at step 0 on purpose.
     is_checked: AtomicBool,
 }
@@ -35,48 +35,37 @@ struct StartedActors {
 }
 
 impl Run {
+    /// For an interpreter: call it before each message of [`Run::start_model`].
+    #[doc(hidden)]
+    pub fn check_start(&self, recipient: ActorId) -> Result<()> {
+        self.find_affected_key(recipient)
+            .map_or(Ok(()), |key| Err(self.refuse_start(recipient, key)))
+    }
+
     /// Call before each input message.
-    pub(super) fn check_start(&self, recipient: ActorId) -> Result<()> {
-        let Shared { app, late_starts, recorder, .. } = &*self.shared;
-        if self.get_fork_step().unwrap_or(0) == 0 {
-            return Ok(());
-        }
-        let is_new = || !self.lock_input().skip_counts.contains_key(&recipient);
-        if recorder.start_phase.follows_wait() {
-            // An earlier driver has made the check before an accepted message.
-            if !late_starts.is_checked.load(Ordering::Relaxed) && is_new() {
-                self.check_indirect_starts()?;
+    pub(super) fn track_starts(&self, recipient: ActorId) -> Result<()> {
+        let starts = &self.shared.late_starts;
+        if let Some(key) = self.find_affected_key(recipient) {
+            let mut has_record = starts.has_record.lock().unwrap_or_else(PoisonError::into_inner);
+            if !*has_record {
+                self.publish_started_actors(key)?;
             }
-            late_starts.is_checked.store(true, Ordering::Relaxed);
-            return Ok(());
+            *has_record = true;
+        } else if !starts.is_checked.load(Ordering::Relaxed)
+            && self.get_fork_step().is_some()
+            && self.shared.recorder.start_phase.follows_wait()
+        {
+            // An earlier driver has made the check before an accepted message.
+            if self.is_new_message(recipient) {
+                self.check_late_starts()?;
+            }
+            starts.is_checked.store(true, Ordering::Relaxed);
         }
-        let find_key = || find_changed_parameter(self.earlier_configs.last()?, &self.config);
-        let Some(key) = late_starts.changed_key.get_or_init(find_key).as_ref().filter(|_| is_new())
-        else {
-            return Ok(());
-        };
-        let mut guard = late_starts.lock_started_actors();
-        let has_steps =
-            app.get_group(recipient.group).is_some_and(|it| !it.voter_groups.is_empty());
-        let is_known = |actors: &BTreeSet<_>| !has_steps || actors.contains(&recipient);
-        if guard.as_ref().is_some_and(is_known) {
-            return Ok(());
-        }
-        let backlog = self.get_live_client().measure_backlog(app)?;
-        let actors = backlog.started_actors.into_iter().map(|(actor, _)| actor).collect();
-        let record = StartedActors { actors, changed_key: key.clone() };
-        // The first record stays.
-        if let Some((launch, path)) = self.shared.launch.get().zip(self.find_record_path()) {
-            retry_storage_errors(|| launch.writer.publish_record(&path, &record).map(drop))?;
-        }
-        if is_known(guard.insert(record.actors)) {
-            return Ok(());
-        }
-        Err(self.refuse_start(recipient, key))
+        Ok(())
     }
 
     /// Call before the first message that follows a wait, and before the run's results are final.
-    pub(in crate::launch) fn check_indirect_starts(&self) -> Result<()> {
+    pub(in crate::launch) fn check_late_starts(&self) -> Result<()> {
         let is_checked = self.shared.late_starts.is_checked.load(Ordering::Relaxed);
         let Some(path) = self.find_record_path().filter(|_| !is_checked) else { return Ok(()) };
         let record = retry_storage_errors(|| read_record::<StartedActors>(&path))?;
@@ -93,6 +82,30 @@ impl Run {
         }
     }
 
+    /// Returns a changed parameter, if the next message to `recipient` is new in a fork and precedes any wait.
+    fn find_affected_key(&self, recipient: ActorId) -> Option<&str> {
+        self.get_fork_step()
+            .filter(|step| *step > 0 && !self.shared.recorder.start_phase.follows_wait())?;
+        let find_key = || find_changed_parameter(self.earlier_configs.last()?, &self.config);
+        let key = self.shared.late_starts.changed_key.get_or_init(find_key).as_deref();
+        key.filter(|_| self.is_new_message(recipient))
+    }
+
+    fn is_new_message(&self, recipient: ActorId) -> bool {
+        !self.lock_input().skip_counts.contains_key(&recipient)
+    }
+
+    /// The first driver's record stays.
+    fn publish_started_actors(&self, changed_key: &str) -> Result<()> {
+        let Some((launch, path)) = self.shared.launch.get().zip(self.find_record_path()) else {
+            return Ok(());
+        };
+        let backlog = self.get_live_client().measure_backlog(&self.shared.app)?;
+        let actors = backlog.started_actors.into_iter().map(|(actor, _)| actor).collect();
+        let record = StartedActors { actors, changed_key: changed_key.to_owned() };
+        retry_storage_errors(|| launch.writer.publish_record(&path, &record).map(drop))
+    }
+
     fn find_record_path(&self) -> Option<PathBuf> {
         Some(self.find_fork_record_path()?.with_extension("started.json"))
     }
@@ -105,11 +118,5 @@ impl Run {
             self.get_fork_step().unwrap_or(0),
             self.shared.app.format_address(actor)
         ))
-    }
-}
-
-impl LateStarts {
-    fn lock_started_actors(&self) -> MutexGuard<'_, Option<BTreeSet<ActorId>>> {
-        self.started_actors.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -178,6 +178,7 @@ impl Run {
         build_message: impl Fn(u64, seqmail::Start) -> M,
     ) -> Result<()> {
         plan.prepare_starts(self.get_client())?.try_for_each(|(actor, start)| {
+            self.check_start(actor)?;
             self.send_to::<A::Message>(actor, build_message(actor.key, start).borrow())
         })
     }
@@ -227,7 +228,7 @@ impl Run {
         run_call(|| {
             check_not_skippable()?;
             self.wait_for_stored_calls(recipient)?;
-            self.check_start(recipient)?;
+            self.track_starts(recipient)?;
             self.advance_fork_points(recipient);
             message.encode_with(|payload| {
                 self.send_content(recipient, MessageContent { payload, fingerprint })

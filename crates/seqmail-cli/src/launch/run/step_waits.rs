@@ -10,7 +10,7 @@ use seqmail::{ActorId, BlockedWork, LimitOwner, PauseWait, StepCounts, StepError
 
 use super::step_limits::LimitState;
 use super::{Run, Shared, poll_with_client};
-use crate::launch::hook_gate::run_call;
+use crate::launch::hook_gate::exempt_current_thread;
 use crate::launch::output_log::list_stream_names;
 
 /// A send or a request that has waited for this long is checked for a deadlock.
@@ -174,9 +174,8 @@ impl Shared {
 }
 
 fn watch_sends(shared: &Weak<Shared>, timeout: Duration) {
-    // Outside a call, its reads would count as the hook's.
-    let check = |shared: Arc<Shared>| run_call(|| shared.check_send_wait(timeout));
-    while let Some(result) = shared.upgrade().map(check) {
+    exempt_current_thread();
+    while let Some(result) = shared.upgrade().map(|shared| shared.check_send_wait(timeout)) {
         if let Err(error) = result {
             tracing::warn!("{error:#}");
         }
