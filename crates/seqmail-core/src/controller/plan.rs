@@ -72,7 +72,8 @@ pub(super) fn plan_table(
     let ring = Ring::new(&next);
     update_homes(&mut assignments, &next, &ring);
     for (index, assignment) in assignments.iter_mut().enumerate() {
-        cancel_disturbed_move(assignment, &ring, &joined);
+        let is_overdue = moves.overdue_shards.binary_search(&ShardId(index as u16)).is_ok();
+        cancel_disturbed_move(assignment, &ring, &joined, is_overdue);
         repair_assignment(ShardId(index as u16), assignment, &ring, &joined);
         avoid_bad_links(ShardId(index as u16), assignment, &ring, &decision.bad_links);
     }
@@ -253,10 +254,22 @@ fn apply_administration(table: &mut Table, request: &Administration) {
 }
 
 /// Returns a shard with an incoming primary to its complete replicas after any fault or refusal, so that
-/// every recovery starts from those.
-fn cancel_disturbed_move(assignment: &mut Assignment, ring: &Ring, joined: &BTreeSet<NodeId>) {
+/// every recovery starts from those. With `is_overdue`, so does one that has only a new backup.
+fn cancel_disturbed_move(
+    assignment: &mut Assignment,
+    ring: &Ring,
+    joined: &BTreeSet<NodeId>,
+    is_overdue: bool,
+) {
     let is_running = |node_id| ring.is_up(node_id) && !joined.contains(&node_id);
-    if assignment.has_incoming_primary()
+    let is_timed_out = is_overdue
+        && assignment.is_portable()
+        && assignment.is_next_epoch()
+        && assignment.complete.into_iter().all(is_running);
+    if is_timed_out {
+        assignment.mobility = Mobility::Stepwise;
+    }
+    if (assignment.has_incoming_primary() || is_timed_out)
         && !(assignment.is_portable()
             && assignment.is_next_epoch()
             && assignment.iter_synchronous_replicas().chain(assignment.complete).all(is_running))

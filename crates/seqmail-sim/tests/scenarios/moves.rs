@@ -1,8 +1,10 @@
 //! Shards that move, by drain or by restart, under load.
 
+use std::time::Duration;
+
 use seqmail_core::id::ActorId;
 use seqmail_sim::{
-    DiskCondition, Fault, Reaction, World, WorldConfig, assert_scenario, run_scenario,
+    DiskCondition, Fault, Reaction, Slowdown, World, WorldConfig, assert_scenario, run_scenario,
 };
 
 use super::support::*;
@@ -319,5 +321,48 @@ fn shards_that_outgrow_portability_together_share_a_table_change() {
         let change_count = world.get_table().version - start_version;
         assert!(change_count <= 2, "the table has changed {change_count} times");
         Ok(())
+    });
+}
+
+#[test]
+fn return_over_a_slow_link_pauses_no_shard_for_its_copy() {
+    const STATE_BYTES: usize = 64 << 10;
+    let build_config = |seed| {
+        let mut config = WorldConfig::new(seed, 6);
+        (config.workload.max_state_bytes, config.limits.part_bytes) = (STATE_BYTES, 4 << 10);
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let node = world.add_subject_apart(&[world.find_leader().unwrap()]).primary;
+        let home_table = world.get_table().clone();
+        for (shard, _) in home_table.iter_assignments() {
+            let actor = world.add_actor(shard);
+            world.send_reaction(0, actor, Reaction::Store(vec![1; STATE_BYTES]));
+        }
+        world.run_for(seconds(5))?;
+        world.inject(Fault::Drain(node))?;
+        world.run_for(seconds(10))?;
+        assert!(world.get_table().assignments.iter().all(|entry| entry.is_portable()));
+        // The node's roles take about 12 s to arrive.
+        world.inject(Fault::SlowMachine(node, Slowdown::Link(2 * STATE_BYTES)))?;
+        world.lift(&Fault::Drain(node))?;
+        let mut served_times = vec![world.get_time(); home_table.assignments.len()];
+        let mut max_pause = Duration::ZERO;
+        for _ in 0..400 {
+            world.run_for(millis(50))?;
+            for (entry, served_at) in world.get_table().assignments.iter().zip(&mut served_times) {
+                if entry.is_active() {
+                    *served_at = world.get_time();
+                }
+                max_pause = max_pause.max(world.get_time() - *served_at);
+            }
+        }
+        assert!(max_pause < seconds(3), "a shard has paused for {max_pause:?}");
+        world.lift_all()?;
+        world.run_until("every shard is at home", |world| {
+            world.get_table().assignments.iter().all(|entry| entry.primary == Some(entry.home))
+        })?;
+        world.check_convergence()
     });
 }

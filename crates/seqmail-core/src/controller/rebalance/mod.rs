@@ -19,6 +19,7 @@ mod policy;
 mod primaries;
 mod regret;
 mod shares;
+mod slow_copies;
 mod speed_planner;
 mod steps;
 mod substitutes;
@@ -33,6 +34,7 @@ use self::batch::Batch;
 pub(super) use self::homes::{accept_overload_report, update_homes};
 use self::long_turns::LongTurns;
 use self::primaries::choose_primaries;
+use self::slow_copies::SlowCopies;
 pub(crate) use self::speed_planner::SpeedInput;
 use self::speed_planner::{SpeedPlan, SpeedPlanner};
 use self::steps::{choose_step, keep_sufficient_replicas};
@@ -59,6 +61,7 @@ pub(super) struct Rebalancer {
     speed_planner: SpeedPlanner,
     batch: Batch,
     long_turns: LongTurns,
+    slow_copies: SlowCopies,
     last_change_at: Instant,
 }
 
@@ -76,6 +79,8 @@ pub(super) struct MoveDecision {
     pub delayed_nodes: BTreeSet<NodeId>,
     /// The shards that keep their primary unless it drains, in ascending order.
     pub long_turn_shards: Vec<ShardId>,
+    /// The shards whose move is cancelled, because its copy takes too long, in ascending order.
+    pub overdue_shards: Vec<ShardId>,
 }
 
 impl Rebalancer {
@@ -83,6 +88,7 @@ impl Rebalancer {
     pub fn handle_table(&mut self, now: Instant, table: &Table, timeouts: &Timeouts) {
         self.arrivals.handle_table(now, table, timeouts.rebalance_delay);
         self.speed_planner.handle_table(now, table, timeouts.overload);
+        self.slow_copies.handle_table(now, table);
         self.last_change_at = now;
     }
 
@@ -114,6 +120,11 @@ impl Rebalancer {
             paused_shards: self.iter_paused_shards(now, table).collect(),
             speed_plan,
             long_turn_shards: self.long_turns.list_waiting_shards(now),
+            // In an overloaded cluster every pause is long, and a cancellation would add more.
+            overdue_shards: match self.speed_planner.is_cluster_overloaded() {
+                true => Vec::new(),
+                false => self.slow_copies.list_overdue_shards(now, member_count, timeouts.failure),
+            },
             is_membership_stable: !self.arrivals.is_membership_changing(now, delay),
             delayed_nodes: self.arrivals.list_delayed_nodes(now, timeouts),
         }
@@ -194,6 +205,8 @@ fn list_steps(
     let batch_limit = MIN_BATCH_LIMIT.max(assignments.len() / BATCH_DIVISOR);
     let mut room =
         batch_limit.saturating_sub(assignments.iter().filter(|it| is_filling(it)).count());
+    let filling_nodes: BTreeSet<_> =
+        assignments.iter().filter(|it| is_filling(it)).filter_map(|it| it.standby).collect();
     let primaries = choose_primaries(assignments, ring, decision);
     let (mut steps, has_slow_node) = (Vec::new(), ring.has_slow_node());
     for ((shard, assignment), primary) in (0..).map(ShardId).zip(assignments).zip(primaries) {
@@ -222,6 +235,14 @@ fn list_steps(
         let is_draining = current.into_iter().flatten().any(|node_id| !ring.is_eligible(node_id));
         let has_new_primary = planned[0] != current[0];
         let needs_room = !(is_urgent || assignment.is_portable() || is_filling(assignment));
+        // The takeover would wait behind the copies that the new replica is still receiving.
+        let has_busy_replica = |next: &Assignment| {
+            let mut replicas = next.iter_synchronous_replicas();
+            !assignment.is_portable()
+                && next.epoch != assignment.epoch
+                && replicas
+                    .any(|id| filling_nodes.contains(&id) && !assignment.complete.contains(&id))
+        };
         if (decision.is_membership_stable
             || is_urgent
             || is_draining
@@ -230,6 +251,7 @@ fn list_steps(
             && (room > 0 || !needs_room)
             && let Some(next) = choose_step(shard, assignment, planned, ring)
             && !(assignment.is_pinned() && next.primary != assignment.primary)
+            && (is_urgent || is_draining || !has_busy_replica(&next))
         {
             room -= usize::from(needs_room);
             steps.push((shard, next));

@@ -210,6 +210,10 @@ impl SpeedPlanner {
         }
     }
 
+    pub fn is_cluster_overloaded(&self) -> bool {
+        self.persistence.is_cluster_overloaded()
+    }
+
     /// Without steps, a pause delays only the messages of the moved shards.
     fn estimate_plan_cost(&self, period: Duration) -> Duration {
         let batch_cost = self.batch_cost.estimate(self.round_time).min(period / MAX_COST_DIVISOR);

@@ -65,7 +65,10 @@ pub(super) fn choose_step(
     // With fewer eligible machines than copies, a draining node keeps its copy.
     let planned = ReplicaSet::new(current.get_copy_count(), [primary, backup, second_backup])?;
     let previous = current.get_current_replicas()?;
-    if current.is_portable() && keeps_tolerance(previous, &planned, ring) {
+    // A copy that has timed out in a pause continues as that of the standby.
+    let is_filling =
+        current.standby.is_some_and(|it| planned.contains(&it)) && !current.is_standby_ready;
+    if current.is_portable() && !is_filling && keeps_tolerance(previous, &planned, ring) {
         return build_step(current, previous, &planned, planned_standby);
     }
     let target = match choose_next_target(shard, current.home, previous, planned, ring) {
