@@ -24,4 +24,7 @@ Without moves a tick takes 0.50 s. An earlier, partial fix moves the shards of a
 **What remains.** In a run of 600 ticks, six of 16 seeds reach a placement that stays. The others still change the table 100 to 300 times, where they did 250 to 450 times, and
 three peak at 2.0 to 2.6 times the short run. Every link of that cluster is saturated in bursts. Timers are throttled only while two thirds of a node's lanes are behind.
 
+If the shards fill no other link, their home still gets them back about every 40 s, and is relieved again. Its round trips equal those of a link with little bandwidth, which must be tried under
+load to see its repair. Comparing the nodes' byte rates could tell the two apart, and was not built.
+
 **Test.** `longer_overload_costs_neither_throughput_nor_memory` has four seeds, default settings, and the bound of 1.5 that holds without moves. It counts each tick exactly.

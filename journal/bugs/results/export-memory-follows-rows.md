@@ -7,6 +7,7 @@
   at most 4,096 columns. The shape is inferred from the sorted rows, so the columns do not depend on the order of a cut.
 - **Measured.** Peak resident memory, once each, in a development build on a loaded host: 161 MiB for the 1,200 actors; 192 MiB and 281 s for 300,000
   actors with tries (a checkpoint of 198 MiB); 75 MiB and 139 s for 100 million generated rows (`cargo bench -p seqmail --bench long_export`).
+- **Under a cap.** With `prlimit --data` at 1 GiB, in an optimized build on a loaded host: 185 MiB and 234 s for the 300,000 actors, and 74 MiB and 155 s for the 100 million rows.
 - **Rejected.** Collapsing a field as soon as it has 256 columns: `model.a` and `model.b` would become one column while both are still growing into
   maps.
 - **Cost.** Each state and output is decoded from the spool twice.

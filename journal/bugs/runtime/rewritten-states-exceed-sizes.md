@@ -20,6 +20,7 @@ Three Python nodes with 1 MiB arrays, on a loaded host, once each. The figures i
 | No copy for comparison | 6.2 to 6.6 | 5.8 | 8.5 to 9.7 |
 | The same with `handle_steps` | 7.5 | 7.2 | |
 | With the purge | 6.7 | | |
+| The last build, with `handle_step` and the final margin for truncation | 6.3 | | 7.8 |
 
 **Failed.** Counting a pin's own checkpoint toward its deadline made an idle journal with one large shard copy it forever. A purge every 250 ms, with a margin of 64 MiB, gained 3%.
 
