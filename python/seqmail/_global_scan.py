@@ -109,7 +109,6 @@ class GlobalScan:
         self._opaque_ids: set[int] = set()
         self._cache_ids: set[int] = set()
         self._cache_holder_ids: set[int] = set()
-        self._cached_functions: list[Any] = []
         # The `id` of a namespace, and a name in it
         self._cache_variables: set[tuple[int, str]] = outer._cache_variables if outer else set()
         # The `ignored_names` of each namespace, by its `id`
@@ -138,11 +137,6 @@ class GlobalScan:
 
     def is_cache(self, value: Any) -> bool:
         return id(value) in self._cache_ids
-
-    def list_caches(self) -> list[Any]:
-        """Returns the cached functions, and the values that the declared caches had at the scan."""
-        declared = [self._globals[value_id].value for value_id in self._cache_ids]
-        return declared + self._cached_functions
 
     def holds_cache(self, value: Any) -> bool:
         return id(value) in self._cache_holder_ids
@@ -258,8 +252,6 @@ class GlobalScan:
         is_new, old = not self._is_known(id(found.value)), self._globals.get(id(found.value))
         if is_new or (old and UNORDERED_LABEL in old.path and UNORDERED_LABEL not in found.path):
             self._globals[id(found.value)] = found
-        if is_new and type(found.value) is CACHED_FUNCTION_TYPE:
-            self._cached_functions.append(found.value)
         return is_new
 
     def _mark_holders(self, value_id: int, marked_ids: set[int]) -> None:

@@ -1,10 +1,7 @@
-"""Finds the references to a stacked array that the save does not show."""
+"""Finds the references to a stacked array that a `__getstate__` hides from the save."""
 
 import contextlib
 import gc
-import sys
-import weakref
-from collections.abc import Iterator
 from types import BuiltinMethodType, FrameType, FunctionType
 from typing import Any
 
@@ -16,47 +13,22 @@ from seqmail._global_scan import scan
 from seqmail._global_values import is_instance_of_library
 from seqmail._object_graph import ATOM_TYPES, DEFINITION_TYPES
 
-# `_list_referents` finds the arrays in the objects of these packages.
-_SEARCHED_PACKAGES = frozenset({"numba", "numpy", "seqmail", "torch", *sys.stdlib_module_names})
-# By their `id`, the arrays whose other holder was not found, and was taken for an opaque object
-_presumed_arrays = weakref.WeakValueDictionary[int, NDArray[Any]]()
 
-
-def has_view(actor: object, array: NDArray[Any], is_actor_shared: bool) -> bool:
-    """Whether the other holder of `array`, which a handler has just assigned, belongs to `actor`.
-
-    A global or a cached array is an initial value, which other actors may use too.
-
-    Args:
-        is_actor_shared: Whether anything but the runtime refers to `actor`, as a cache's key does.
-    """
+def has_view(actor: object, array: NDArray[Any]) -> bool:
+    """Whether `actor` reaches the memory of `array` other than through a global."""
     scan.refresh_modules()
     if scan.has_object(array) or scan.has_object(array.base):
         return False
-    has_opaque_object = False
-    for value in _iterate_reachable([actor]):
-        if _overlaps(value, array):
+    # It holds the objects, so that a temporary one's `id` is not reused.
+    pending, visited = [actor], {id(actor): actor}
+    while pending:
+        if isinstance(value := pending.pop(), np.ndarray) and np.may_share_memory(value, array):
             return True
-        has_opaque_object = has_opaque_object or _is_opaque(type(value))
-    owner = array if array.base is None else array.base
-    if not (isinstance(owner, np.ndarray) and owner.flags.owndata and array.flags.writeable):
-        return False
-    if id(owner) in _presumed_arrays:
-        raise StateError(
-            "a stacked attribute has been assigned an array that steps already change, such as a "
-            "library's global that another actor uses; assign a copy()"
-        )
-    if not (has_opaque_object or is_actor_shared or weakref.getweakrefcount(actor)):
-        return False
-    has_cached_view = False
-    for value in _iterate_reachable(scan.list_caches(), excluded=actor):
-        if _overlaps(value, array):
-            if value is array or owner is not array:
-                return False
-            has_cached_view = True
-    if has_opaque_object and not has_cached_view:
-        _presumed_arrays[id(owner)] = owner
-    return has_opaque_object or has_cached_view
+        for child in _list_referents(value):
+            if not (type(child) in ATOM_TYPES or id(child) in visited or scan.has_object(child)):
+                visited[id(child)] = child
+                pending.append(child)
+    return False
 
 
 def restore_attribute(actor: object, name: str, array: NDArray[Any]) -> None:
@@ -66,32 +38,6 @@ def restore_attribute(actor: object, name: str, array: NDArray[Any]) -> None:
             "it must be writeable and C-contiguous"
         )
     object.__setattr__(actor, name, array)
-
-
-def _overlaps(value: Any, array: NDArray[Any]) -> bool:
-    return isinstance(value, np.ndarray) and np.may_share_memory(value, array)
-
-
-def _is_opaque(value_type: type) -> bool:
-    """Whether an instance has native fields, which may hide an array from the garbage collector."""
-    return any(
-        base.__basicsize__ > object.__basicsize__
-        and type(vars(base).get("__new__")) is BuiltinMethodType
-        and str(base.__module__).partition(".")[0] not in _SEARCHED_PACKAGES
-        for base in value_type.__mro__
-    )
-
-
-def _iterate_reachable(roots: list[Any], excluded: object = None) -> Iterator[Any]:
-    """It passes through no global."""
-    # It holds the objects, so that a temporary one's `id` is not reused.
-    pending, visited = list(roots), {id(value): value for value in (*roots, excluded)}
-    while pending:
-        yield (value := pending.pop())
-        for child in _list_referents(value):
-            if not (type(child) in ATOM_TYPES or id(child) in visited or scan.has_object(child)):
-                visited[id(child)] = child
-                pending.append(child)
 
 
 def _list_referents(value: Any) -> list[Any]:

@@ -114,15 +114,11 @@ seqmail.declare_cache("CACHED_VIEWS", "CACHED_WEIGHTS")
 
 @app.actor(20, vote=VOTE, stacked=["weights"])
 class HiddenViewer:
-    """Its key selects the holder of its view, the call that creates it, and the initial weights."""
+    """Its key selects the holder of its view, and whether `__init__` creates that."""
 
     def __init__(self, key: int) -> None:
-        self.is_cached, is_eager, has_cached_weights = key & 1, key & 2, key & 4
-        self.weights = np.zeros(6)
-        if has_cached_weights:
-            self.weights = CACHED_WEIGHTS.setdefault(6, self.weights)
-            self.unrelated = create_opaque_view(np.zeros(1))
-        elif is_eager:
+        self.is_cached, self.weights = key & 1, np.zeros(6)
+        if key & 2:
             self.get_view()
 
     def __getstate__(self) -> Any:
@@ -131,44 +127,47 @@ class HiddenViewer:
     def get_view(self) -> Any:
         if self.is_cached:
             return CACHED_VIEWS.setdefault(self, self.weights[:1])
-        return vars(self).setdefault("view", create_opaque_view(self.weights))
+        return vars(self).setdefault("view", pytest.importorskip("pyarrow").array(self.weights))
 
     def handle_start(self, context: Context, start: Start) -> float:
         return 1.0
 
     def handle_request(self, context: Context, reply_to: Any, message: None) -> None:
         context.reply(reply_to, float(np.asarray(self.get_view())[0]))
-        self.weights = self.weights.reshape(6)
 
     handle_steps = vars(Viewer)["handle_steps"]
 
 
-def create_opaque_view(weights: Any) -> Any:
-    return pytest.importorskip("pyarrow").array(weights)
-
-
-@pytest.mark.parametrize("key", range(6))
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the search misses the view's holder")
+@pytest.mark.parametrize("key", range(4))
 def test_view_in_a_cache_or_an_opaque_object_follows_its_attribute(key: int) -> None:
     with Simulation(app) as simulation:
         simulation.start_model(HiddenViewer, [(key, key)])
         for step in 2, 5:
             simulation.run_to_step(step)
             assert simulation.request(Address(HiddenViewer, key), None) == step
-    assert not any(weights.any() for weights in CACHED_WEIGHTS.values())
 
 
-def test_library_global_is_not_shared_beside_an_opaque_object(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
-    def initialize(actor: HiddenViewer, key: int) -> None:
+def test_steps_change_no_cached_initial_value(monkeypatch: pytest.MonkeyPatch) -> None:
+    def initialize(actor: Any, key: int) -> None:
         actor.is_cached, actor.weights = 0, vars(pickle)["initial_weights"]
-        actor.unrelated = create_opaque_view(np.zeros(1))
+        actor.unrelated = pytest.importorskip("pyarrow").array([1])
 
-    monkeypatch.setattr(pickle, "initial_weights", np.zeros(6), raising=False)
+    def reset_weights(actor: Any, context: Context, reply_to: Any, index: int) -> None:
+        # The new array can get the freed one's addresses.
+        actor.weights = None
+        actor.weights = CACHED_WEIGHTS[index] = np.zeros(6)
+        context.reply(reply_to, None)
+
+    monkeypatch.setattr(pickle, "initial_weights", initial_weights := np.zeros(6), raising=False)
     monkeypatch.setattr(HiddenViewer, "__init__", initialize)
-    with Simulation(app) as simulation, pytest.raises(seqmail.StateError, match="assign a copy"):
-        simulation.start_model(HiddenViewer, LOOPS[:8])
-        simulation.run_to_step(2)
+    monkeypatch.setattr(HiddenViewer, "handle_request", reset_weights)
+    with Simulation(app) as simulation:
+        simulation.start_model(HiddenViewer, LOOPS[:4])
+        for step in range(1, 5):
+            simulation.run_to_step(step)
+            simulation.request(Address(HiddenViewer, 0), step)
+    assert not any(weights.any() for weights in [initial_weights, *CACHED_WEIGHTS.values()])
 
 
 @app.actor(2, vote=VOTE, stacked=["total", "is_raising"])

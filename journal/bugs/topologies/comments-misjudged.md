@@ -10,5 +10,5 @@
 
 **Third fix.** A later `# v u` after `# u v weight` was ignored, because only a comment with as many names as the rows counted as a header. Now any comment with the two names of the ids side by side in the other order is refused, and so is `# v u` in a file without a header.
 
-**Anatomy.** `# from left to right hemisphere` and `# 100 cortical columns` were refused. Those positions and columns no longer count before a listed anatomical noun, or after such an adjective.
-Any other noun may mean a column's node, as in `from the right cell to the left cell`, and the bytes cannot tell. So that stays an error that names `columns`.
+**Open.** `# from left to right hemisphere` and `# 100 cortical columns` are refused, and need `columns`. `32d00226` exempted a list of anatomical words. A model that tested it then loaded
+`# Area: neocortical. Columns: j i w` reversed, so it was undone: a wrong guess reverses a graph, and a refusal costs one option. Both comments are expected failures.

@@ -3,7 +3,6 @@
 //! That handler reaches nothing else in the actor. So its rows are written both to the actor's arrays
 //! and to their segments in the snapshot, and the save needs no pickle.
 
-use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -31,18 +30,10 @@ pub struct StackedValues {
     has_lent_generator: bool,
 }
 
+/// The arrays that copies have replaced since the last check, with their attributes' indexes. The next
+/// handler call or save fails if the state still refers to their memory.
 #[derive(Default)]
-pub struct ReplacedArrays {
-    /// The arrays that copies have replaced since the last check, with their attributes' indexes. The
-    /// next handler call or save fails if the state still refers to their memory.
-    arrays: Vec<(usize, Py<PyUntypedArray>)>,
-    /// The array that each attribute had after the last check. It is the actor's own, so a later
-    /// reference to it is a view of the attribute. A counted reference would make `resize` fail.
-    own_addresses: SmallVec<[Option<ArrayAddress>; 2]>,
-}
-
-/// Of the array that is the base of all views, and of its memory.
-type ArrayAddress = (NonZeroUsize, usize);
+pub struct ReplacedArrays(Vec<(usize, Py<PyUntypedArray>)>);
 
 struct StackedValue {
     /// An `EventSourced`, or a writeable C-contiguous array that only the attribute and unsaved parts
@@ -223,7 +214,7 @@ impl ActorState {
                 matches!(slot, ValueSlot::Live(value) if overlaps(&value.get().get_extent(), extent))
             })
         };
-        for (index, replaced) in std::mem::take(&mut self.replaced_arrays.arrays) {
+        for (index, replaced) in std::mem::take(&mut self.replaced_arrays.0) {
             let extent = array::get_extent(replaced.bind(py));
             if find_segment(&extent).is_some() || is_event_sourced(&extent) {
                 return Err(build_sharing_error(stack, index));
@@ -293,12 +284,12 @@ impl ReplacedArrays {
         stack: &StackDeclaration,
     ) -> PyResult<()> {
         self.copy_attributes(actor, stack)?;
-        if self.arrays.is_empty() {
+        if self.0.is_empty() {
             return Ok(());
         }
         // The save reports a state that cannot be pickled, and names the attribute.
         let Ok(extents) = Pickler::list_extents(actor) else { return Ok(()) };
-        for (index, replaced) in std::mem::take(&mut self.arrays) {
+        for (index, replaced) in std::mem::take(&mut self.0) {
             let extent = array::get_extent(replaced.bind(actor.py()));
             if extents.iter().any(|other| overlaps(other, &extent)) {
                 return Err(build_sharing_error(stack, index));
@@ -314,21 +305,19 @@ impl ReplacedArrays {
         actor: &Bound<'_, PyAny>,
         stack: &StackDeclaration,
     ) -> PyResult<()> {
-        let (py, old_count) = (actor.py(), self.arrays.len());
+        let (py, old_count) = (actor.py(), self.0.len());
         let mut extents = SmallVec::<[Range<usize>; 4]>::new();
-        let old_addresses = std::mem::take(&mut self.own_addresses);
         for (index, name) in stack.names.iter().map(|name| name.bind(py)).enumerate() {
-            let object = actor.getattr_opt(name)?;
-            self.own_addresses.push(object.as_ref().and_then(get_array_address));
-            let Some(object) = object.filter(|it| !is_private_array(it)) else { continue };
+            let Some(object) = actor.getattr_opt(name)?.filter(|it| !is_private_array(it)) else {
+                continue;
+            };
             let extent = match object.cast_exact::<EventSourced>() {
                 Ok(value) => value.get().get_extent(),
                 Err(_) => {
                     import_cached!(py, "seqmail._stacks", "copy_attribute")?
                         .call1((actor, name, &object))?;
-                    self.own_addresses[index] = get_array_address(&actor.getattr(name)?);
                     let Some(array) = array::cast_plain_array(&object) else { continue };
-                    self.arrays.push((index, array.clone().unbind()));
+                    self.0.push((index, array.clone().unbind()));
                     array::get_extent(array)
                 }
             };
@@ -338,32 +327,18 @@ impl ReplacedArrays {
             extents.push(extent);
         }
         // Many messages can precede a save, so unreachable memory is freed at once.
-        let new_arrays = self.arrays.split_off(old_count);
+        let new_arrays = self.0.split_off(old_count);
         for (index, array) in new_arrays.into_iter().filter(|it| is_reachable(it.1.bind(py))) {
-            let address = get_array_address(array.bind(py));
-            let is_own = old_addresses.contains(&address);
-            if (is_own || has_view(actor, array.bind(py))?)
-                && keep_viewed_array(actor, stack, index, array.bind(py))?
-            {
-                self.own_addresses[index] = address;
-            } else {
-                self.arrays.push((index, array));
+            if !keep_viewed_array(actor, stack, index, array.bind(py))? {
+                self.0.push((index, array));
             }
         }
         Ok(())
     }
 }
 
-#[cold]
-fn has_view(actor: &Bound<'_, PyAny>, array: &Array<'_>) -> PyResult<bool> {
-    let is_actor_shared = count_references(actor) > 1;
-    import_cached!(actor.py(), "seqmail._stacked_views", "has_view")?
-        .call1((actor, array, is_actor_shared))?
-        .is_truthy()
-}
-
-/// Puts the replaced `array` back, because something that is not saved refers to its memory, such as a
-/// view that `__setstate__` creates. The steps must change that view too.
+/// Puts the replaced `array` back if a part of the actor that is not saved refers to its memory, such
+/// as a view that `__setstate__` creates. The steps must change that part too.
 #[cold]
 fn keep_viewed_array(
     actor: &Bound<'_, PyAny>,
@@ -372,6 +347,10 @@ fn keep_viewed_array(
     array: &Array<'_>,
 ) -> PyResult<bool> {
     let py = actor.py();
+    let has_view = import_cached!(py, "seqmail._stacked_views", "has_view")?;
+    if !has_view.call1((actor, array))?.is_truthy()? {
+        return Ok(false);
+    }
     // The save reports a state that cannot be pickled, and names the attribute.
     let Ok(extents) = Pickler::list_extents(actor) else { return Ok(false) };
     if extents.iter().any(|other| overlaps(other, &array::get_extent(array))) {
@@ -414,11 +393,6 @@ impl ArrayLayout {
     fn get_stack_shape(&self, row_count: usize) -> SmallVec<[usize; 4]> {
         std::iter::once(row_count).chain(self.shape.iter().copied()).collect()
     }
-}
-
-fn get_array_address(object: &Bound<'_, PyAny>) -> Option<ArrayAddress> {
-    let root = array::find_root(array::cast_plain_array(object)?);
-    Some((NonZeroUsize::new(root.as_ptr().addr())?, array::get_extent(&root).start))
 }
 
 /// `object` and the attribute are the two references.

@@ -23,13 +23,6 @@ const KEY_WORDS: &[&str] =
 const COLUMN_WORDS: &[&str] = &["column", "columns", "col", "cols"];
 const POSITION_WORDS: &[&str] =
     &["first", "second", "third", "last", "left", "right", "field", "st", "nd", "rd"];
-/// After `left` or `right`, they show that it is no position in a row.
-const ANATOMY_WORDS: &[&str] =
-    &["hemisphere", "hemispheres", "cortex", "lobe", "thalamus", "brain", "eye", "retina", "ear"];
-/// Before `column`, they show that it is none of the file.
-const ANATOMY_ADJECTIVES: &[&str] = &["cortical", "neocortical", "mini", "macro", "barrel"];
-/// As in `left to the right hemisphere`.
-const MAX_PHRASE_LENGTH: usize = 5;
 const MAX_KEY_NAME_BYTES: usize = 64;
 /// Names that only count the columns. `i,j` is not among them: in a weight matrix, `j` is the source.
 const ORDINALS: [[&str; 2]; 4] = [["0", "1"], ["1", "2"], ["a", "b"], ["u", "v"]];
@@ -73,11 +66,11 @@ pub fn find_named_columns(names: &[impl AsRef<str>]) -> Option<[usize; 2]> {
 }
 
 /// Whether `comment` may say which column is which. An attribution such as `Source: FlyWire` does not.
-/// Nor does `module column 1` beside a header that names the source and the target.
+/// Nor does `cortical column 1` beside a header that names the source and the target.
 pub fn may_describe_columns(comment: &str, has_directed_header: bool) -> bool {
     let tokens = comment.split_whitespace().filter(|token| !is_file_path(token));
     let comment = &tokens.collect::<Vec<_>>().join(" ");
-    let words = remove_anatomy(&split_words(comment));
+    let words = split_words(comment);
     let has_word = |names: &[&str]| words.iter().any(|word| is_among(word, names));
     let is_position = |word: &String| {
         is_among(word, POSITION_WORDS) || (word.len() == 1 && word.parse::<u8>().is_ok())
@@ -99,20 +92,6 @@ pub fn may_describe_columns(comment: &str, has_directed_header: bool) -> bool {
     (has_word(COLUMN_WORDS) && !is_label)
         || has_positional_direction
         || list_directions(comment).len() > usize::from(is_attribution)
-}
-
-/// Removes the positions and columns in phrases such as `left to right hemisphere` and `cortical column`.
-fn remove_anatomy(words: &[String]) -> Vec<String> {
-    let is_anatomy = |index: usize| match words[index].as_str() {
-        "left" | "right" => (words[index..].iter().take(MAX_PHRASE_LENGTH))
-            .find(|word| !is_among(word, &["left", "right", "to", "and", "the"]))
-            .is_some_and(|noun| is_among(noun, ANATOMY_WORDS)),
-        "column" | "columns" => {
-            words[..index].last().is_some_and(|word| is_among(word, ANATOMY_ADJECTIVES))
-        }
-        _ => false,
-    };
-    (0..words.len()).filter(|index| !is_anatomy(*index)).map(|index| words[index].clone()).collect()
 }
 
 /// As in `src/make_graph.py`, and unlike `target/source` or `dst/src/weight.tsv`.
