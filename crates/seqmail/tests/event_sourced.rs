@@ -255,16 +255,20 @@ fn an_edited_function_suspends_logging_actors_but_loads_a_checkpoint() {
 }
 
 /// Hidden input of [`AddIncrement`], by the actor's key. Each test has its own key.
-static INCREMENTS: [AtomicU32; 6] = [const { AtomicU32::new(1) }; 6];
-static IS_TURN_BLOCKED: [AtomicBool; 6] = [const { AtomicBool::new(false) }; 6];
+static INCREMENTS: [AtomicU32; 7] = [const { AtomicU32::new(1) }; 7];
+static IS_TURN_BLOCKED: [AtomicBool; 7] = [const { AtomicBool::new(false) }; 7];
 /// The increment of the last call, also in a replay.
-static LAST_INCREMENTS: [AtomicU32; 6] = [const { AtomicU32::new(0) }; 6];
+static LAST_INCREMENTS: [AtomicU32; 7] = [const { AtomicU32::new(0) }; 7];
 static PANIC_COUNT: AtomicU32 = AtomicU32::new(0);
 
 thread_local! {
     /// Gives only this thread another increment.
     static IS_PROBING: Cell<bool> = const { Cell::new(false) };
 }
+
+/// Blocks the next replay of `BLOCKED_REPLAY_KEY` outside a turn, until `IS_TURN_BLOCKED` is reset.
+static SHOULD_BLOCK_REPLAY: AtomicBool = AtomicBool::new(false);
+const BLOCKED_REPLAY_KEY: usize = 6;
 
 struct AddIncrement;
 
@@ -273,6 +277,12 @@ impl EventFunction for AddIncrement {
     type Event = usize;
 
     fn apply_event(value: &mut [u32], key: &usize) {
+        let should_block = *key == BLOCKED_REPLAY_KEY
+            && std::thread::current().name() == Some("seqmail-states")
+            && SHOULD_BLOCK_REPLAY.swap(false, Ordering::SeqCst);
+        while should_block && IS_TURN_BLOCKED[*key].load(Ordering::SeqCst) {
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        }
         let increment = INCREMENTS[*key].load(Ordering::SeqCst) + u32::from(IS_PROBING.get());
         LAST_INCREMENTS[*key].store(increment, Ordering::SeqCst);
         value.iter_mut().for_each(|element| *element += increment);
@@ -477,4 +487,19 @@ fn a_new_replica_replaces_the_events_of_a_suspended_actor() {
     wait_until("the state has no events", || (!has_logged_events(&client, 4)).then_some(()));
     wait_for_suspension();
     assert_eq!(PANIC_COUNT.load(Ordering::SeqCst), panic_count, "the actor was resumed");
+}
+
+#[test]
+fn plain_states_are_read_beside_a_replica_that_does_not_replay() {
+    let (cluster, key) = (TestCluster::start(build_accumulator_app()), BLOCKED_REPLAY_KEY);
+    let client = cluster.connect("test");
+    client.wait_until_redundant().unwrap();
+    let expected = apply_until_logged(&client, key);
+    IS_TURN_BLOCKED[key].store(true, Ordering::SeqCst);
+    SHOULD_BLOCK_REPLAY.store(true, Ordering::SeqCst);
+    let result = client.read_plain_states(&[Address::<Accumulator>::new(key as u64).into()]);
+    IS_TURN_BLOCKED[key].store(false, Ordering::SeqCst);
+    IS_PROBING.set(true);
+    let loaded = seqmail::load_state::<Accumulator>(&result.unwrap().remove(0).unwrap());
+    assert_eq!(loaded.unwrap().0.0[0], expected);
 }

@@ -303,6 +303,13 @@ impl Client {
         })
     }
 
+    fn start_read_deadline(&self) -> Deadline {
+        match &self.guard {
+            Some(guard) if guard.disables_read_timeout() => Deadline::new("read", Duration::MAX),
+            _ => self.shared.start_deadline("read"),
+        }
+    }
+
     fn read_values(
         &self,
         actors: Vec<ActorId>,
@@ -310,12 +317,7 @@ impl Client {
     ) -> Result<Vec<Option<Bytes>>, ClientError> {
         self.guard.as_ref().map_or(Ok(()), |guard| guard.check_read())?;
         let read = || {
-            let deadline = match &self.guard {
-                Some(guard) if guard.disables_read_timeout() => {
-                    Deadline::new("read", Duration::MAX)
-                }
-                _ => self.shared.start_deadline("read"),
-            };
+            let deadline = self.start_read_deadline();
             self.shared.start_operation(|core| core.read(actors, kind)).wait(deadline)
         };
         match self.run_guarded(read)? {

@@ -1,6 +1,7 @@
 //! Has the nodes replay the events of saved states, which another process may not reproduce.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use seqmail_core::format::decode_value;
@@ -15,6 +16,9 @@ use crate::{ActorId, Table};
 const MAX_BATCH_BYTES: usize = 4 << 20;
 /// Half of what a node queues.
 const MAX_PARALLEL_QUERY_COUNT: usize = 16;
+/// A replica's replay can wait for any turn that holds its interpreter, so the next one is soon asked.
+/// The timeout doubles once each has been.
+const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// States of one shard, by their indexes.
 #[derive(Default)]
@@ -57,7 +61,7 @@ impl Client {
         states: &mut [Option<Bytes>],
         should_wait: bool,
     ) -> Result<(), ClientError> {
-        let mut deadline = self.shared.start_deadline("read");
+        let mut deadline = self.start_read_deadline();
         let mut batches = build_batches(&*self.wait_for_table(deadline, 1)?, actors, states);
         while !batches.is_empty() {
             let table = self.wait_for_table(deadline, 1)?;
@@ -69,10 +73,15 @@ impl Client {
                 let address = addresses.iter().cycle().nth(batch.attempt_count)?;
                 let entries =
                     batch.indexes.iter().map(|it| Some((actors[*it], states[*it].clone()?)));
-                Some((
-                    *address,
-                    Query::State(StateQuery::ConvertStates(entries.flatten().collect())),
-                ))
+                let query = Query::State(StateQuery::ConvertStates(entries.flatten().collect()));
+                let round_count = (batch.attempt_count / addresses.len()).min(20);
+                let timeout = match should_wait {
+                    true => {
+                        (FIRST_ATTEMPT_TIMEOUT * (1 << round_count)).min(deadline.get_remaining())
+                    }
+                    false => deadline.get_remaining(),
+                };
+                Some((*address, query, timeout))
             }));
             let has_answer = answers.iter().any(Option::is_some);
             for (mut batch, answer) in window.into_iter().zip(answers) {
@@ -90,7 +99,7 @@ impl Client {
                 }
             }
             if has_answer {
-                deadline = self.shared.start_deadline("read");
+                deadline = self.start_read_deadline();
             } else if deadline.get_remaining().is_zero() {
                 return Err(deadline.build_error("no replica has replayed a state's events".into()));
             } else {
@@ -119,7 +128,7 @@ fn build_batches(table: &Table, actors: &[ActorId], states: &[Option<Bytes>]) ->
 /// Lists the replicas that are up, and have verified the events of `actor`.
 fn list_addresses(table: &Table, actor: ActorId) -> Vec<&str> {
     let assignment = table.get_assignment(table.shard_map.get_shard(actor));
-    let node_ids = assignment.into_iter().flat_map(|it| it.iter_synchronous_replicas());
+    let node_ids = assignment.into_iter().flat_map(|it| it.list_roles()).flatten();
     let members = node_ids.filter_map(|id| table.members.get(&id)).filter(|member| member.is_up);
     members.map(|member| member.address.as_str()).collect()
 }

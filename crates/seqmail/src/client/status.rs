@@ -157,13 +157,12 @@ impl Client {
         calls.into_iter().map(|call| call.wait().ok()?.body).collect()
     }
 
-    /// Like `query_addresses`, with a query for each address. An entry of `None` gets no answer.
+    /// Like `query_addresses`, with a query and a timeout for each address. An entry of `None` gets no answer.
     pub(super) fn send_queries<'a>(
         &self,
-        queries: impl Iterator<Item = Option<(&'a str, Query)>>,
+        queries: impl Iterator<Item = Option<(&'a str, Query, Duration)>>,
     ) -> Vec<Option<Bytes>> {
-        let timeout = self.shared.lock().timeout;
-        let start_call = |(address, query)| {
+        let start_call = |(address, query, timeout)| {
             self.start_call(address, false, Some(encode_value(&query).into()), timeout)
         };
         let calls: Vec<_> = queries.map(|query| query.map(start_call)).collect();
