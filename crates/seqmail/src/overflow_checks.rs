@@ -1,4 +1,4 @@
-//! Detects whether integer arithmetic panics at an overflow in the application's crate.
+//! Detects whether integer arithmetic panics at an overflow throughout the application.
 //!
 //! No stable `cfg` tells. But the operator methods of `std` follow the setting of the crate that
 //! generates their code, and a generic function is generated in the crate that instantiates it.
@@ -14,9 +14,20 @@ thread_local! {
     static IS_PANIC_EXPECTED: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Returns the setting of the crate that passes one of its types as `T`.
-#[allow(clippy::extra_unused_type_parameters, reason = "`T` defers the code generation")]
+/// Whether both the crate that passes its type as `T` and this dependency have the checks. A setting
+/// for some packages could omit the library that has the arithmetic.
 pub fn has_overflow_checks<T>() -> bool {
+    has_own_overflow_checks() && detect_overflow_checks::<T>()
+}
+
+#[inline(never)]
+fn has_own_overflow_checks() -> bool {
+    struct LocalType;
+    detect_overflow_checks::<LocalType>()
+}
+
+#[allow(clippy::extra_unused_type_parameters, reason = "`T` selects the generating crate")]
+fn detect_overflow_checks<T>() -> bool {
     catch_expected_panic(|| black_box(u8::MAX).add(black_box(1))).is_err()
 }
 
@@ -59,16 +70,18 @@ mod tests {
 
     /// Compiles this file alone, since every crate of a test has the checks.
     #[test]
-    fn setting_is_that_of_the_application_and_nothing_is_printed() {
+    fn application_and_its_dependencies_need_the_checks_and_nothing_is_printed() {
         let directory = tempfile::tempdir().unwrap();
         let directory = directory.path();
         std::fs::write(directory.join("main.rs"), MAIN).unwrap();
         let library = concat!(env!("CARGO_MANIFEST_DIR"), "/src/overflow_checks.rs");
-        for (level, has_checks) in [(0, false), (0, true), (3, false), (3, true)] {
-            compile(directory, level, !has_checks, &["--crate-type=rlib", library]);
-            compile(directory, level, has_checks, &["--extern=overflow_checks", "-L.", "main.rs"]);
+        let settings = [[true, true], [true, false], [false, true]];
+        for (level, checks) in [0, 3].into_iter().flat_map(|level| settings.map(|it| (level, it))) {
+            compile(directory, level, checks[0], &["--crate-type=rlib", library]);
+            compile(directory, level, checks[1], &["--extern=overflow_checks", "-L.", "main.rs"]);
             let output = Command::new(directory.join("main")).output().unwrap();
-            assert_eq!(output.stdout, has_checks.to_string().as_bytes(), "opt-level={level}");
+            let expected = (checks == [true, true]).to_string();
+            assert_eq!(output.stdout, expected.as_bytes(), "opt-level={level}, {checks:?}");
             assert_eq!(output.stderr, b"");
         }
     }

@@ -28,7 +28,7 @@ pub trait Reduction: 'static {
     /// Like [`Actor::GROUP`], for the actors that the runtime uses to combine the values.
     const GROUP: u16;
 
-    /// If `Value` has an integer, the crate that registers the reduction must be built with
+    /// If `Value` has an integer, the program and its dependencies must be built with
     /// `overflow-checks = true`, since `+` would otherwise wrap around without an error. Set this to
     /// `false` if `combine` cannot overflow, or uses only methods such as `checked_add`.
     const REQUIRES_OVERFLOW_CHECKS: bool = true;
@@ -211,8 +211,8 @@ pub(crate) fn check_overflow_setting<R: Reduction>(
     }
     Err(format!(
         "the reduction {} combines integers, and this build would let them wrap around without an \
-         error. Add these lines to the workspace's Cargo.toml:\n\n\
-         [profile.release]\noverflow-checks = true\npackage.\"*\".overflow-checks = false\n\n\
+         error. Set this in the workspace's Cargo.toml, for all packages:\n\n\
+         [profile.release]\noverflow-checks = true\n\n\
          If its `combine` cannot overflow, or uses only methods such as `checked_add` or \
          `wrapping_add`, you may set `const REQUIRES_OVERFLOW_CHECKS: bool = false` instead",
         type_name::<R>()
