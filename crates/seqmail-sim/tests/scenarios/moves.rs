@@ -318,8 +318,7 @@ fn shards_that_outgrow_portability_together_share_a_table_change() {
         world.run_until("no shard is portable", |world| {
             world.get_table().assignments.iter().all(|entry| !entry.is_portable())
         })?;
-        let change_count = world.get_table().version - start_version;
-        assert!(change_count <= 2, "the table has changed {change_count} times");
+        assert_eq!(world.get_table().version - start_version, 1);
         Ok(())
     });
 }
