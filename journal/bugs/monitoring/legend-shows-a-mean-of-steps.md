@@ -8,4 +8,6 @@
 
 **Fix.** The driver also keeps the last 1,024 steps singly, and a curve ends with them. The axis says how many steps a point covers.
 
-**Test.** `last_point_of_a_long_series_is_the_last_step_that_all_actors_have`, and `plot_hides_rounding_labels_its_means_and_ends_with_its_run` in a browser.
+The first version counted the steps that may lack rows as recorded steps. With `every=10`, a plot then stopped ten times too long after actors were removed. A test of the fix found that.
+
+**Test.** `curve_of_every_tenth_step_continues_after_actors_are_removed`, `last_point_of_a_long_series_is_the_last_step_that_all_actors_have`, and `plot_hides_rounding_labels_its_means_and_ends_with_its_run` in a browser.

@@ -146,10 +146,11 @@ pub fn read_run_curves(run_directory: &Path) -> Result<Vec<Curve>> {
 impl Series {
     /// Ends with single steps, up to the last that has all its rows.
     fn list_buckets(&self, is_complete: bool) -> Vec<Bucket> {
-        let lag_count =
-            if is_complete { 1 } else { MAX_LAG_POINTS.saturating_mul(1 << self.shift) };
+        let lagging = self.buckets.values().rev().take(MAX_LAG_POINTS).next_back();
+        let first_step = lagging.map_or(0, |bucket| bucket.first_step);
+        let recent = self.recent_steps.range(first_step..).map(|(_, bucket)| bucket).rev();
         // Of equal counts, this is the latest step.
-        let recent = self.recent_steps.values().rev().take(lag_count);
+        let recent = recent.take(if is_complete { 1 } else { usize::MAX });
         let Some(last) = recent.min_by_key(|it| Reverse(it.count)) else { return Vec::new() };
         let merged = self.buckets.values().take_while(|it| it.last_step < last.last_step);
         let start = merged.clone().last().map_or(0, |bucket| bucket.last_step + 1);
@@ -259,6 +260,15 @@ mod tests {
             series.add_value(step, if step < 20_010 { 0.1 } else { 0.001 });
         }
         assert_eq!(list_points(&series, false).pop(), Some((20_031, Some([0.001; 3]))));
+    }
+
+    #[test]
+    fn curve_of_every_tenth_step_continues_after_actors_are_removed() {
+        let mut series = Series::default();
+        for step in (0..=12_000).step_by(10) {
+            (0..if step < 11_000 { 4 } else { 2 }).for_each(|_| series.add_value(step, 1.0));
+        }
+        assert_eq!(list_points(&series, false).pop().unwrap().0, 12_000);
     }
 
     #[test]

@@ -259,8 +259,8 @@ fn merge_episodes(episodes: Vec<Event>) -> Vec<Event> {
     behind
 }
 
-/// Compares two samples, each with its time. Of a missed step rate, a period keeps the greater loss, and
-/// not the slower turn. Of votes that were late at once, it keeps the lowest: the others' voters only waited.
+/// Compares two samples, each with its time. Of a missed step rate, a period keeps the greater loss, unless one
+/// turn explains half of that. Of votes that were late at once, it keeps the lowest: the others' voters only waited.
 pub(super) fn is_worse_delay(
     (delay, time): (&Delay, Option<SystemTime>),
     (other, other_time): (&Delay, Option<SystemTime>),
@@ -277,7 +277,12 @@ pub(super) fn is_worse_delay(
         {
             sequence < other_sequence
         }
-        (DelayCause::Rate { .. }, DelayCause::Rate { .. }) if delay.duration != other.duration => {
+        (
+            DelayCause::Rate { turn_duration, .. },
+            DelayCause::Rate { turn_duration: other_turn, .. },
+        ) if delay.duration != other.duration
+            && turn_duration.max(other_turn) < delay.duration.max(other.duration) / 2 =>
+        {
             delay.duration > other.duration
         }
         _ => delay.get_rank() > other.get_rank(),

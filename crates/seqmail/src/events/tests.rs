@@ -261,6 +261,18 @@ fn period_names_the_origin_of_its_longest_delay_and_no_voter_that_only_waited() 
 }
 
 #[test]
+fn missed_step_rate_names_a_turn_that_explains_half_of_the_loss() {
+    let build_rate_delay = |(turn_seconds, lost_seconds)| Delay {
+        cause: DelayCause::Rate { actor: ACTOR, turn_duration: Duration::from_secs(turn_seconds) },
+        ..build_delay(Severity::Behind, 0, lost_seconds)
+    };
+    let [long_turn, short_turn, waiter] = [(3, 3), (1, 1), (0, 4)].map(build_rate_delay);
+    let is_worse = |delay, other| history::is_worse_delay((delay, None), (other, None));
+    assert!(is_worse(&long_turn, &waiter) && !is_worse(&waiter, &long_turn));
+    assert!(is_worse(&waiter, &short_turn) && !is_worse(&short_turn, &waiter));
+}
+
+#[test]
 fn each_relief_is_one_event_and_reliefs_displace_no_failure() {
     let (mut present, mut absent, mut table) = (Observer::new(), Observer::new(), build_table());
     let set_relief = |table: &mut Table, is_relieved: bool| {
