@@ -6,8 +6,10 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use seqmail::testing::{TestCluster, wait_until};
-use seqmail::{Actor, ActorId, Address, App, Client, Context, Limits, ReplyTo, StepActor, Votes};
+use seqmail::testing::{TIMEOUT, TestCluster, wait_until};
+use seqmail::{
+    Actor, ActorId, Address, App, Client, Context, Limits, Node, ReplyTo, StepActor, Votes,
+};
 use serde::{Deserialize, Serialize};
 
 const SUBJECT: Address<Cell> = Address::new(0);
@@ -131,11 +133,13 @@ impl Actor for Echo {
     }
 }
 
+fn build_app() -> App {
+    App::new("bounds", 1).register_step_actor::<Cell>().register::<Worker>().register::<Echo>()
+}
+
 fn start_cluster() -> (TestCluster, Client) {
-    let app =
-        App::new("bounds", 1).register_step_actor::<Cell>().register::<Worker>().register::<Echo>();
     let limits = Limits { journal_target_bytes: 2 << 20, ..Limits::default() };
-    let cluster = TestCluster::start_with_limits(app, limits);
+    let cluster = TestCluster::start_with_limits(build_app(), limits);
     let client = cluster.connect("driver");
     (cluster, client)
 }
@@ -218,7 +222,17 @@ fn journal_files_are_deleted_after_a_burst() {
 
 #[test]
 fn other_types_run_beside_more_hung_turns_than_threads() {
-    let (_cluster, client) = start_cluster();
+    let mut cluster = TestCluster::prepare(build_app(), Limits::default());
+    for index in 0..cluster.nodes.len() {
+        // The shard must not move, or each further node would start as many threads.
+        let mut options = cluster.build_options(index);
+        (options.timeouts.failure, options.timeouts.overload) = (TIMEOUT, Duration::MAX);
+        options.timeouts.rebalance_delay = Duration::from_secs(86_400);
+        cluster.nodes[index] = Some(Node::start(&cluster.app, &cluster.file, options).unwrap());
+    }
+    Client::create_cluster(&cluster.file, TIMEOUT).unwrap();
+    let client = cluster.connect("driver");
+    client.wait_until_redundant().unwrap();
     let workers: Vec<_> = iter_local_actors::<Worker>(&client).take(3000).collect();
     let gate = GATE.write().unwrap();
     let sends = Vec::from_iter(workers.iter().map(|it| client.start_send(*it, &Command::Block)));

@@ -5,7 +5,9 @@
 - **Cause.** The watchdog samples a turn's state once, after 4 to 8 ms.
 - **Fix.** A blocking turn with 1 ms of CPU time records its share of a core: its CPU time over its duration, without the waits for a core or the turn lock (`node/cpu_share.rs`).
   Such turns start while their shares sum to less than two for each core.
-- **A flaw of that fix,** found by reading. A turn kept its share for 2 s, so if such turns all hung, a healthy one waited 2 s for every four. A sleeping turn's share now falls as its duration grows.
+- **A flaw of that fix,** found by reading and by a tester, which was a model. A turn kept its share for 2 s, so if the next turns only slept, they ran about three at a time: 13 to 27 s for a phase of 1.6 s.
+  Lowering a sleeping turn's share in proportion to its duration still took up to 4.9 s, linear in the actors. Now a turn that sleeps after four times its predecessor's duration gives up its share, and starts three more.
+  It must also have stopped using CPU time, and with random sleeps few turns do both, so they do not multiply. With 450 actors that phase takes 1.9 to 2.8 s, instead of 41 s.
 - **Rejected.** Sampling periodically, and counting any turn that is seen to compute as computing. Turns that wait 1 s and compute for 5 ms would run one at a time on each core.
   Counting samples also depends on the load: 448 such turns are runnable most of the time.
 - **Result.** Beside 60 Python actors of one node that sleep for 30 ms and compute for 30 ms, the slowest request to a healthy actor took 0.15 and 0.18 s instead of 4.0 and 2.2 s, alternately on a loaded host.

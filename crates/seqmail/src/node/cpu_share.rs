@@ -12,14 +12,15 @@ pub(super) const FULL_CPU_SHARE: usize = 1024;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct CpuUsage {
-    pub cpu_time: Duration,
+    pub duration: Duration,
     pub share: usize,
 }
 
 impl CpuUsage {
     pub fn new(cpu_time: Duration, duration: Duration) -> Self {
-        let fraction = cpu_time.div_duration_f64(duration.max(cpu_time));
-        Self { cpu_time, share: (fraction * FULL_CPU_SHARE as f64) as usize }
+        let duration = duration.max(cpu_time);
+        let fraction = cpu_time.div_duration_f64(duration);
+        Self { duration, share: (fraction * FULL_CPU_SHARE as f64) as usize }
     }
 }
 

@@ -64,6 +64,9 @@ const MAX_OFFLOADED_COUNT: usize = 32;
 /// Mixed turns get this much for each core. They often block together, which would idle the core.
 const MIXED_CPU_SHARE_PER_CORE: usize = 2 * FULL_CPU_SHARE;
 
+/// A mixed turn that sleeps after this many times its predecessor's duration counts as blocking.
+const LONG_SLEEP_FACTOR: u32 = 4;
+
 /// Past this, slow actors are forgotten, so that those that never run again do not accumulate.
 const MAX_SLOW_ACTOR_COUNT: usize = 1 << 16;
 
@@ -405,13 +408,23 @@ impl Scheduler {
         }
     }
 
-    /// `worker` is asleep, `duration` after its turn began. A mixed turn's share falls as it outlasts
-    /// its predecessor, so that turns which hang together still let the others start.
+    /// `worker` is asleep, `duration` after its turn began. Actors often block together, so a mixed turn
+    /// that does so unexpectedly gives up its share, and lets a few more start without one.
     pub fn handle_long_sleep(&mut self, worker: usize, duration: Duration) {
-        let usage = &mut self.cpu_usages[worker];
-        let excess = usage.share.saturating_sub(CpuUsage::new(usage.cpu_time, duration).share);
-        usage.share -= excess;
-        self.total_cpu_share -= excess;
+        let expected = self.cpu_usages[worker].duration;
+        if expected.is_zero() || duration < expected * LONG_SLEEP_FACTOR {
+            return;
+        }
+        self.total_cpu_share -= std::mem::take(&mut self.cpu_usages[worker]).share;
+        let index = Workload::Mixed(CpuUsage::default()).get_queue_index();
+        for _ in 0..OFFLOADS_PER_STALL {
+            if self.has_unreserved_worker()
+                && let Some((batch, Workload::Mixed(usage))) =
+                    self.deferred_turns[index].pop_front()
+            {
+                self.dispatch_slow_turn((batch, Workload::Mixed(CpuUsage { share: 0, ..usage })));
+            }
+        }
         self.dispatch_deferred_turns();
     }
 
@@ -971,7 +984,7 @@ mod tests {
         scheduler.handle_overdue(2);
         scheduler.end_task(2);
         assert_eq!(scheduler.tasks.len(), 2);
-        for (duration, expected) in [(LONG * 2, 2), (LONG * 4, 5)] {
+        for (duration, expected) in [(LONG * 4, 2), (LONG * 8, 26), (LONG * 16, 26)] {
             (3..9).for_each(|worker| scheduler.handle_long_sleep(worker, duration));
             assert_eq!(scheduler.tasks.len(), expected);
         }

@@ -290,9 +290,14 @@ fn check_worker(runtime: &Arc<Runtime>, index: usize, sample: &mut Sample) -> Re
 fn check_long_sleep(
     runtime: &Arc<Runtime>,
     monitor: &WorkerMonitor,
-    sample: &Sample,
+    sample: &mut Sample,
 ) -> Result<(), Stopped> {
-    if monitor.is_mixed.load(Relaxed)
+    if !monitor.is_mixed.load(Relaxed) {
+        return Ok(());
+    }
+    // On a busy machine, a turn that computes also lasts long, and sleeps at times.
+    let earlier_cpu_time = std::mem::replace(&mut sample.cpu_time, monitor.read_cpu_time());
+    if sample.cpu_time < earlier_cpu_time + MIN_STALL_CPU_TIME
         && !monitor.is_waiting_for_lock.load(Relaxed)
         && monitor.sample_workload() == Workload::Blocking
     {
