@@ -27,4 +27,4 @@ three peak at 2.0 to 2.6 times the short run. Every link of that cluster is satu
 If the shards fill no other link, their home still gets them back about every 40 s, and is relieved again. Its round trips equal those of a link with little bandwidth, which must be tried under
 load to see its repair. Comparing the nodes' byte rates could tell the two apart, and was not built.
 
-**Test.** `longer_overload_costs_neither_throughput_nor_memory` has four seeds, default settings, and the bound of 1.5 that holds without moves. It counts each tick exactly.
+**Test.** `longer_overload_costs_neither_throughput_nor_memory` has four seeds, default settings, and the bound of 1.5 that holds without moves. On a later build, one further seed had 1.56. It counts each tick exactly.

@@ -224,7 +224,10 @@ impl Node {
             log.has_open_record().then(|| unchanged.unwrap_or((log.is_awaited(), now)));
         let Some((is_awaited, open_since)) = local.open_since else { return };
         let mut delay = self.schedule.get_seal_delay(now, shard, is_awaited, is_busy);
-        if !is_awaited && local.host.as_deref().is_some_and(ShardHost::has_pending_step_input) {
+        // The ack of a close waits for cleanup, and the step's votes may be behind it.
+        let may_wait =
+            |host: &ShardHost| host.has_pending_step_input() && !host.has_blocked_sender();
+        if !is_awaited && local.host.as_deref().is_some_and(may_wait) {
             delay = delay.max(self.schedule.get_cleanup_step_wait());
         }
         if now - open_since >= delay

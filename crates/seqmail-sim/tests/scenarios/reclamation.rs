@@ -3,6 +3,7 @@
 use seqmail_core::format::peer::LaneMessage;
 use seqmail_sim::{Fault, MessageId, World, WorldConfig, assert_scenario};
 
+use super::steps::{build_graph, get_vertex};
 use super::support::*;
 
 fn build_config(seed: u64) -> WorldConfig {
@@ -192,6 +193,42 @@ fn lane_within_a_node_waits_for_the_table_that_a_close_requires() {
         world.wait_for_takeover(sender)?;
         world.run_for(seconds(10))?;
         assert!(world.list_attempts(message).is_empty(), "the node's table is not too old");
+        world.check_convergence()
+    });
+}
+
+/// The close fills the lane's window, and its ack needs a record that no turn is about to start.
+#[test]
+fn close_that_blocks_a_lane_does_not_wait_for_a_slow_step() {
+    let build_config = |seed| {
+        // A standby's delta would seal the record.
+        let mut config = WorldConfig::new(seed, 2);
+        config.timeouts.idle_pair = millis(200);
+        config.limits.receive_window_bytes = 1;
+        // The votes of the fast source are parked, and extend no window.
+        config.workload.step_graph = build_graph(&[&[1, 2], &[], &[]], 14);
+        config.workload.step_graph.vertices[1].step_time = seconds(7);
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        world.start_steps();
+        world.run_for(seconds(22))?;
+        let vertex = get_vertex(world, 0);
+        let (shard, primary) =
+            (world.get_table().shard_map.get_shard(vertex), world.get_primary(vertex));
+        let [first_sender, recipient] = [(); 2].map(|()| world.add_actor(shard));
+        let shards = world.get_status(primary).unwrap().shards;
+        let empty_shard = shards.iter().find(|it| it.actor_count == 0).unwrap().shard;
+        let second_sender = world.add_actor(empty_shard);
+        for sender in [first_sender, second_sender] {
+            let (start_time, request) = (world.get_time(), world.send(0, &[sender, recipient]));
+            let message = world.wait_for_attempt(request)?.unwrap();
+            world.wait_for_attempt(message)?;
+            let duration = world.get_time() - start_time;
+            assert!(duration < seconds(2), "the message of {sender} has taken {duration:?}");
+            world.run_for(seconds(2))?;
+        }
         world.check_convergence()
     });
 }
