@@ -26,6 +26,8 @@ const MAX_DOUBLING_COUNT: u32 = 16;
 const MIN_GROUP_CRASH_COUNT: usize = 4;
 const MIN_GROUP_ACTOR_COUNT: usize = 3;
 const MAX_GROUP_DOUBLING_COUNT: u32 = 5;
+/// More outside kills on one source count like any crash, or a handler that causes them would never fail.
+const MAX_EXCUSED_KILL_COUNT: usize = 8;
 /// For how long a crash counts against a group, and a cleared one without a signal is kept.
 const RETENTION: Duration = Duration::from_secs(600);
 const MAX_CRASH_COUNT: usize = 1 << 14;
@@ -184,19 +186,19 @@ impl CrashLedger {
                 + usize::from(crashes().any(|crash| crash.source.is_none()));
             repeat_count.checked_sub(MIN_DELAYED_CRASH_COUNT)
         };
-        if let Some(excess_count) = count_excess(|crash| !crash.is_outside_kill()) {
-            let cause = format!(
-                "nodes ended {count} times during its turn, on {}; the handler may run out of \
-                 memory, or kill or exit its process",
-                format_machines()
-            );
-            let max_delay = Some(compute_delay(excess_count, MAX_DOUBLING_COUNT));
-            return Some(Verdict { max_delay, cause });
-        }
-        // The handler itself can have sent those signals, so it is still delayed.
-        let max_delay = Some(compute_delay(count_excess(|_| true)?, MAX_GROUP_DOUBLING_COUNT));
-        let cause = format!("{OUTSIDE_KILL_ERROR} {count} times, on {}", format_machines());
-        Some(Verdict { max_delay, cause })
+        let excess_count = count_excess(|_| true)?;
+        let machines = format_machines();
+        let cause = if MIN_DELAYED_CRASH_COUNT + excess_count <= MAX_EXCUSED_KILL_COUNT
+            && count_excess(|crash| !crash.is_outside_kill()).is_none()
+        {
+            format!("{OUTSIDE_KILL_ERROR} {count} times, on {machines}")
+        } else {
+            format!(
+                "nodes ended {count} times during its turn, on {machines}; the handler may run out \
+                 of memory, or kill or exit its process"
+            )
+        };
+        Some(Verdict { max_delay: Some(compute_delay(excess_count, MAX_DOUBLING_COUNT)), cause })
     }
 }
 
@@ -272,13 +274,17 @@ mod tests {
     }
 
     #[test]
-    fn outside_kills_delay_no_group_and_their_actor_for_at_most_a_minute() {
+    fn outside_kills_delay_no_group_and_are_excused_only_up_to_a_bound() {
         let mut ledger = CrashLedger::default();
-        for number in 0..60 {
-            ledger.add_crash(NOW, build_crash(number % 3, 1, number, Some("SIGKILL")));
+        for count in 1..=12 {
+            for key in 0..3 {
+                ledger.add_crash(NOW, build_crash(key, 1, 3 * count + key, Some("SIGKILL")));
+            }
+            assert_eq!(get_max_delay(&mut ledger, 3), None);
+            let verdict = ledger.get_verdict(ActorId { group: 1, key: 0 }, SOURCE);
+            let is_excused = verdict.map(|verdict| verdict.cause.starts_with(OUTSIDE_KILL_ERROR));
+            assert_eq!(is_excused, (count >= 3).then_some(count <= 8));
         }
-        assert_eq!(get_max_delay(&mut ledger, 0), Some(Duration::from_secs(64)));
-        assert_eq!(get_max_delay(&mut ledger, 3), None);
     }
 
     #[test]
