@@ -32,6 +32,8 @@ pub struct NodeStatus {
     pub awaited_addresses: Vec<String>,
     /// The addresses that are declared lost for this wait. A further declaration must repeat them.
     pub declared_addresses: Vec<String>,
+    /// The nodes that have answered this one in the last seconds, if it is a controller member.
+    pub reachable_peers: Vec<NodeId>,
     /// The generations whose conflict with the node's own keeps it from accepting sends.
     pub conflicting_generations: BTreeSet<u64>,
     /// Whether the node knows of a conflict, and would after a power loss too.

@@ -107,7 +107,10 @@ impl Monitor {
         let (lost, others): (Vec<_>, Vec<_>) = (awaited_nodes.into_iter())
             .filter_map(|node_id| Some((node_id, members.get(&node_id)?.machine.clone())))
             .partition(|(_, machine)| self.lost_hosts.contains_key(machine));
-        let awaited_hosts = others.into_iter().map(|(_, machine)| machine).collect();
+        // A node that runs and has not answered may be the awaited one.
+        let is_advisable = !others.is_empty() && status.list_unresponsive_addresses().is_empty();
+        let others = others.into_iter().filter(|_| is_advisable);
+        let awaited_hosts = others.map(|(_, machine)| machine).collect();
         if mem::replace(&mut self.awaited_hosts, awaited_hosts) != self.awaited_hosts {
             let advice = self.describe_awaited_hosts().inspect(|advice| tracing::warn!("{advice}"));
             *self.driver.lock_failure_advice() = advice;

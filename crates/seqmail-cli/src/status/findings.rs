@@ -265,12 +265,24 @@ fn check_awaited_nodes(report: &Report, cluster: &ClusterStatus) -> Vec<Finding>
         true => (Health::Degraded, "controller"),
         false => (Health::Stalled, "cluster"),
     };
-    let text = format!(
-        "the {subject} waits for {}: {advice}, run `declare-lost {}`",
-        format_names(&machines),
-        names.iter().map(|name| quote_argument(name)).collect::<Vec<_>>().join(" ")
-    );
-    vec![Finding::new(state, text).with_location(None, machines)]
+    let unresponsive = Vec::from_iter(cluster.list_unresponsive_addresses());
+    let (advice, check) = if unresponsive.is_empty() {
+        let names = Vec::from_iter(names.iter().map(|name| quote_argument(name)));
+        (
+            format!("{advice}, run `declare-lost {}`", names.join(" ")),
+            "first check on site that those disks are gone: a machine that is booting or cut off is \
+             silent too",
+        )
+    } else {
+        (
+            format!("declare no loss while a node runs at {}", format_names(&unresponsive)),
+            "such a node has not answered, and may be overloaded, reading its journal, or cut off from \
+             this machine: check its log and load, stop it if it hangs, and repeat `status`",
+        )
+    };
+    let text = format!("the {subject} waits for {}: {advice}", format_names(&machines));
+    let finding = Finding::new(state, text).with_location(None, machines);
+    vec![finding.with_details([check.to_owned()].into_iter())]
 }
 
 /// A note that does not change the verdict, since the other replicas repair such a disk.

@@ -359,8 +359,9 @@ fn build_row(
             .max_by_key(|(_, member)| member.join_version),
     });
     let member = entry.map(|(_, member)| member);
-    let is_drained =
-        entry.is_some_and(|(id, member)| member.is_draining && cluster.is_drained(*id));
+    let is_drained = entry.is_some_and(|(id, member)| {
+        member.is_draining && (cluster.is_drained(*id) || cluster.is_retired(*id))
+    });
     let state = match (status, member) {
         _ if is_drained => NodeState::Drained,
         (None, Some(member)) if member.is_lost => NodeState::Lost,

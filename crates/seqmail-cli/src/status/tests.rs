@@ -232,6 +232,49 @@ fn a_node_is_draining_until_every_controller_member_has_dropped_its_vote() {
 }
 
 #[test]
+fn a_stopped_drained_node_is_not_missing_while_the_controller_is_unsettled() {
+    let mut fixture = Fixture::new(3);
+    let [drained, remaining @ ..] = [1, 2, 3].map(NodeId);
+    let member = fixture.table.members.get_mut(&drained).unwrap();
+    (member.is_draining, member.is_up) = (true, false);
+    fixture.table.controllers = remaining.to_vec();
+    for entry in &mut fixture.table.assignments {
+        entry.complete = remaining.into();
+        [entry.primary, entry.backup, entry.standby] =
+            [Some(remaining[0]), Some(remaining[1]), None];
+    }
+    fixture.statuses[0] = None;
+    (1..3).for_each(|index| fixture.get_node(index).controller_voters.clear());
+    let report = fixture.build_report();
+    assert!(!report.is_controller_settled);
+    assert_eq!(report.nodes[0].state, NodeState::Drained);
+    fixture.get_node(1).awaited_voters = vec![drained];
+    assert_eq!(fixture.build_report().nodes[0].state, NodeState::Down);
+}
+
+#[test]
+fn no_declaration_is_advised_for_a_node_that_a_controller_member_reaches() {
+    let mut fixture = Fixture::new(3);
+    fixture.statuses[2] = None;
+    fixture.get_node(0).awaited_voters = vec![NodeId(3)];
+    assert_contains(&fixture.build_report().to_string(), &["`declare-lost host3`"]);
+    fixture.get_node(1).reachable_peers = vec![NodeId(1), NodeId(3)];
+    let text = fixture.build_report().to_string();
+    assert_contains(&text, &["waits for host3: declare no loss while a node runs at host3:1"]);
+    assert!(!text.contains("declare-lost"), "{text}");
+}
+
+/// Node 5 has restarted at the address of node 6, which is gone. The survey waits only for an address.
+#[test]
+fn advice_names_a_silent_member_whose_address_another_member_has_taken() {
+    let mut fixture = Fixture::new(6);
+    fixture.statuses[5] = fixture.statuses[4].take();
+    fixture.get_node(5).incarnation = Incarnation(99);
+    fixture.get_node(0).awaited_addresses = vec!["host5:1".to_owned()];
+    assert_contains(&fixture.build_report().to_string(), &["`declare-lost host5:1 host6`"]);
+}
+
+#[test]
 fn a_shard_whose_standby_is_far_behind_is_not_redundant() {
     let mut fixture = Fixture::new(3);
     fixture.get_node(0).shards[0].standby_lag = Duration::from_secs(30);

@@ -68,6 +68,7 @@ impl Fixture {
         let disk_space = Some(DiskSpace { total_bytes: 100 << 30, free_bytes: 40 << 30 });
         let build_node = |(id, status): (u64, &Option<NodeStatus>)| NodeReport {
             is_listed: true,
+            has_sign_of_life: status.is_some(),
             blocked_file: None,
             storage_outage: None,
             address: build_hello(id).address,
@@ -112,6 +113,7 @@ fn build_status(table: &Table, node_id: NodeId) -> NodeStatus {
         awaited_addresses: Vec::new(),
         has_lost_commit: false,
         declared_addresses: Vec::new(),
+        reachable_peers: Vec::new(),
         conflicting_generations: Default::default(),
         has_durable_conflict: false,
         is_table_durable: true,

@@ -31,6 +31,7 @@ fn main() -> ExitCode {
         recovery::awaited_machine_is_named_and_can_be_declared_lost,
         recovery::returned_machine_with_lost_commits_fails_the_cluster,
         recovery::launch_declares_a_host_lost_only_on_request_and_fails_if_it_had_commits,
+        recovery::no_declaration_is_advised_while_an_awaited_node_runs,
         recovery::declaration_needs_every_silent_address_of_the_cluster_file,
         recovery::previous_address_of_a_running_node_can_be_declared_lost,
         recovery::failure_of_a_launch_names_the_awaited_host,

@@ -82,6 +82,27 @@ pub fn three_copies_survive_two_lost_disks_and_status_counts_them() {
     assert!(client.audit().unwrap().is_balanced());
 }
 
+/// The paused process stands for one that is overloaded, or reads a large journal.
+pub fn no_declaration_is_advised_while_an_awaited_node_runs() {
+    let mut workspace = Workspace::new(2);
+    drop(workspace.create_cluster());
+    workspace.nodes[1].as_mut().unwrap().set_paused(true).unwrap();
+    workspace.nodes[0] = None;
+    workspace.start_node(0);
+    let wait_for_text = |expected: &str| {
+        wait_until("status has the expected text", || {
+            let output = String::from_utf8(workspace.run_command("status").stdout).unwrap();
+            output.contains(expected).then_some(output)
+        })
+    };
+    let output = wait_for_text("waits for host1");
+    let expected = format!("declare no loss while a node runs at {}", workspace.addresses[1]);
+    assert!(output.contains(&expected) && !output.contains("declare-lost"), "{output}");
+    let process_id = workspace.nodes[1].as_ref().unwrap().get_id();
+    kill(Pid::from_raw(process_id as i32), Signal::SIGKILL).unwrap();
+    wait_for_text("`declare-lost host1`");
+}
+
 pub fn declaration_needs_every_silent_address_of_the_cluster_file() {
     let mut workspace = Workspace::new(2);
     drop(workspace.create_cluster());

@@ -57,6 +57,29 @@ pub fn node_delays_its_start_while_no_segment_fits() {
     assert!(start.elapsed() >= Duration::from_secs(5));
 }
 
+pub fn node_rejoins_on_a_completely_full_disk() {
+    let mount_command = "if [ -d full ]; then mount -t tmpfs -o size=16m tmpfs full && \
+                         cp -a data0/. full && ! cat /dev/zero > full/filler; fi";
+    let Some(workspace) = build_workspace_with_mount(mount_command) else { return };
+    let addresses = [(); 2].map(|()| seqmail::testing::allocate_address());
+    let command = format!("init --cluster cluster.toml --nodes {}", addresses.join(","));
+    workspace.start_command(&command).expect_exit(0, "Wrote");
+    let start_node = |index: usize, directory: &str| {
+        workspace.start_command(&format!(
+            "node --cluster cluster.toml --address {} --machine host{index} --data-dir {directory} \
+             --limit journal_segment_bytes=8MiB",
+            addresses[index]
+        ))
+    };
+    let (first_node, _other_node) = (start_node(0, "data0"), start_node(1, "data1"));
+    workspace.start_command("create --cluster cluster.toml").expect_exit(0, "");
+    drop(first_node);
+    fs::create_dir(workspace.get_path("full")).unwrap();
+    let node = start_node(0, "full");
+    node.wait_for_output("full has no space for a journal segment");
+    node.wait_for_output("is_joined=true");
+}
+
 /// Returns a workspace whose commands each run in a mount namespace, after `mount_command`.
 fn build_workspace_with_mount(mount_command: &str) -> Option<Workspace> {
     let probe = Command::new("unshare").args(["--map-root-user", "--mount", "true"]).status();

@@ -51,6 +51,7 @@ fn main() -> ExitCode {
         file_systems::launch_refuses_a_shared_file_system_unless_it_is_allowed,
         file_systems::node_refuses_a_shared_file_system_unless_it_is_allowed,
         file_systems::node_delays_its_start_while_no_segment_fits,
+        file_systems::node_rejoins_on_a_completely_full_disk,
         refusals::local_run_finishes_and_is_never_repeated,
         refusals::error_of_one_host_reaches_hosts_that_start_later,
         refusals::missing_host_is_named,

@@ -25,6 +25,8 @@ const LINKS_PER_TIMEOUT: usize = 500;
 /// A handshake takes three round trips. The transport gives up on it after 10 s.
 const MAX_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(64);
+/// A process that never answers is dialed again within this time, and so accepts another connection.
+const SIGN_OF_LIFE_LIFETIME: Duration = Duration::from_secs(10);
 /// Other nodes get this long to accept the client after one rejected it, because a single listed
 /// address may have been reused by another cluster.
 const MISMATCH_GRACE: Duration = Duration::from_millis(200);
@@ -72,6 +74,8 @@ struct Peer {
     /// The connection that all operations except the session share.
     shared: Option<ConnectionId>,
     failure: Option<NodeFailure>,
+    /// When a process there last accepted a connection or sent a frame, unless it has ended since.
+    alive_time: Option<Instant>,
     retry_time: Instant,
     retry_delay: Duration,
     silence_timeout: Duration,
@@ -230,6 +234,19 @@ impl Links {
         peer.failure.clone().or((is_dialing || is_late).then_some(NodeFailure::Silent))
     }
 
+    /// The kernel accepts a connection only while a process listens, however busy that one is.
+    pub fn record_sign_of_life(&mut self, connection: ConnectionId) {
+        let link = self.links.get(&connection);
+        if let Some(peer) = link.and_then(|link| self.peers.get_mut(&link.address)) {
+            peer.alive_time = Some(self.now);
+        }
+    }
+
+    pub fn has_sign_of_life(&self, address: &str) -> bool {
+        let time = self.peers.get(address).and_then(|peer| peer.alive_time);
+        time.is_some_and(|time| self.now - time < SIGN_OF_LIFE_LIFETIME * self.get_timeout_factor())
+    }
+
     pub fn get_mismatch(&self, addresses: &[String]) -> Option<(&str, &NodeFailure)> {
         let (time, address, failure) = self.mismatch.as_ref()?;
         let is_final = self.now - *time >= MISMATCH_GRACE
@@ -371,6 +388,9 @@ impl Links {
         } else if failure == NodeFailure::Silent {
             peer.handshake_timeout = (peer.handshake_timeout * 2).min(MAX_HANDSHAKE_TIMEOUT);
         }
+        if failure.is_other_cluster() || !(failure.is_mismatch() || failure == NodeFailure::Silent) {
+            peer.alive_time = None;
+        }
         peer.failure = Some(failure);
     }
 
@@ -464,6 +484,7 @@ impl Links {
         self.peers.entry(address.to_owned()).or_insert(Peer {
             shared: None,
             failure: None,
+            alive_time: None,
             retry_time: Instant::default(),
             retry_delay: MIN_RETRY_DELAY,
             silence_timeout: MIN_SILENCE_TIMEOUT,

@@ -318,6 +318,12 @@ impl ClientCore {
         self.links.get_failure(address)
     }
 
+    /// Whether a process at `address` has accepted a connection or answered within the last seconds,
+    /// and is not known to have ended or to belong to another cluster.
+    pub fn has_sign_of_life(&self, address: &str) -> bool {
+        self.links.has_sign_of_life(address)
+    }
+
     /// Whether a long request or response is in transit, other than those of the session.
     pub fn is_transferring(&self) -> bool {
         self.links.is_transferring()
@@ -340,12 +346,13 @@ impl ClientCore {
     pub fn handle_network_event(&mut self, event: NetworkEvent) {
         match event {
             NetworkEvent::Received { connection, frame } => {
+                self.links.record_sign_of_life(connection);
                 if let Err(failure) = self.handle_frame(connection, &frame) {
                     self.links.close(connection);
                     self.handle_failure(connection, failure);
                 }
             }
-            NetworkEvent::Connected { .. } => {}
+            NetworkEvent::Connected { connection } => self.links.record_sign_of_life(connection),
             NetworkEvent::Receiving { connection } => self.links.record_progress(connection),
             NetworkEvent::Drained { connection, byte_count } => {
                 self.links.record_drained_bytes(connection, byte_count)

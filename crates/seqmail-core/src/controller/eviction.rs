@@ -405,6 +405,18 @@ mod tests {
         assert!(evicted.len() < silent.len(), "{evicted:?}");
     }
 
+    /// A relief takes a node's roles in several changes.
+    #[test]
+    fn node_with_one_role_is_evicted_at_once_only_by_several_machines() {
+        let (mut table, all_members) = (build_table(8, 1), build_table(9, 1).members);
+        table.members = all_members;
+        table.assignments[0].standby = Some(NodeId(81));
+        let primary = table.assignments[0].primary.unwrap().0;
+        let is_suspected = |reporter, partner| (reporter, partner) == (primary, 81);
+        assert_eq!(find_first_eviction(&table, is_suspected), (vec![81], BAD_LINK_TIMEOUT_FACTOR));
+        assert_eq!(find_first_eviction(&table, |_, partner| partner == 81), (vec![81], 0));
+    }
+
     #[test]
     fn leader_is_not_evicted_at_once_by_its_only_partner() {
         let mut table = build_table(3, 1);

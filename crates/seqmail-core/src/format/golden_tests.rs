@@ -730,6 +730,7 @@ fn build_status() -> NodeStatus {
         awaited_addresses: vec!["host:7400".to_owned()],
         has_lost_commit: false,
         declared_addresses: Vec::new(),
+        reachable_peers: Vec::new(),
         conflicting_generations: Default::default(),
         has_durable_conflict: false,
         is_table_durable: true,

@@ -128,6 +128,13 @@ impl Links {
         })
     }
 
+    /// Returns the peers whose connection has made progress within the silence timeout.
+    pub fn list_reachable_peers(&self, now: Instant) -> Vec<NodeId> {
+        let links = self.links.iter().flat_map(|link| &link.established);
+        let links = links.filter(|it| now - it.last_progress_at < self.get_silence_timeout(0));
+        links.map(|established| established.hello.node_id).collect()
+    }
+
     pub fn handle_header(&mut self, now: Instant, peer: NodeId, header: &FrameHeader) {
         let index = self.add_link(peer);
         let is_partner = self.sender.get_queue(index).is_partner;

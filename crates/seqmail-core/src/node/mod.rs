@@ -497,6 +497,12 @@ impl Node {
             conflict_members: self.list_conflict_members(),
             awaited_addresses: self.controller.list_awaited_addresses(),
             declared_addresses: self.controller.list_declared_addresses(),
+            reachable_peers: match self.get_table() {
+                Some(table) if table.controllers.contains(&self.config.node_id) => {
+                    self.links.list_reachable_peers(self.now)
+                }
+                _ => Vec::new(),
+            },
             conflicting_generations: (self.tables.table.iter())
                 .flat_map(|table| self.tables.conflicts.list_generations(table))
                 .collect(),

@@ -13,8 +13,8 @@ use seqmail_core::placement::DISCARD_REQUEST_LIFETIME;
 use super::diagnosis::{describe_controller, describe_node_failures, join_limited};
 use super::driver::{Deadline, Operation};
 use super::status::{Answer, POLL_INTERVAL, append_pins, is_controller_settled};
-use super::{Client, ClientError, ClusterStatus};
-use crate::{ActorId, ClusterFile, CopyCount, Member, NodeId, NodeStatus, Table};
+use super::{Client, ClientError, ClusterStatus, NodeReport};
+use crate::{ActorId, ClusterFile, CopyCount, Member, NodeFailure, NodeId, NodeStatus, Table};
 
 impl ClusterStatus {
     /// Returns the members of the table, and of each conflicting generation.
@@ -30,13 +30,39 @@ impl ClusterStatus {
     pub fn list_awaited_nodes(&self) -> BTreeSet<NodeId> {
         let statuses = self.nodes.iter().flat_map(|node| &node.status);
         let voters = statuses.flat_map(|status| status.awaited_voters.iter().copied());
-        let awaited = self.table.iter().flat_map(Table::list_awaited_nodes).chain(voters);
+        let awaited = self.table.iter().flat_map(Table::list_awaited_nodes).chain(voters.clone());
         let addresses = self.list_awaited_addresses();
-        let members = self.list_members().into_iter();
-        let surveyed = members.filter(|(_, member)| addresses.contains(&member.address));
+        let is_surveying = !addresses.is_empty() || voters.clone().next().is_some();
+        let surveyed = self.list_members().into_iter().filter(|(_, member)| {
+            addresses.contains(&member.address) || (is_surveying && self.is_displaced(member))
+        });
         (awaited.chain(surveyed.map(|(node_id, _)| node_id)))
             .filter(|node_id| !self.has_answer_from(*node_id))
             .collect()
+    }
+
+    /// Whether a node that does not replace `member` answers at its address. A survey then does not wait
+    /// for `member`, but its shards may wait as soon as there is a leader.
+    fn is_displaced(&self, member: &Member) -> bool {
+        let mut nodes = self.nodes.iter().filter(|node| node.address == member.address);
+        let status = nodes.find_map(|node| node.status.as_ref());
+        let is_member = |status: &NodeStatus| {
+            self.table.as_ref().is_some_and(|table| !table.is_lost(status.node_id))
+        };
+        member.is_up && !member.is_draining && status.is_some_and(is_member)
+    }
+
+    /// Returns the addresses of processes that run and have not answered, if any of them may be an
+    /// awaited node. Declare no loss until this is empty. A listener counts at any address, because a
+    /// node may have restarted at another.
+    pub fn list_unresponsive_addresses(&self) -> BTreeSet<String> {
+        let (awaited, members) = (self.list_awaited_nodes(), self.list_members());
+        let statuses = self.nodes.iter().flat_map(|node| &node.status);
+        let peers = statuses.flat_map(|status| &status.reachable_peers);
+        let reachable = peers.filter(|id| awaited.contains(id)).filter_map(|id| members.get(id));
+        let listeners = self.nodes.iter().filter(|it| it.status.is_none() && it.has_sign_of_life);
+        let addresses = listeners.map(|node| &node.address);
+        addresses.chain(reachable.map(|member| &member.address)).cloned().collect()
     }
 
     pub fn has_answer_from(&self, node_id: NodeId) -> bool {
@@ -138,6 +164,24 @@ impl ClusterStatus {
     pub fn is_drained(&self, node_id: NodeId) -> bool {
         let statuses = self.nodes.iter().flat_map(|node| &node.status);
         self.table.as_ref().is_some_and(|table| list_roles(table, statuses, node_id).is_empty())
+    }
+
+    /// Whether the node was drained and has stopped since, and nothing waits for it. Unlike
+    /// [`ClusterStatus::is_drained`], that lasts while the controller's members change.
+    pub fn is_retired(&self, node_id: NodeId) -> bool {
+        let Some(table) = &self.table else { return false };
+        let Some(member) = table.members.get(&node_id) else { return false };
+        let is_refused = |node: &NodeReport| {
+            node.address == member.address && node.failure == Some(NodeFailure::Refused)
+        };
+        let mut statuses = self.nodes.iter().flat_map(|node| &node.status);
+        let mut replicas = table.assignments.iter().flat_map(|entry| entry.iter_replicas());
+        member.is_draining
+            && (!member.is_up || self.nodes.iter().any(is_refused))
+            && !table.controllers.contains(&node_id)
+            && !statuses.any(|it| it.node_id == node_id || it.controller_voters.contains(&node_id))
+            && !replicas.any(|replica| replica == node_id)
+            && !self.list_awaited_nodes().contains(&node_id)
     }
 
     /// Returns the addresses of the cluster file and of the other nodes that answer. A member that

@@ -60,6 +60,9 @@ pub struct NodeReport {
     pub storage_outage: Option<String>,
     /// Why `status` is `None`.
     pub failure: Option<NodeFailure>,
+    /// A process at `address` has accepted a connection or answered in the last seconds. A node does
+    /// the former also while it is overloaded, stopped, or reading its journal.
+    pub has_sign_of_life: bool,
 }
 
 impl ClusterStatus {
@@ -355,6 +358,7 @@ impl Client {
                 blocked_file: blocked_file.flatten(),
                 storage_outage: storage_outage.flatten(),
                 is_listed: listed_addresses.contains(&answer.address),
+                has_sign_of_life: self.shared.lock().core.has_sign_of_life(&answer.address),
                 address: answer.address,
                 failure: answer.status.as_ref().err().cloned(),
                 status: answer.status.ok(),

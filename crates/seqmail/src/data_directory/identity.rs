@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::DataDirectoryError;
 use super::application::{ApplicationRecord, ApplicationRecordVersion3, ApplicationRecordVersion4};
-use super::files::{PathContext, write_atomically};
+use super::files::{PathContext, sync_path, write_atomically};
 
 pub(super) const IDENTITY_FILE: &str = "identity";
 
@@ -76,10 +76,14 @@ impl Identity {
         Ok(Self { cluster_id, node_id, segment_count, application: application.into() })
     }
 
-    /// Replaces the identity file of `directory`, atomically and durably.
+    /// Replaces the identity file of `directory`, atomically and durably. An equal file is kept, so
+    /// that a node starts on a full disk.
     pub fn save(&self, directory: &Path) -> std::io::Result<()> {
-        let content = self.encode(FORMAT_VERSION);
-        write_atomically(&directory.join(IDENTITY_FILE), |file| file.write_all(&content))
+        let (path, content) = (directory.join(IDENTITY_FILE), self.encode(FORMAT_VERSION));
+        if fs::read(&path).is_ok_and(|stored| stored == content) {
+            return sync_path(&path).and_then(|()| sync_path(directory));
+        }
+        write_atomically(&path, |file| file.write_all(&content))
     }
 
     pub fn encode(&self, version: u32) -> Vec<u8> {

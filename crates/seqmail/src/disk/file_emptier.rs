@@ -8,7 +8,7 @@ use std::{io, mem};
 use seqmail_core::journal::BLOCK_BYTES;
 
 use super::segment_files::{build_panic_error, is_out_of_space};
-use crate::data_directory::{DataDirectory, write_zeros};
+use crate::data_directory::{DataDirectory, write_atomically};
 use crate::thread_failure::report_thread_failure;
 
 /// Dropping it waits for at most one file. After a restart, the journal names the others again.
@@ -38,7 +38,8 @@ impl FileEmptier {
             while let Some(index) = pop_index() {
                 let path =
                     directory.lock().map_err(|_| build_panic_error())?.get_segment_path(index);
-                match write_zeros(&path, BLOCK_BYTES) {
+                // A hole needs no free block, so this also works on a full disk.
+                match write_atomically(&path, |file| file.set_len(BLOCK_BYTES as u64)) {
                     // The file is unchanged, and the journal can reuse it.
                     Err(error) if is_out_of_space(&error) => {}
                     result => result?,

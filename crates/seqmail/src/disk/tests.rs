@@ -1,3 +1,4 @@
+use std::os::unix::fs::MetadataExt;
 use std::fs;
 
 use bytes::Bytes;
@@ -60,7 +61,9 @@ fn emptied_files_are_reused_across_restarts_and_a_missing_one_is_damage() {
     assert_eq!(verify_journal(root.path()).unwrap().entry_count, 2);
 
     let emptied_paths = list_paths(&journal_path).filter(|path| get_length(path) == BLOCK_BYTES);
-    fs::remove_file(emptied_paths.max().unwrap()).unwrap();
+    let emptied_path = emptied_paths.max().unwrap();
+    assert_eq!(emptied_path.metadata().unwrap().blocks(), 0, "a full disk has no block for it");
+    fs::remove_file(emptied_path).unwrap();
     let message = verify_journal(root.path()).unwrap_err().to_string();
     assert!(message.contains("missing"), "{message}");
 }

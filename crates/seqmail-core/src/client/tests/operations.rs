@@ -48,6 +48,7 @@ impl Script {
             has_lost_writes: false,
             has_lost_commit: false,
             declared_addresses: Vec::new(),
+            reachable_peers: Vec::new(),
             conflicting_generations: Default::default(),
             has_durable_conflict: false,
             is_table_durable: true,
