@@ -3,6 +3,7 @@
 //! The nodes of a machine share its network link. A cut stops all their connections to another
 //! machine, while congestion stalls a few at a time. One that stalls alone is blocked.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -63,7 +64,8 @@ struct Suspicions<'a> {
 impl Evictions {
     /// A suspect that most of its partners' machines report, and that sends no reports itself, is
     /// evicted at once. Other evictions happen one machine at a time. A lasting report from a minority
-    /// means a bad link, and evicting one of its ends lets the other's traffic move on.
+    /// means a bad link, and evicting one of its ends lets the other's traffic move on. That is the
+    /// suspect, unless the reporter has more bad links, or only it is known to be slow.
     pub fn evaluate_reports(
         &mut self,
         now: Instant,
@@ -84,6 +86,7 @@ impl Evictions {
         self.suspected_since
             .retain(|(suspect, reporter), _| suspicions.is_reported(*suspect, *reporter));
         let EvictionDecision { mut evicted, mut bad_links } = EvictionDecision::default();
+        let reported_links = LazyCell::new(|| suspicions.collect_reported_links());
         let (mut candidates, mut unreachable) = (Vec::new(), Vec::new());
         for (&suspect, reporters) in reporters {
             let since = reporters.iter().fold(now, |since, reporter| {
@@ -126,8 +129,19 @@ impl Evictions {
                 || cut_since.is_some_and(|since| has_lasted(since, BAD_LINK_TIMEOUT_FACTOR))
                 || has_lasted(since, CONGESTION_TIMEOUT_FACTOR)
             {
-                let is_remote = !table.is_same_machine(suspect, leader.node_id);
-                candidates.push((machine_count, !is_reporting, is_remote, suspect));
+                let is_remote = |id: &NodeId| !table.is_same_machine(*id, leader.node_id);
+                // The node behind an overloaded link is often the only end that reports it.
+                let rank_end = |id: &NodeId| {
+                    let member = &table.members[id];
+                    let link_count = reported_links[member.machine.as_str()].len();
+                    (link_count, member.relief.is_some(), is_congested(*id))
+                };
+                let faulty_reporter = (reporters.iter().copied())
+                    .filter(|id| machine_count == 1 && !has_majority && is_remote(id))
+                    .filter(|id| rank_end(id) > rank_end(&suspect) && !is_last_replica(table, *id))
+                    .max_by_key(rank_end);
+                let end = faulty_reporter.unwrap_or(suspect);
+                candidates.push((machine_count, !reporting.contains(&end), is_remote(&end), end));
             }
         }
         if evicted.is_empty()
@@ -139,8 +153,8 @@ impl Evictions {
             evicted.extend(unreachable.into_iter().chain([suspect]));
         }
         for suspect in &evicted {
-            let (address, reporter_count) =
-                (&table.members[suspect].address, reporters[suspect].len());
+            let address = &table.members[suspect].address;
+            let reporter_count = reporters.get(suspect).map_or(0, BTreeSet::len);
             let is_reporting = reporting.contains(suspect);
             tracing::info!(address, reporter_count, is_reporting, "evicting a node");
         }
@@ -193,6 +207,19 @@ impl<'a> Suspicions<'a> {
 
     fn is_reported(&self, suspect: NodeId, reporter: NodeId) -> bool {
         self.reporters.get(&suspect).is_some_and(|reporters| reporters.contains(&reporter))
+    }
+
+    /// Returns for each machine those with which it has a reported connection, in either direction.
+    fn collect_reported_links(&self) -> BTreeMap<&'a str, BTreeSet<&'a str>> {
+        let get_machine = |node_id| self.table.members[node_id].machine.as_str();
+        let mut links = BTreeMap::<_, BTreeSet<_>>::new();
+        for (suspect, reporters) in &self.reporters {
+            for reporter in reporters {
+                links.entry(get_machine(suspect)).or_default().insert(get_machine(reporter));
+                links.entry(get_machine(reporter)).or_default().insert(get_machine(suspect));
+            }
+        }
+        links
     }
 
     /// A machine counts against `suspect` only if most of its running nodes that monitor it do.
@@ -290,7 +317,8 @@ mod tests {
     use super::*;
     use crate::format::handshake::NodeHello;
     use crate::id::Incarnation;
-    use crate::placement::build_genesis_table;
+    use crate::metrics::SlowResource;
+    use crate::placement::{Relief, build_genesis_table};
 
     /// The nodes of machine `m` have the ids from `10 * m + 1`.
     fn build_table(machine_count: u64, nodes_per_machine: u64) -> Table {
@@ -403,6 +431,18 @@ mod tests {
         assert_eq!(find_first_eviction(&table, is_suspected), (silent.to_vec(), 0));
         let (evicted, _) = find_eviction_with_stalls(&table, is_suspected, &[], &silent).unwrap();
         assert!(evicted.len() < silent.len(), "{evicted:?}");
+    }
+
+    #[test]
+    fn bad_link_evicts_the_end_that_is_slow_or_has_other_bad_links() {
+        let mut table = build_table(8, 1);
+        let is_suspected = |reporter, partner| reporter == 31 && matches!(partner, 11 | 51);
+        assert_eq!(find_first_eviction(&table, is_suspected).0, [31]);
+        let is_suspected = |reporter, partner| (reporter, partner) == (31, 51);
+        assert_eq!(find_first_eviction(&table, is_suspected).0, [51]);
+        let relief = Relief { resource: SlowResource::Network, slowdown_percent: 1000 };
+        table.members.get_mut(&NodeId(31)).unwrap().relief = Some(relief);
+        assert_eq!(find_first_eviction(&table, is_suspected), (vec![31], BAD_LINK_TIMEOUT_FACTOR));
     }
 
     /// A relief takes a node's roles in several changes.
