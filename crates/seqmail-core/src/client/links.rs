@@ -388,7 +388,8 @@ impl Links {
         } else if failure == NodeFailure::Silent {
             peer.handshake_timeout = (peer.handshake_timeout * 2).min(MAX_HANDSHAKE_TIMEOUT);
         }
-        if failure.is_other_cluster() || !(failure.is_mismatch() || failure == NodeFailure::Silent) {
+        if failure.is_other_cluster() || !(failure.is_mismatch() || failure == NodeFailure::Silent)
+        {
             peer.alive_time = None;
         }
         peer.failure = Some(failure);

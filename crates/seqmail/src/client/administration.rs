@@ -33,21 +33,23 @@ impl ClusterStatus {
         let awaited = self.table.iter().flat_map(Table::list_awaited_nodes).chain(voters.clone());
         let addresses = self.list_awaited_addresses();
         let is_surveying = !addresses.is_empty() || voters.clone().next().is_some();
-        let surveyed = self.list_members().into_iter().filter(|(_, member)| {
-            addresses.contains(&member.address) || (is_surveying && self.is_displaced(member))
+        let surveyed = self.list_members().into_iter().filter(|(node_id, member)| {
+            addresses.contains(&member.address)
+                || (is_surveying && self.is_displaced(*node_id, member))
         });
         (awaited.chain(surveyed.map(|(node_id, _)| node_id)))
             .filter(|node_id| !self.has_answer_from(*node_id))
             .collect()
     }
 
-    /// Whether a node that does not replace `member` answers at its address. A survey then does not wait
+    /// Whether another member answers at the address of `member`. A survey then does not wait
     /// for `member`, but its shards may wait as soon as there is a leader.
-    fn is_displaced(&self, member: &Member) -> bool {
+    fn is_displaced(&self, node_id: NodeId, member: &Member) -> bool {
         let mut nodes = self.nodes.iter().filter(|node| node.address == member.address);
         let status = nodes.find_map(|node| node.status.as_ref());
         let is_member = |status: &NodeStatus| {
-            self.table.as_ref().is_some_and(|table| !table.is_lost(status.node_id))
+            status.node_id != node_id
+                && self.table.as_ref().is_some_and(|table| !table.is_lost(status.node_id))
         };
         member.is_up && !member.is_draining && status.is_some_and(is_member)
     }
@@ -288,7 +290,9 @@ impl Client {
             return Err(ClientError::UnknownNode(*node_id));
         }
         // A restarted controller member does not rely on a loss that its own disk records.
-        let member_addresses = node_ids.iter().map(|node_id| &members[node_id].address);
+        // Another member that has taken such an address must still answer its survey.
+        let vacated = node_ids.iter().filter(|id| !status.is_displaced(**id, members[id]));
+        let member_addresses = vacated.map(|node_id| &members[node_id].address);
         let earlier = mem::take(&mut self.shared.lock().declared_addresses);
         let addresses: Vec<_> = member_addresses.chain(addresses).cloned().chain(earlier).collect();
         self.declare_losses(&status, node_ids, &addresses, deadline)

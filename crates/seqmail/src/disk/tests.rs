@@ -1,5 +1,5 @@
-use std::os::unix::fs::MetadataExt;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 
 use bytes::Bytes;
 use seqmail_core::journal::{Damage, Journal, JournalError, Lsn, summarize_journal};
