@@ -119,6 +119,10 @@ impl NodeProcess {
         self.run.as_ref().filter(|run| !run.is_leftover).map(|run| &run.node)
     }
 
+    pub fn has_turn_beyond(&self, time: Instant) -> bool {
+        self.run.iter().flat_map(|run| &run.turns).any(|batch| batch.end > time)
+    }
+
     /// Returns the totals of all its runs.
     pub fn get_work_counts(&self) -> WorkCounts {
         let mut counts = self.ended_work_counts;

@@ -149,8 +149,10 @@ impl FaultSchedule<'_> {
         self.world.set_load(true);
         self.world.lift_all()?;
         if is_hung {
-            // Only a restart ends the turn.
-            self.inject_for(Fault::Kill(self.world.get_primary(actor)), millis(1))?;
+            // Only a restart ends the turn, also on a former primary to which the shard may return.
+            let mut nodes = self.world.list_nodes_with_long_turn(Duration::from_secs(3600));
+            nodes.insert(self.world.get_primary(actor));
+            nodes.into_iter().try_for_each(|node| self.inject_for(Fault::Kill(node), millis(1)))?;
         }
         Ok(())
     }

@@ -85,6 +85,12 @@ impl World {
         self.nodes.iter().map(|node| node.handler_crash_count).sum()
     }
 
+    /// Returns the nodes that run a turn, discarded or not, which lasts longer than `duration` from now.
+    pub fn list_nodes_with_long_turn(&self, duration: Duration) -> BTreeSet<usize> {
+        let time = self.get_time() + duration;
+        (0..self.nodes.len()).filter(|index| self.nodes[*index].has_turn_beyond(time)).collect()
+    }
+
     /// Returns how many writes the node has started.
     pub fn get_write_count(&self, node_index: usize) -> u64 {
         self.nodes[node_index].disk.write_count
