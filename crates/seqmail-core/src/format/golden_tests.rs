@@ -220,7 +220,11 @@ impl Listing {
         self.add_enum(&SlowResource::ALL);
         self.add_enum(&[
             ClockMessage::Request { sent_at: 1 },
-            ClockMessage::Reply { sent_at: 1, wall_time: 2 },
+            ClockMessage::Reply {
+                sent_at: 1,
+                wall_time: 2,
+                outdated_offsets: vec![(SHARD, (3, 4))],
+            },
             ClockMessage::Stepped,
         ]);
         let hold = Hold { recipient: ACTOR, sender: Some(PEER) };

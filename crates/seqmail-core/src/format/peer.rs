@@ -66,7 +66,7 @@ pub enum PeerMessage {
 }
 
 /// Measures a peer's wall clock. `sent_at` is the requester's monotonic time, in microseconds.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ClockMessage {
     Request {
         sent_at: u64,
@@ -74,6 +74,9 @@ pub enum ClockMessage {
     Reply {
         sent_at: u64,
         wall_time: WallTime,
+        /// For each shard that the sender did not run when its clock jumped: the offset that the
+        /// shard had recorded for the sender, and the true one.
+        outdated_offsets: Vec<(ShardId, (i64, i64))>,
     },
     /// The sender's wall clock has jumped, so its earlier replies are void.
     Stepped,

@@ -34,6 +34,8 @@ pub(super) struct PeerClocks {
 struct PeerClock {
     next_request_at: Instant,
     sample: Option<ClockSample>,
+    /// The peer's own `PeerClocks::outdated_offsets` at the time of `sample`.
+    outdated_offsets: Vec<(ShardId, (i64, i64))>,
 }
 
 impl PeerClocks {
@@ -70,15 +72,16 @@ impl PeerClocks {
         table: &Table,
         log: &mut ShardLog,
     ) {
-        if let Some((recorded, offset)) = self.outdated_offsets.remove(&shard)
-            && recorded == log.get_clock_offset(node_id)
-            && offset > recorded
-        {
-            log.set_clock_offset(node_id, offset);
-        }
+        apply_forward_step(node_id, self.outdated_offsets.remove(&shard), log);
         let assignment = &table.assignments[shard.to_index()];
         let find_sample = |peer| Some((peer, self.peers.get(&peer)?.sample?));
         if assignment.has_incoming_primary() {
+            // No host records a step during the move, and no sample shows one that all clocks have made.
+            for peer in assignment.complete {
+                let mut entries =
+                    self.peers.get(&peer).into_iter().flat_map(|it| &it.outdated_offsets);
+                apply_forward_step(peer, entries.find(|it| it.0 == shard).map(|it| it.1), log);
+            }
             let samples = assignment.complete.into_iter().filter_map(find_sample);
             return log.measure_own_offset(node_id, samples);
         }
@@ -89,6 +92,16 @@ impl PeerClocks {
         let previous = self.previous_replicas.get(&shard).filter(|_| machines.len() > 2);
         let replicas = replicas.filter(|peer| previous.is_none_or(|ids| ids.contains(peer)));
         log.check_own_clock(node_id, replicas.filter_map(find_sample));
+    }
+}
+
+/// Records the true offset of `node_id`, if its clock has jumped ahead of the one that `log` still has.
+fn apply_forward_step(node_id: NodeId, outdated_offset: Option<(i64, i64)>, log: &mut ShardLog) {
+    if let Some((recorded, offset)) = outdated_offset
+        && recorded == log.get_clock_offset(node_id)
+        && offset > recorded
+    {
+        log.set_clock_offset(node_id, offset);
     }
 }
 
@@ -122,15 +135,25 @@ impl Node {
         let now = self.now;
         match message {
             ClockMessage::Request { sent_at } => {
-                let reply = ClockMessage::Reply { sent_at, wall_time: self.wall_time };
+                let table = self.tables.table.as_ref();
+                let is_replica = |shard| {
+                    let assignment = table.and_then(|table| table.get_assignment(shard));
+                    assignment
+                        .is_some_and(|it| it.iter_replicas().any(|id| id == self.config.node_id))
+                };
+                let entries = self.clocks.outdated_offsets.iter().filter(|it| is_replica(*it.0));
+                let outdated_offsets = entries.map(|(shard, offsets)| (*shard, *offsets)).collect();
+                let reply =
+                    ClockMessage::Reply { sent_at, wall_time: self.wall_time, outdated_offsets };
                 self.links.sender.send(peer, PeerMessage::Clock(reply));
             }
             ClockMessage::Stepped => self.clocks.discard_sample(peer),
-            ClockMessage::Reply { sent_at, wall_time } => {
+            ClockMessage::Reply { sent_at, wall_time, outdated_offsets } => {
                 let Some(clock) = self.clocks.peers.get_mut(&peer) else { return };
                 let min = wall_time.wrapping_sub(self.wall_time) as i64;
                 let max = min.saturating_add_unsigned(now.0.saturating_sub(sent_at));
                 clock.sample = Some(ClockSample { min, max });
+                clock.outdated_offsets = outdated_offsets;
                 clock.next_request_at = now + SAMPLE_INTERVAL;
                 self.clocks.last_update = None;
                 for shard in std::mem::take(&mut self.clocks.waiting_shards) {

@@ -252,6 +252,16 @@ fn relative_timer_keeps_its_delay_on_a_primary_whose_clock_was_never_measured() 
 }
 
 #[test]
+fn relative_timer_keeps_its_delay_if_all_clocks_jump_ahead_during_a_move() {
+    for delay_micros in [0, 300, 600, 1000, 2000, 4000] {
+        check_timer_through_return(|world, _| {
+            world.run_for(millis(delay_micros) / 1000)?;
+            world.inject_all((0..MACHINE_COUNT).map(|it| Fault::ClockStep(it, 30_000_000)))
+        });
+    }
+}
+
+#[test]
 fn relative_timer_keeps_its_delay_if_the_clock_of_an_incoming_primary_steps() {
     check_timer_through_return(|world, subject| {
         (0..400).try_for_each(|index| {
