@@ -24,7 +24,7 @@ const MAX_LOG_RATIO: usize = 2;
 /// and are those of about this many saves at most.
 const MAX_LOGGED_SAVE_COUNT: usize = 256;
 /// A load replays for at most this long for each byte of the value, about 64 ms for 1 MB,
-const REPLAY_NANOSECONDS_PER_BYTE: u64 = 64;
+pub(crate) const REPLAY_NANOSECONDS_PER_BYTE: u64 = 64;
 /// or for this long if that is more.
 const MIN_REPLAY_BUDGET: Duration = Duration::from_millis(1);
 
