@@ -18,6 +18,12 @@ import seqmail
 resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 app = seqmail.App("script")
 
+def block_until_fixed():
+    time.sleep(3)
+    pathlib.Path(f"pid-{{os.getpid()}}").touch()
+    while pathlib.Path("bug").exists():
+        time.sleep(0.05)
+
 @app.actor(1)
 class Cell:
     def __init__(self, key):
@@ -90,24 +96,22 @@ def test_launch_names_the_actor_and_resumes_after_a_fix(
 
 
 def test_launch_outlasts_outside_kills_during_one_long_turn(tmp_path: Path) -> None:
-    statement = "time.sleep(3); os.symlink(str(os.getpid()), 'pid'); time.sleep(3600)"
-    script = SCRIPT.format(condition="context.key == 17", statement=statement)
+    script = SCRIPT.format(condition="context.key == 17", statement="block_until_fixed()")
     (tmp_path / "model.py").write_text(script)
     (tmp_path / "config.toml").write_text("[launch]\nsuspension_timeout = '0.1s'")
     (tmp_path / "bug").touch()
     command = [sys.executable, "model.py", "launch", "--run-dir", "run", "--config", "config.toml"]
-    link, log_path = tmp_path / "pid", tmp_path / "log"
+    log_path = tmp_path / "log"
     with log_path.open("w") as log, subprocess.Popen(command, cwd=tmp_path, stderr=log) as launcher:
         try:
-            for index in range(8):
-                while not link.is_symlink():
+            for _ in range(8):
+                # After a move, the discarded turn and its repetition both report their processes.
+                while not (path := next(tmp_path.glob("pid-*"), None)):
                     assert launcher.poll() is None, log_path.read_text()
                     time.sleep(0.05)
-                process_id = int(link.readlink().name)
-                link.unlink()
-                if index == 7:
-                    (tmp_path / "bug").unlink()
-                os.kill(process_id, signal.SIGKILL)
+                path.unlink()
+                os.kill(int(path.name.removeprefix("pid-")), signal.SIGKILL)
+            (tmp_path / "bug").unlink()
             assert launcher.wait(300) == 0, log_path.read_text()
         finally:
             launcher.kill()

@@ -10,7 +10,7 @@ import pytest
 from process_support import wait_until
 
 SCRIPT = """
-import os, signal, threading
+import contextlib, os, signal, threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 import seqmail
@@ -26,9 +26,12 @@ class Agent:
         pass
 
 def signal_nodes(number):
-    for path in Path(f"/proc/{os.getppid()}/task").glob("*/children"):
-        for process_id in set(map(int, path.read_text().split())) - {os.getpid()}:
-            os.kill(process_id, number)
+    for name in os.listdir(tasks := f"/proc/{os.getppid()}/task"):
+        # A thread of the launcher can end after the listing.
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            process_ids = Path(tasks, name, "children").read_text().split()
+            for process_id in set(map(int, process_ids)) - {os.getpid()}:
+                os.kill(process_id, number)
 
 @app.on_start
 def read_in_thread(run):

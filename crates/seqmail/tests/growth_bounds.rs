@@ -197,9 +197,10 @@ fn list_models_of_one_shard(client: &Client, count: usize) -> Vec<Address<Model>
     (0..).map(Address::new).filter(is_local).take(count).collect()
 }
 
-/// Only the size of the whole inbox limits the sum over the recipients.
+/// An expected failure: only the size of the whole inbox limits the sum over the recipients.
 #[test]
-fn multicast_beside_the_messages_of_other_actors_stops_until_the_limits_are_raised() {
+#[should_panic(expected = "the actors without voters have reached their bound")]
+fn multicast_counts_once_beside_the_messages_of_other_actors() {
     let (_cluster, client) = start_cluster();
     let mut models = list_models_of_one_shard(&client, 41);
     let other_models = models.split_off(40);
@@ -210,9 +211,11 @@ fn multicast_beside_the_messages_of_other_actors_stops_until_the_limits_are_rais
     wait_for_parked_bytes(&client, GROWTH_BYTES);
     models.iter().for_each(|model| client.send(*model, &vec![]).unwrap());
     client.send(CLOCK, &Source { models, vote_bytes: 50_000, remaining_count: 60 }).unwrap();
-    wait_for_delay(&client, |cause| matches!(cause, DelayCause::Voterless { .. }));
-    let (_cluster, client) = raise_limits(&client);
     wait_until("the clock has sent every vote", || {
+        let nodes = client.get_status().unwrap().nodes.into_iter().flat_map(|node| node.status);
+        let mut delays = nodes.flat_map(|node| node.metrics.delays);
+        let is_full = delays.any(|delay| matches!(delay.cause, DelayCause::Voterless { .. }));
+        assert!(!is_full, "the actors without voters have reached their bound");
         client.read(CLOCK).unwrap().filter(|clock| clock.remaining_count == 0)
     });
 }

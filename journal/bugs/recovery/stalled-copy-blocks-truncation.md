@@ -15,4 +15,4 @@ The cost is that such a copy starts again. A copy that is slow but keeps arrivin
 
 ## Test
 
-`stalled_full_copy_does_not_block_truncation_and_starts_again` in `crates/seqmail-sim/tests/scenarios/standbys.rs`.
+`stalled_full_copy_does_not_block_truncation_and_starts_again` in `crates/seqmail-sim/tests/scenarios/standbys.rs`. `slow_full_copy_does_not_block_truncation` is an expected failure.

@@ -238,3 +238,35 @@ fn any_three_slow_machines_of_seven_lose_at_least_half_of_their_shards() {
         }
     }
 }
+
+/// An expected failure: the node looks repaired whenever its shards have left. All links are equal,
+/// and only these shards together fill one.
+#[test]
+#[should_panic(expected = "the node has lost all its shards three times")]
+fn shards_do_not_keep_returning_to_a_node_whose_link_they_fill() {
+    let (machine_count, period, tick_count) = (9, millis(300), 600);
+    for seed in 0..4 {
+        let report = run_scenario(WorldConfig::new(seed, machine_count), |world| {
+            world.create_cluster()?;
+            let slowdown = Slowdown::Link(100_000);
+            world.inject_all((0..machine_count).map(|it| Fault::SlowMachine(it, slowdown)))?;
+            world.run_for(seconds(3))?;
+            let recipients: Vec<_> = (1..machine_count)
+                .map(|node| world.add_subject(|it| it[0] == node).actor)
+                .collect();
+            for status in world.get_status(0).unwrap().shards {
+                let (sender, recipients) = (world.add_actor(status.shard), recipients.clone());
+                world.submit_command(sender, Reaction::Tick { recipients, period, tick_count });
+            }
+            let mut relief_count = 0;
+            for _ in 0..tick_count {
+                let had_shards = count_primaries(world, 0) > 0;
+                world.run_for(period)?;
+                relief_count += usize::from(had_shards && count_primaries(world, 0) == 0);
+                assert!(relief_count < 3, "the node has lost all its shards three times");
+            }
+            world.check_convergence()
+        });
+        assert!(report.result.is_ok(), "{report}");
+    }
+}

@@ -176,41 +176,56 @@ fn votes_that_exceed_the_windows_and_the_lanes_queues_are_not_parked() {
 }
 
 /// The stopped component's votes precede the other's in every lane, so no acknowledgement passes them.
+fn measure_peak_outbox_bytes(seed: u64, should_hang: bool) -> u64 {
+    let mut config = build_dense_mesh(seed, 30);
+    (config.limits.receive_window_bytes, config.limits.lane_queue_bytes) = (16 << 10, 1 << 10);
+    let vertices = &mut config.workload.step_graph.vertices;
+    vertices.extend((0..VERTEX_COUNT).map(|index| Vertex {
+        voters: [1, 7, 23].map(|it| DENSE_VERTEX_COUNT + (index + it) % VERTEX_COUNT).into(),
+        step_time: Duration::ZERO,
+    }));
+    let mut peak_bytes = 0;
+    let report = run_scenario(config, |world| {
+        world.create_cluster()?;
+        world.wait_until_redundant()?;
+        world.start_steps();
+        measure_steps(world, 5)?;
+        if should_hang {
+            world.inject(Fault::SlowActor(get_vertex(world, DENSE_VERTEX_COUNT), seconds(20)))?;
+        }
+        while count_steps(world) < 25 {
+            world.run_for(millis(2))?;
+            let shards = iter_statuses(world).flat_map(|it| it.shards);
+            peak_bytes = peak_bytes.max(shards.map(|shard| shard.outbox_bytes).sum());
+        }
+        world.lift_all()?;
+        world.check_convergence()
+    });
+    assert!(report.result.is_ok(), "{report}");
+    peak_bytes
+}
+
+fn assert_outboxes_beside_hung_actor(max_percent: u64) {
+    for seed in 0..2 {
+        let [baseline_bytes, peak_bytes] =
+            [false, true].map(|it| measure_peak_outbox_bytes(seed, it));
+        assert!(
+            peak_bytes < baseline_bytes * max_percent / 100,
+            "the outboxes peak at {peak_bytes} bytes against {baseline_bytes}"
+        );
+    }
+}
+
 #[test]
 fn hung_step_actor_beside_a_running_component_keeps_few_steps_in_the_outboxes() {
-    let measure_peak_bytes = |seed: u64, should_hang: bool| {
-        let mut config = build_dense_mesh(seed, 30);
-        (config.limits.receive_window_bytes, config.limits.lane_queue_bytes) = (16 << 10, 1 << 10);
-        let vertices = &mut config.workload.step_graph.vertices;
-        vertices.extend((0..VERTEX_COUNT).map(|index| Vertex {
-            voters: [1, 7, 23].map(|it| DENSE_VERTEX_COUNT + (index + it) % VERTEX_COUNT).into(),
-            step_time: Duration::ZERO,
-        }));
-        let mut peak_bytes = 0;
-        let report = run_scenario(config, |world| {
-            world.create_cluster()?;
-            world.wait_until_redundant()?;
-            world.start_steps();
-            measure_steps(world, 5)?;
-            if should_hang {
-                world
-                    .inject(Fault::SlowActor(get_vertex(world, DENSE_VERTEX_COUNT), seconds(20)))?;
-            }
-            while count_steps(world) < 25 {
-                world.run_for(millis(2))?;
-                let shards = iter_statuses(world).flat_map(|it| it.shards);
-                peak_bytes = peak_bytes.max(shards.map(|shard| shard.outbox_bytes).sum());
-            }
-            world.lift_all()?;
-            world.check_convergence()
-        });
-        assert!(report.result.is_ok(), "{report}");
-        peak_bytes
-    };
-    for seed in 0..2 {
-        let [baseline_bytes, peak_bytes] = [false, true].map(|it| measure_peak_bytes(seed, it));
-        assert!(peak_bytes < 9 * baseline_bytes / 2, "{peak_bytes} bytes against {baseline_bytes}");
-    }
+    assert_outboxes_beside_hung_actor(450);
+}
+
+/// An expected failure: several steps of the running component stay unacknowledged.
+#[test]
+#[should_panic(expected = "the outboxes peak at")]
+fn hung_step_actor_beside_a_running_component_does_not_double_the_outboxes() {
+    assert_outboxes_beside_hung_actor(200);
 }
 
 #[test]

@@ -154,47 +154,84 @@ fn node_with_a_slower_replay_keeps_its_shards_after_a_power_loss() {
     });
 }
 
+const JOURNAL_TARGET_BYTES: usize = 1 << 20;
+/// A delta of this size is sent as a full copy.
+const FULL_COPY_BYTES: usize = 17 << 20;
+
+fn build_full_copy_config(seed: u64) -> WorldConfig {
+    let mut config = build_five_machines(seed);
+    (config.limits.part_bytes, config.limits.repair_bytes_per_second) = (32 << 10, 2 << 20);
+    config.limits.journal_target_bytes = JOURNAL_TARGET_BYTES;
+    config.workload.max_state_bytes = FULL_COPY_BYTES;
+    // As without a controller quorum, no new epoch discards the copy.
+    config.timeouts.failure = seconds(600);
+    config
+}
+
+/// Returns the subject whose standby receives the copy, and one whose commits that node journals.
+fn start_full_copy(world: &mut World) -> Outcome<[Subject; 2]> {
+    world.create_cluster()?;
+    let client_nodes = world.list_client_nodes();
+    let subject = world.add_subject_apart(&client_nodes);
+    let writer = world.add_subject(|nodes| {
+        nodes[..2].contains(&subject.standby) && !nodes[..2].contains(&subject.primary)
+    });
+    world.start_capture();
+    world.send_reaction(0, subject.actor, Reaction::Store(vec![1; FULL_COPY_BYTES]));
+    world.run_until("a full copy has started", |world| {
+        world.iter_captured(subject.primary, subject.standby).any(|captured| {
+            matches!(&captured.message, PeerMessage::Replication {
+                message: ReplicationMessage::Update(header, _), ..
+            } if header.base.is_none() && !header.is_first && !header.is_last)
+        })
+    })?;
+    Ok([subject, writer])
+}
+
+fn commit_state(world: &mut World, writer: Subject, fill_byte: u8) -> Outcome {
+    let message = world.send_reaction(0, writer.actor, Reaction::Store(vec![fill_byte; 32 << 10]));
+    world.run_until("the state is committed", |world| is_confirmed(world, message))
+}
+
+/// An expected failure: the copy's first fragment pins every later record.
+#[test]
+#[should_panic(expected = "the journal is not truncated")]
+fn slow_full_copy_does_not_block_truncation() {
+    const BYTES_PER_SECOND: usize = 256 << 10;
+    let mut config = build_full_copy_config(0);
+    config.limits.repair_bytes_per_second = BYTES_PER_SECOND;
+    let report = run_scenario(config, |world| {
+        let [subject, writer] = start_full_copy(world)?;
+        let start_time = world.get_time();
+        for index in 0..=u8::MAX {
+            commit_state(world, writer, index)?;
+        }
+        assert!(!world.get_subject_status(subject).standby_lag.is_zero(), "the copy has ended");
+        let copied_bytes =
+            BYTES_PER_SECOND * (1 + (world.get_time() - start_time).as_secs() as usize);
+        let byte_count = world.get_status(subject.standby).unwrap().journal_bytes as usize;
+        assert!(
+            byte_count < 3 * JOURNAL_TARGET_BYTES + 2 * copied_bytes,
+            "the journal is not truncated: {byte_count} bytes, of which the copy has {copied_bytes}"
+        );
+        Ok(())
+    });
+    assert!(report.result.is_ok(), "{report}");
+}
+
 #[test]
 fn stalled_full_copy_does_not_block_truncation_and_starts_again() {
-    const TARGET_BYTES: usize = 1 << 20;
-    // A delta of this size is sent as a full copy.
-    const STATE_BYTES: usize = 17 << 20;
-    let build_config = |seed| {
-        let mut config = build_five_machines(seed);
-        (config.limits.part_bytes, config.limits.repair_bytes_per_second) = (32 << 10, 2 << 20);
-        config.limits.journal_target_bytes = TARGET_BYTES;
-        config.workload.max_state_bytes = STATE_BYTES;
-        // As without a controller quorum, no new epoch discards the copy.
-        config.timeouts.failure = seconds(600);
-        config
-    };
     for (seed, is_link_reset) in [(0, false), (1, true)] {
-        let report = run_scenario(build_config(seed), |world| {
-            world.create_cluster()?;
-            let client_nodes = world.list_client_nodes();
-            let subject = world.add_subject_apart(&client_nodes);
-            let writer = world.add_subject(|nodes| {
-                nodes[..2].contains(&subject.standby) && !nodes[..2].contains(&subject.primary)
-            });
-            world.start_capture();
-            world.send_reaction(0, subject.actor, Reaction::Store(vec![1; STATE_BYTES]));
-            world.run_until("a full copy has started", |world| {
-                world.iter_captured(subject.primary, subject.standby).any(|captured| {
-                    matches!(&captured.message, PeerMessage::Replication {
-                        message: ReplicationMessage::Update(header, _), ..
-                    } if header.base.is_none() && !header.is_first && !header.is_last)
-                })
-            })?;
+        let report = run_scenario(build_full_copy_config(seed), |world| {
+            let [subject, writer] = start_full_copy(world)?;
             // The capture shows a fragment when it is sent, and the block would keep it from arriving.
             world.run_for(millis(20))?;
             let block = world.build_block(&[subject.primary], &[subject.standby]);
             world.inject(block.clone())?;
             for index in 0..200 {
-                let reaction = Reaction::Store(vec![index; 32 << 10]);
-                let message = world.send_reaction(0, writer.actor, reaction);
-                world.run_until("the state is committed", |world| is_confirmed(world, message))?;
+                commit_state(world, writer, index)?;
                 let byte_count = world.get_status(subject.standby).unwrap().journal_bytes as usize;
-                assert!(byte_count < 3 * TARGET_BYTES, "{index}: {byte_count}");
+                assert!(byte_count < 3 * JOURNAL_TARGET_BYTES, "{index}: {byte_count}");
             }
             if is_link_reset {
                 world.reset_link(subject.primary, subject.standby);

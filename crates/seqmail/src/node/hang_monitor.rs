@@ -79,6 +79,7 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
+    use crate::testing::allocate_address;
     use crate::{App, ClusterFile, Node, NodeOptions};
 
     const DIRECTORY_VARIABLE: &str = "SEQMAIL_HUNG_NODE_DIRECTORY";
@@ -87,7 +88,7 @@ mod tests {
     fn hung_node_prints_its_stacks_and_aborts() {
         if let Some(directory) = env::var_os(DIRECTORY_VARIABLE) {
             let cluster =
-                ClusterFile::generate(vec!["127.0.0.1:1".into(), "127.0.0.1:2".into()]).unwrap();
+                ClusterFile::generate(vec![allocate_address(), allocate_address()]).unwrap();
             let listen = Some("127.0.0.1:0".parse().unwrap());
             let options = NodeOptions { listen, ..NodeOptions::new(directory) };
             let node = Node::start(&App::new("hang", 1), &cluster, options).unwrap();

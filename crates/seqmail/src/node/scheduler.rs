@@ -973,6 +973,23 @@ mod tests {
         assert!(matches!(scheduler.take_task(1501), Some(Task::SlowTurn(..))));
     }
 
+    /// An expected failure: the threads that are kept for other types lower the bound of one type.
+    #[test]
+    #[should_panic(expected = "hung turns stop their type")]
+    fn healthy_actor_runs_beside_2000_hung_turns_of_its_type() {
+        let mut scheduler = start_scheduler(2);
+        for worker in 0..2000 {
+            scheduler.record_stalled_group(worker, ACTOR.group);
+            scheduler.handle_stall(worker, Workload::Blocking);
+            scheduler.handle_overdue(worker);
+            take_loop_task(&mut scheduler, worker + 1);
+            assert!(
+                !scheduler.is_quota_exhausted(ACTOR.group),
+                "{worker} hung turns stop their type"
+            );
+        }
+    }
+
     #[test]
     fn mixed_turns_get_threads_by_their_cpu_shares_and_delay_no_blocking_one() {
         let mut scheduler = start_scheduler(2);
