@@ -318,7 +318,11 @@ pub fn declaration_of_a_launch_ends_when_its_host_returns() {
     let cluster = ClusterFile::load(&workspace.get_path(workspace.cluster_path)).unwrap();
     let client = Client::connect_anonymous(&cluster).unwrap();
     wait_until("the host is in the controller", || {
-        client.get_status().ok()?.table.filter(|table| table.controllers.len() == 3)
+        // The table lists the lost node as a member for a moment after the declaration.
+        let status = client.get_status().ok()?;
+        let table = status.table.as_ref().filter(|table| table.controllers.len() == 3)?;
+        let has_returned = |id: &_| !table.is_lost(*id) && status.has_answer_from(*id);
+        table.controllers.iter().all(has_returned).then_some(())
     });
     client.wait_until_redundant().unwrap();
 
