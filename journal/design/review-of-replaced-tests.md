@@ -50,7 +50,7 @@ Three open bugs had no test:
 
 | Expected failure | Result |
 |-|-|
-| `shards_do_not_keep_returning_to_a_node_whose_link_they_fill` | The node loses all its shards three times within three minutes. The manual had called that a limit, although [its proposed fix was not built](../bugs/overload/portable-moves-gather-outboxes.md). At 1.5 times that load, the shards fill other links too, and the table was still changing after 160 s. |
+| `shards_do_not_keep_returning_to_a_node_whose_link_they_fill` | The node is relieved three times within three minutes. The manual had called that a limit, although [its proposed fix was not built](../bugs/overload/portable-moves-gather-outboxes.md). At 1.5 times that load, the shards fill other links too, and the table was still changing after 160 s. |
 | `hung_step_actor_beside_a_running_component_does_not_double_the_outboxes` | 3.8 times the bytes without the hang |
 | `slow_full_copy_does_not_block_truncation` | A journal of 10.3 MB, with a target of 1 MiB and under 0.8 MB of the copy |
 

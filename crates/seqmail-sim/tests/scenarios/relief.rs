@@ -242,7 +242,7 @@ fn any_three_slow_machines_of_seven_lose_at_least_half_of_their_shards() {
 /// An expected failure: the node looks repaired whenever its shards have left. All links are equal,
 /// and only these shards together fill one.
 #[test]
-#[should_panic(expected = "the node has lost all its shards three times")]
+#[should_panic(expected = "the node has been relieved three times")]
 fn shards_do_not_keep_returning_to_a_node_whose_link_they_fill() {
     let (machine_count, period, tick_count) = (9, millis(300), 600);
     for seed in 0..4 {
@@ -258,12 +258,14 @@ fn shards_do_not_keep_returning_to_a_node_whose_link_they_fill() {
                 let (sender, recipients) = (world.add_actor(status.shard), recipients.clone());
                 world.submit_command(sender, Reaction::Tick { recipients, period, tick_count });
             }
+            let is_relieved =
+                |world: &World| world.get_table().members[&world.get_node_id(0)].relief.is_some();
             let mut relief_count = 0;
             for _ in 0..tick_count {
-                let had_shards = count_primaries(world, 0) > 0;
+                let was_relieved = is_relieved(world);
                 world.run_for(period)?;
-                relief_count += usize::from(had_shards && count_primaries(world, 0) == 0);
-                assert!(relief_count < 3, "the node has lost all its shards three times");
+                relief_count += usize::from(!was_relieved && is_relieved(world));
+                assert!(relief_count < 3, "the node has been relieved three times");
             }
             world.check_convergence()
         });
