@@ -9,7 +9,7 @@ use seqmail_core::format::decode_value;
 use super::status::POLL_INTERVAL;
 use super::{Client, ClientError};
 use crate::query::{Query, StateQuery};
-use crate::state::has_event_log;
+use crate::state::{REPLAY_NANOSECONDS_PER_BYTE, has_event_log};
 use crate::{ActorId, Table};
 
 /// A query has one state, or several with up to this many bytes.
@@ -17,7 +17,7 @@ const MAX_BATCH_BYTES: usize = 4 << 20;
 /// Half of what a node queues.
 const MAX_PARALLEL_QUERY_COUNT: usize = 16;
 /// A replica's replay can wait for any turn that holds its interpreter, so the next one is soon asked.
-/// The timeout doubles once each has been.
+/// The timeout also has the replays' budget, and doubles once each replica has been asked.
 const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// States of one shard, by their indexes.
@@ -68,6 +68,10 @@ impl Client {
             let window: Vec<_> =
                 batches.drain(..batches.len().min(MAX_PARALLEL_QUERY_COUNT)).collect();
             let list_replicas = |batch: &Batch| list_addresses(&table, actors[batch.indexes[0]]);
+            // One node may have to replay them all.
+            let byte_count: u64 = window.iter().map(|batch| batch.byte_count as u64).sum();
+            let first_timeout = FIRST_ATTEMPT_TIMEOUT
+                + Duration::from_nanos(byte_count * REPLAY_NANOSECONDS_PER_BYTE);
             let answers = self.send_queries(window.iter().map(|batch| {
                 let addresses = list_replicas(batch);
                 let address = addresses.iter().cycle().nth(batch.attempt_count)?;
@@ -76,9 +80,7 @@ impl Client {
                 let query = Query::State(StateQuery::ConvertStates(entries.flatten().collect()));
                 let round_count = (batch.attempt_count / addresses.len()).min(20);
                 let timeout = match should_wait {
-                    true => {
-                        (FIRST_ATTEMPT_TIMEOUT * (1 << round_count)).min(deadline.get_remaining())
-                    }
+                    true => (first_timeout * (1 << round_count)).min(deadline.get_remaining()),
                     false => deadline.get_remaining(),
                 };
                 Some((*address, query, timeout))

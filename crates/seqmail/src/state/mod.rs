@@ -20,6 +20,7 @@ use seqmail_core::turn::SaveFormat;
 
 pub use buffer::TrackedBuffer;
 use collector::{Collector, Purpose};
+pub(crate) use event_log::REPLAY_NANOSECONDS_PER_BYTE;
 pub use event_log::{EventLog, EventStart, SavedValue};
 pub use event_sourced::{EventFunction, EventSourced};
 use layout::{EVENTS_FORMAT, Layout, PLAIN_FORMAT};
