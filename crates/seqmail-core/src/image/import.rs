@@ -16,7 +16,7 @@ use crate::id::{ActorId, GroupId, SequenceNumber};
 /// former shard, and those copies join one chunk.
 #[derive(Default)]
 pub(crate) struct ImportedChunks {
-    /// By sender and hash of the payload, the ascending ids of the chunks with one large message.
+    /// By sender and hash of the payload, the ascending ids of the chunks with one large message that can be joined.
     large_messages: FxHashMap<(ActorId, u64), Vec<ChunkId>>,
     /// The last chunk of each queue.
     last_ids: FxHashMap<QueueId, ChunkId>,
@@ -114,20 +114,28 @@ impl ShardLog {
         let last_id = queues.iter().filter_map(|queue| chunks.last_ids.get(queue)).max();
         let key = (message.actor, FxBuildHasher.hash_one(message.payload));
         let ids = chunks.large_messages.entry(key).or_default();
-        if let Some(&id) = ids.get(ids.partition_point(|id| Some(id) <= last_id)) {
+        let index = ids.partition_point(|id| Some(id) <= last_id);
+        while let Some(&id) = ids.get(index) {
             let stored = self.image.find_chunk(id).expect("an import removes no chunk");
+            let stored = ChunkView::parse_valid(stored);
+            // A join journals the whole directory, which must cost less than another copy of the payload.
+            if stored.get_directory_length() >= message.payload.len() {
+                ids.remove(index);
+                continue;
+            }
             let (mut tags, mut stored_payload) = (Vec::new(), &[][..]);
-            ChunkView::parse_valid(stored).visit_deliveries(|stored_message, _, tag| {
+            stored.visit_deliveries(|stored_message, _, tag| {
                 stored_payload = stored_message.payload;
                 tags.push(tag);
             });
-            if stored_payload == message.payload {
-                tags.extend(deliveries.iter().map(|delivery| DeliveryTag::from(*delivery)));
-                let mut chunk = ChunkWriter::default();
-                chunk.write_message(message, tags);
-                self.replace_deliveries(id, chunk);
-                return id;
+            if stored_payload != message.payload {
+                break;
             }
+            tags.extend(deliveries.iter().map(|delivery| DeliveryTag::from(*delivery)));
+            let mut chunk = ChunkWriter::default();
+            chunk.write_message(message, tags);
+            self.replace_deliveries(id, chunk);
+            return id;
         }
         let id = self.import_chunk(&[(message, deliveries)]);
         ids.push(id);

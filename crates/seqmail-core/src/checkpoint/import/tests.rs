@@ -138,6 +138,24 @@ fn restore_shares_the_votes_that_former_shards_have_parked_in_different_orders()
     assert_eq!(inbox_bytes / VOTE_BYTES, 4);
 }
 
+#[test]
+fn restore_of_equal_messages_journals_no_more_than_their_payloads() {
+    let (mut log, mut chunks) = (ShardLog::new(Default::default()), ImportedChunks::default());
+    let (payload, mut journal_bytes) = (Bytes::from(vec![0; MIN_SHARED_BYTES]), 0);
+    let message_count = 4000;
+    for key in 0..message_count {
+        let recipient = ActorId { group: 1, key: key as u64 };
+        let deliveries = vec![Delivery { recipient, sequence: 1, kind: DeliveryKind::Next }];
+        let record = Record::Parked { sender: SENDER, payload: payload.clone(), deliveries };
+        log.import_records(&[record], &mut chunks, |_, _| false);
+        journal_bytes += log.seal_record(Epoch(1)).get_length();
+    }
+    let (payload_bytes, inbox_bytes) = (message_count * payload.len(), log.image.get_inbox_bytes());
+    assert_eq!(log.image.count_items(), message_count as u64);
+    assert!(journal_bytes < payload_bytes, "journal_bytes is {journal_bytes}");
+    assert!(inbox_bytes < payload_bytes / 20, "inbox_bytes is {inbox_bytes}");
+}
+
 /// A change of these bytes needs a new `FILE_VERSION`.
 #[test]
 fn encoding_of_a_parked_multicast_is_stable() {
