@@ -32,7 +32,7 @@ A model that had written none of them read these. A cost that was not measured d
 | `uncertain_cycle_stops_at_an_equal_share_…`, and "No deadlock" | The [proof](../bugs/runtime/uncertain-cycle-stops-silently.md) is sound for the bound: bounded memory cannot let any number of queues reach it. It does not show that the wait must be endless, since a launch could find the deadlock in a cut. | The test stays. The guarantee has its earlier wording, and the missing error is a known issue. |
 | `multicast_beside_the_messages_of_other_actors_stops_…` | Inverted, and that proof does not cover it: its 3 MB fit a separate bound, and are counted 40 times. | The expected failure `multicast_counts_once_beside_the_messages_of_other_actors` is back. No test now restores that stop with larger limits. |
 | "Commits up to 200 ms later" | Narrowed to quiet shards for an estimated cost. The former expected failure passes only because its shard is quiet. | The earlier wording, and the expected failure `read_sees_many_finished_turns_while_the_next_one_hangs` |
-| `turns_run_beside_any_number_of_hung_ones` | Rightly removed, since each hung turn keeps a thread. But the quotas lowered one type's bound from 2,047 to 1,867, which more threads would avoid. | The expected failure `healthy_actor_runs_beside_2000_hung_turns_of_its_type` |
+| `turns_run_beside_any_number_of_hung_ones` | Rightly removed, since each hung turn keeps a thread. But the quotas lowered one type's bound from 2,047 to 1,867, until the node got more threads. | `healthy_actor_runs_beside_2047_hung_turns_of_its_type` |
 | `actors_that_block_together_…`, now counts of passes | Weaker than 100 ms, after a measured attempt, and a test may not assert wall time. The counts are stricter than before: 7 passes instead of 15. | None |
 | `turns_that_block_and_then_compute_…` | The old test contradicted the promise that a turn stops counting after 2 s. The new one needs only one round with at most 8 of 24 turns at once, and a unit test has the exact counts. | None |
 | `timer_throttle.rs` | Stricter: 1.5 instead of 2, four seeds, and exact counts of ticks | None |

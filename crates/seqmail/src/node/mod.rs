@@ -5,7 +5,6 @@
 
 mod checkpoint_files;
 mod cpu_sampler;
-mod cpu_share;
 mod creation;
 mod hang_monitor;
 mod io_pass;

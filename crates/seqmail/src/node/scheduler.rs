@@ -20,13 +20,13 @@ use seqmail_core::id::{ActorId, GroupId};
 use seqmail_core::node::ReadyWork;
 use seqmail_core::turn::TurnBatch;
 
-use super::cpu_share::{CpuUsage, FULL_CPU_SHARE};
 use super::thread_quotas::ThreadQuotas;
 use super::watchdog::PERIOD;
 use super::worker::Slice;
 
 /// The most worker threads of one node. The last one runs no turns, so that I/O always continues.
-pub(super) const MAX_WORKER_COUNT: usize = 2048;
+/// One type's quota of them must cover 2,047 hung turns.
+pub(super) const MAX_WORKER_COUNT: usize = 2304;
 
 /// Known slow actors wait while this many threads are busy, not counting the overdue ones.
 const MAX_ACTIVE_WORKER_COUNT: usize = 448;
@@ -61,12 +61,6 @@ const OFFLOADS_PER_STALL: usize = 3;
 /// All of them might compute.
 const MAX_OFFLOADED_COUNT: usize = 32;
 
-/// Mixed turns get this much for each core. They often block together, which would idle the core.
-const MIXED_CPU_SHARE_PER_CORE: usize = 2 * FULL_CPU_SHARE;
-
-/// A mixed turn that sleeps after this many times its predecessor's duration counts as blocking.
-const LONG_SLEEP_FACTOR: u32 = 4;
-
 /// Past this, slow actors are forgotten, so that those that never run again do not accumulate.
 const MAX_SLOW_ACTOR_COUNT: usize = 1 << 16;
 
@@ -92,10 +86,6 @@ pub(super) struct Scheduler {
     /// Indexed by worker: the group of its slow, offloaded or stalled turn.
     groups: Vec<Option<GroupId>>,
     quotas: ThreadQuotas<DeferredTurn>,
-    /// Indexed by worker: what its mixed turn is expected to use, until that is overdue.
-    cpu_usages: Vec<CpuUsage>,
-    /// Includes the dispatched tasks.
-    total_cpu_share: usize,
     /// The dispatched and running tasks of each role.
     role_counts: [usize; 8],
     /// This many more turns start outside the loop.
@@ -104,7 +94,7 @@ pub(super) struct Scheduler {
     has_turn_ended: bool,
     slow_actors: SlowActors,
     /// Started turns of slow actors that wait for a thread, for each workload.
-    deferred_turns: [VecDeque<DeferredTurn>; 3],
+    deferred_turns: [VecDeque<DeferredTurn>; 2],
 }
 
 type DeferredTurn = (Box<TurnBatch>, Workload);
@@ -122,8 +112,6 @@ pub(super) enum Workload {
     /// It sleeps or waits, so it needs a thread and no core.
     Blocking,
     Computing,
-    /// It blocks first, and then computes.
-    Mixed(CpuUsage),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -180,12 +168,11 @@ impl Scheduler {
         let task = self.tasks.pop_front()?;
         self.roles[worker] = Some(task.get_role());
         self.has_assigned_core[worker] = task.get_role() == Role::Computing;
-        (self.groups[worker], self.cpu_usages[worker]) = (task.get_group(), task.get_cpu_usage());
+        self.groups[worker] = task.get_group();
         Some(task)
     }
 
     pub fn end_task(&mut self, worker: usize) {
-        self.total_cpu_share -= std::mem::take(&mut self.cpu_usages[worker]).share;
         if let Some(group) = self.groups[worker].take() {
             self.quotas.remove_thread(group);
         }
@@ -357,13 +344,6 @@ impl Scheduler {
         }
     }
 
-    /// Call after `handle_slow_turn_end`, if the turn has computed.
-    pub fn record_cpu_usage(&mut self, actor: ActorId, usage: CpuUsage) {
-        if self.get_workload(actor) == Some(Workload::Blocking) {
-            Arc::make_mut(&mut self.slow_actors).insert(actor, Workload::Mixed(usage));
-        }
-    }
-
     /// Call before `handle_stall`, if `worker` is in a turn of `group`.
     pub fn record_stalled_group(&mut self, worker: usize, group: GroupId) {
         if self.groups[worker].is_none() {
@@ -408,29 +388,8 @@ impl Scheduler {
         }
     }
 
-    /// `worker` is asleep, `duration` after its turn began. Actors often block together, so a mixed turn
-    /// that does so unexpectedly gives up its share, and lets a few more start without one.
-    pub fn handle_long_sleep(&mut self, worker: usize, duration: Duration) {
-        let expected = self.cpu_usages[worker].duration;
-        if expected.is_zero() || duration < expected * LONG_SLEEP_FACTOR {
-            return;
-        }
-        self.total_cpu_share -= std::mem::take(&mut self.cpu_usages[worker]).share;
-        let index = Workload::Mixed(CpuUsage::default()).get_queue_index();
-        for _ in 0..OFFLOADS_PER_STALL {
-            if self.has_unreserved_worker()
-                && let Some((batch, Workload::Mixed(usage))) =
-                    self.deferred_turns[index].pop_front()
-            {
-                self.dispatch_slow_turn((batch, Workload::Mixed(CpuUsage { share: 0, ..usage })));
-            }
-        }
-        self.dispatch_deferred_turns();
-    }
-
     /// `worker` has been stalled for seconds.
     pub fn handle_overdue(&mut self, worker: usize) {
-        self.total_cpu_share -= std::mem::take(&mut self.cpu_usages[worker]).share;
         match self.roles[worker] {
             Some(Role::Computing | Role::Sleeping) => self.set_role(worker, Some(Role::Overdue)),
             Some(Role::Blocking) => self.set_role(worker, Some(Role::OverdueBlocking)),
@@ -451,8 +410,6 @@ impl Scheduler {
             has_assigned_core: vec![false; MAX_WORKER_COUNT],
             groups: vec![None; MAX_WORKER_COUNT],
             quotas: ThreadQuotas::new(MAX_WORKER_COUNT - RESERVED_WORKER_COUNT),
-            cpu_usages: vec![CpuUsage::default(); MAX_WORKER_COUNT],
-            total_cpu_share: 0,
             role_counts: [0; 8],
             pending_offload_count: 0,
             has_turn_ended: true,
@@ -534,9 +491,6 @@ impl Scheduler {
             && match workload {
                 Workload::Blocking => true,
                 Workload::Computing => self.get_count(Role::Computing) < self.core_count,
-                Workload::Mixed(_) => {
-                    self.total_cpu_share < self.core_count * MIXED_CPU_SHARE_PER_CORE
-                }
             }
     }
 
@@ -555,7 +509,6 @@ impl Scheduler {
 
     fn dispatch(&mut self, task: Task) {
         self.role_counts[task.get_role() as usize] += 1;
-        self.total_cpu_share += task.get_cpu_usage().share;
         task.get_group().into_iter().for_each(|group| self.quotas.add_thread(group));
         match task {
             Task::Loop => self.tasks.push_front(task),
@@ -592,14 +545,6 @@ impl Task {
             Self::SlowTurn(batch, _) | Self::OffloadedTurn(batch) => find_group(batch),
         }
     }
-
-    fn get_cpu_usage(&self) -> CpuUsage {
-        if let Self::SlowTurn(_, Workload::Mixed(usage)) = self {
-            *usage
-        } else {
-            CpuUsage::default()
-        }
-    }
 }
 
 impl Workload {
@@ -607,8 +552,7 @@ impl Workload {
     fn get_queue_index(self) -> usize {
         match self {
             Self::Computing => 0,
-            Self::Mixed(_) => 1,
-            Self::Blocking => 2,
+            Self::Blocking => 1,
         }
     }
 }
@@ -620,7 +564,7 @@ fn find_group(batch: &TurnBatch) -> Option<GroupId> {
 impl From<Workload> for Role {
     fn from(workload: Workload) -> Self {
         match workload {
-            Workload::Blocking | Workload::Mixed(_) => Self::Blocking,
+            Workload::Blocking => Self::Blocking,
             Workload::Computing => Self::Computing,
         }
     }
@@ -973,12 +917,10 @@ mod tests {
         assert!(matches!(scheduler.take_task(1501), Some(Task::SlowTurn(..))));
     }
 
-    /// An expected failure: the threads that are kept for other types lower the bound of one type.
     #[test]
-    #[should_panic(expected = "hung turns stop their type")]
-    fn healthy_actor_runs_beside_2000_hung_turns_of_its_type() {
+    fn healthy_actor_runs_beside_2047_hung_turns_of_its_type() {
         let mut scheduler = start_scheduler(2);
-        for worker in 0..2000 {
+        for worker in 0..2047 {
             scheduler.record_stalled_group(worker, ACTOR.group);
             scheduler.handle_stall(worker, Workload::Blocking);
             scheduler.handle_overdue(worker);
@@ -987,23 +929,6 @@ mod tests {
                 !scheduler.is_quota_exhausted(ACTOR.group),
                 "{worker} hung turns stop their type"
             );
-        }
-    }
-
-    #[test]
-    fn mixed_turns_get_threads_by_their_cpu_shares_and_delay_no_blocking_one() {
-        let mut scheduler = start_scheduler(2);
-        let workload = Workload::Mixed(CpuUsage::new(LONG, LONG * 2));
-        (0..100).for_each(|_| scheduler.defer_turn(Box::default(), workload));
-        scheduler.defer_turn(Box::default(), Workload::Blocking);
-        assert_eq!((1..).take_while(|worker| scheduler.take_task(*worker).is_some()).count(), 9);
-        scheduler.end_task(1);
-        scheduler.handle_overdue(2);
-        scheduler.end_task(2);
-        assert_eq!(scheduler.tasks.len(), 2);
-        for (duration, expected) in [(LONG * 4, 2), (LONG * 8, 26), (LONG * 16, 26)] {
-            (3..9).for_each(|worker| scheduler.handle_long_sleep(worker, duration));
-            assert_eq!(scheduler.tasks.len(), expected);
         }
     }
 

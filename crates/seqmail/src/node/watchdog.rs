@@ -63,8 +63,6 @@ pub(super) struct WorkerMonitor {
     should_yield: AtomicBool,
     /// Whether the last call has several turns.
     pub is_batched: AtomicBool,
-    /// Whether the task is a turn of `Workload::Mixed`.
-    pub is_mixed: AtomicBool,
     /// Set only in turns outside the loop.
     pub is_waiting_for_lock: Arc<AtomicBool>,
     /// Of the thread that has the index now.
@@ -247,9 +245,6 @@ fn check_worker(runtime: &Arc<Runtime>, index: usize, sample: &mut Sample) -> Re
     let workload = match sample.period_count {
         1 => Some(monitor.sample_workload()),
         OVERDUE_PERIOD_COUNT => None,
-        count if count >= SLEEP_PERIOD_COUNT && count.is_power_of_two() => {
-            return check_long_sleep(runtime, monitor, sample);
-        }
         _ => return Ok(()),
     };
     // Under a global lock, a second thread would only alternate with the first, on another core.
@@ -283,29 +278,6 @@ fn check_worker(runtime: &Arc<Runtime>, index: usize, sample: &mut Sample) -> Re
         }
         runtime.wake_workers(&mut state);
         runtime.interrupt_poll(&mut state);
-    }
-    Ok(())
-}
-
-fn check_long_sleep(
-    runtime: &Arc<Runtime>,
-    monitor: &WorkerMonitor,
-    sample: &mut Sample,
-) -> Result<(), Stopped> {
-    if !monitor.is_mixed.load(Relaxed) {
-        return Ok(());
-    }
-    // On a busy machine, a turn that computes also lasts long, and sleeps at times.
-    let earlier_cpu_time = std::mem::replace(&mut sample.cpu_time, monitor.read_cpu_time());
-    if sample.cpu_time < earlier_cpu_time + MIN_STALL_CPU_TIME
-        && !monitor.is_waiting_for_lock.load(Relaxed)
-        && monitor.sample_workload() == Workload::Blocking
-    {
-        let mut state = runtime.lock_state()?;
-        if monitor.slice_number.load(Relaxed) == sample.slice_number {
-            state.scheduler.handle_long_sleep(monitor.index, PERIOD * sample.period_count);
-            runtime.wake_workers(&mut state);
-        }
     }
     Ok(())
 }

@@ -8,12 +8,11 @@ use std::time::{Duration, Instant};
 use seqmail_core::id::ActorId;
 use seqmail_core::turn::TurnBatch;
 
-use super::cpu_share::CpuShareMeter;
 use super::lending::LoanJob;
 use super::lock_wait::{get_total_lock_wait, publish_lock_waits};
 use super::pool::IDLE_TIMEOUT;
 use super::runtime::{Runtime, StateGuard, Stopped};
-use super::scheduler::{SLICE_DURATION, Task, Workload};
+use super::scheduler::{SLICE_DURATION, Task};
 use super::turn_markers::{Marker, SignalScope};
 use super::turn_source::{LoanSource, NodeSource, TurnSource};
 use super::watchdog::{PERIOD, WorkerMonitor};
@@ -42,8 +41,6 @@ pub(super) fn run_worker(runtime: &Arc<Runtime>, index: usize) -> Result<(), Sto
             continue;
         };
         runtime.wake_workers(&mut state);
-        let is_mixed = matches!(task, Task::SlowTurn(_, Workload::Mixed(_)));
-        worker.monitor.is_mixed.store(is_mixed, Ordering::Relaxed);
         state = match task {
             Task::Loop => worker.run_loop(state, &mut batch)?,
             Task::Loans => worker.run_loans(state, &mut batch)?,
@@ -256,19 +253,16 @@ impl<'a> Worker<'a> {
         let (actor, is_save_only) = (batch.get_first_actor(), batch.is_first_turn_save_only());
         self.monitor.begin_slice(self.runtime, &mut state);
         drop(state);
-        let meter = CpuShareMeter::start();
         let (start_time, earlier_lock_wait) = (Instant::now(), get_total_lock_wait());
         publish_lock_waits(&self.monitor.is_waiting_for_lock, || self.run_batch(&mut batch));
         let duration = start_time.elapsed();
         let own_duration = duration.saturating_sub(get_total_lock_wait() - earlier_lock_wait);
-        let cpu_usage = meter.finish(own_duration).filter(|_| !is_save_only);
         state = self.runtime.lock_state()?;
         self.monitor.end_slice(self.runtime, &mut state);
         state.core.set_time(self.runtime.clock.get_now());
         state.core.record_turn_duration(actor, duration / batch.get_length() as u32);
         state.finish_turns(&mut batch);
         state.scheduler.handle_slow_turn_end(self.index, actor, own_duration, is_save_only);
-        cpu_usage.into_iter().for_each(|usage| state.scheduler.record_cpu_usage(actor, usage));
         Ok(state)
     }
 }
