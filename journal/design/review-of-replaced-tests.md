@@ -34,16 +34,18 @@ A model that had written none of them read these. A cost that was not measured d
 | "Commits up to 200 ms later" | Narrowed to quiet shards for an estimated cost. The former expected failure passes only because its shard is quiet. | The earlier wording, and the expected failure `read_sees_many_finished_turns_while_the_next_one_hangs` |
 | `turns_run_beside_any_number_of_hung_ones` | Rightly removed, since each hung turn keeps a thread. But the quotas lowered one type's bound from 2,047 to 1,867, until the node got more threads. | `healthy_actor_runs_beside_2047_hung_turns_of_its_type` |
 | `actors_that_block_together_…`, now counts of passes | Weaker than 100 ms, after a measured attempt, and a test may not assert wall time. The counts are stricter than before: 7 passes instead of 15. | None |
-| `turns_that_block_and_then_compute_…` | The old test contradicted the promise that a turn stops counting after 2 s. The new one needs only one round with at most 8 of 24 turns at once, and a unit test has the exact counts. | None |
+| `turns_that_block_and_then_compute_…` | The old test contradicted the promise that a turn stops counting after 2 s. The fix was [undone](../bugs/runtime/blocking-then-computing-unbounded.md), and the new test is an expected failure that asserts a bound in 17 rounds. | None |
 | `timer_throttle.rs` | Stricter: 1.5 instead of 2, four seeds, and exact counts of ticks | None |
 | `isolation.rs` | Stricter: half the bytes. Its precondition now counts open pairs, because the fix removed the bytes that it measured. | None |
 | `discarded_turns.rs` | As strict, and it shows that the message waits | None |
 | The simulator's and the fault harness's checkers, `scale.rs`, `generations.rs` | Stricter. The new excuse for discarded replies applies only to reply mailboxes, which had no check. A fifth now omits lost machines, which enlarges the fault. | None |
 | The expected failure of five machines in three racks | The small racks' case has a sound proof, which a test runs. The other case keeps its assertion. | None |
 | `test_stored_results.py` | Stricter: it also checks each fork's scores. The two tests of the start phase still start without a limit. | None |
-| Rust reductions | The deleted tests covered a deleted check. The compiler's checks find more, and a build without them is refused. | None |
+| Rust reductions | The deleted tests covered a deleted check. The compiler's checks find more, and a build without them is refused, which a unit test shows. So the cluster test uses `+`. | None |
 | Stacks, cached methods, startup files, the reopened result file | Former expected failures pass with the same or stricter assertions. The cached methods' cases use `PCG64()`, since `jumped()` no longer runs twice. | None |
 | `test_children_inherit_nothing_…` | As strict: the node now answers SIGTERM with the SIGKILL that the test used to send. | None |
+| The simulator's isolation check, which restarts every node with the hung turn | Looser, and rightly so: a returned shard now waits for its discarded turn. The restart follows the check of isolation. | None |
+| `declaration_of_a_launch_ends_when_its_host_returns` | Stricter in its precondition: the host must have returned. Its assertions are unchanged. | None |
 | The `quiet` stage | Its two tests now run under load, which is stricter. | None |
 
 Three open bugs had no test:
