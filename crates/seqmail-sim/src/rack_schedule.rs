@@ -62,7 +62,6 @@ pub fn run_rack_seed(seed: u64) -> SeedReport {
     config.racks = draw_racks(&mut rng, machine_count);
     let script = |world: &mut World| {
         run_random_faults(world)?;
-        world.set_operator(false);
         if rng.draw_bool(0.3) {
             let racks = draw_racks(&mut rng, machine_count);
             change_labels(world, racks, &mut rng)?;
@@ -75,6 +74,8 @@ pub fn run_rack_seed(seed: u64) -> SeedReport {
             disturb_placement(world, &mut repair_rng)?;
             wait_until_reported_redundant(world)?;
         }
+        // Until here, restarted members may wait for a machine that was destroyed earlier.
+        world.set_operator(false);
         let machines = draw_domain(world, &mut rng);
         if is_disturbed && repair_rng.bool() {
             world.run_for(repair_rng.draw_duration(millis(1), millis(3000)))?;

@@ -17,7 +17,7 @@
 //!
 //! Two disks may also be faulty together if their machines are adjacent by name, or if one was away
 //! while the cluster repaired itself. A quorum that does not tolerate that needs a survey too, which
-//! may omit one failure domain. A survey covers only the processes that were running when it began.
+//! may omit one machine or labeled rack. A survey covers only the processes that were running when it began.
 //!
 //! Where two disks may be faulty, a majority of five has only one member that is sure to remember.
 //! Unless the majority is confirmed, it must then include every voter that is not lost.

@@ -58,9 +58,14 @@ pub fn list_surveyed_addresses<'a>(
 
 /// `majority_labels` are those of the voters that share a rack with a majority. One machine of that rack
 /// may stay silent. Two may have changed their labels since `table`, and be the controller's new majority.
+///
+/// `table` may be old, and any two silent machines may have become that majority since, whatever their
+/// names or states in it. A rack may stay silent only if the quorum's own rule for racks covers every
+/// promised fault, and so not if a restarted voter `has_new_label`.
 pub fn compute_survey_coverage<'a>(
     table: &Table,
     majority_labels: &BTreeSet<Option<&str>>,
+    has_new_label: bool,
     silent_addresses: &'a [String],
     seed_addresses: &[String],
 ) -> SurveyCoverage {
@@ -74,20 +79,26 @@ pub fn compute_survey_coverage<'a>(
     let mut silent_addresses = Vec::from_iter(silent_addresses);
     let silent_ids = list_ids(&silent_addresses);
     let domains = FailureDomains::new(table);
-    let are_within = |node_ids: &[Option<NodeId>], separation| {
-        let is_within = |(left, right)| domains.get_separation(left, [right]) <= separation;
-        node_ids.iter().enumerate().all(|(index, left)| {
-            node_ids[..index].iter().all(|right| left.zip(*right).is_some_and(is_within))
-        })
+    let are_together = |node_ids: &[Option<NodeId>], is_pair: &dyn Fn(NodeId, NodeId) -> bool| {
+        (node_ids.windows(2)).all(|pair| pair[0].zip(pair[1]).is_some_and(|it| is_pair(it.0, it.1)))
+    };
+    let is_same_machine =
+        |left, right| domains.get_separation(left, [right]) == Separation::SameMachine;
+    let is_same_rack = |left, right| {
+        is_same_machine(left, right)
+            || (!has_new_label && domains.has_separate_racks() && domains.is_same_rack(left, right))
     };
     let is_in_majority_rack = |node_id| majority_labels.iter().eq([&table.get_rack(node_id)]);
-    if are_within(&silent_ids, Separation::SameMachine)
+    if are_together(&silent_ids, &is_same_machine)
         && silent_ids.iter().all(|node_id| node_id.is_some_and(is_in_majority_rack))
     {
         return SurveyCoverage::Complete;
     }
-    // Otherwise each restart of a small cluster would need the earlier declarations again.
-    silent_addresses.retain(|it| node_ids.get(*it).is_none_or(|node_id| !table.is_lost(*node_id)));
+    // A lost member's address that is still listed may have a new node.
+    silent_addresses.retain(|address| {
+        seed_addresses.contains(address)
+            || node_ids.get(*address).is_none_or(|id| !table.is_lost(*id))
+    });
     // The cluster file may have changed or respelled one machine's addresses. If it has instead
     // replaced that machine by another, still only one machine that may have a newer table is silent.
     let (known, unknown): (Vec<_>, Vec<_>) =
@@ -96,8 +107,8 @@ pub fn compute_survey_coverage<'a>(
     let is_one_machine = unknown.len() <= known.len()
         && BTreeSet::from_iter(unknown.iter().map(get_host)).len() == 1
         && known.iter().all(|address| !seed_addresses.contains(address))
-        && are_within(&list_ids(&known), Separation::SameMachine);
-    match is_one_machine || are_within(&list_ids(&silent_addresses), Separation::SameDomain) {
+        && are_together(&list_ids(&known), &is_same_machine);
+    match is_one_machine || are_together(&list_ids(&silent_addresses), &is_same_rack) {
         true => SurveyCoverage::AllButOneDomain,
         false => SurveyCoverage::None,
     }
@@ -181,5 +192,57 @@ impl VersionSurvey {
             let index = self.contact_count % self.silent_addresses.len();
             links.contact_address(now, &self.silent_addresses[index]);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::handshake::NodeHello;
+    use crate::id::Incarnation;
+    use crate::placement::{Member, build_genesis_table};
+
+    /// Of ten machines, `change` applies to 5 and 6. All but `unlisted` are in the cluster file.
+    fn is_covered(
+        has_racks: bool,
+        has_new_label: bool,
+        change: fn(&mut Member),
+        silent: &[u64],
+        unlisted: &[u64],
+    ) -> bool {
+        let format_address = |id: &u64| format!("host{id}:1");
+        let hellos = (1..=10).map(|id| NodeHello {
+            node_id: NodeId(id),
+            incarnation: Incarnation(0),
+            address: format_address(&id),
+            machine: format!("machine{id}"),
+            rack: has_racks.then(|| (id % 5).to_string()),
+            table_version: 0,
+        });
+        let mut table = build_genesis_table(&Vec::from_iter(hellos)).unwrap();
+        [5, 6].iter().for_each(|id| change(table.members.get_mut(&NodeId(*id)).unwrap()));
+        let listed = (1..=10).filter(|id| !unlisted.contains(id));
+        let listed = Vec::from_iter(listed.map(|id| format_address(&id)));
+        let silent = Vec::from_iter(silent.iter().map(format_address));
+        compute_survey_coverage(&table, &BTreeSet::new(), has_new_label, &silent, &listed)
+            > SurveyCoverage::None
+    }
+
+    #[test]
+    fn every_silent_machine_without_a_label_counts() {
+        let lose: fn(&mut Member) = |it| (it.is_up, it.is_lost) = (false, true);
+        let changes = [lose, |_| {}, |it| it.is_up = false, |it| it.is_draining = true];
+        for change in changes {
+            assert!(is_covered(false, false, change, &[5], &[]));
+            assert!(!is_covered(false, false, change, &[5, 6], &[]));
+        }
+        assert!(is_covered(false, false, lose, &[5, 6, 7], &[5, 6]));
+    }
+
+    #[test]
+    fn rack_may_stay_silent_while_the_labels_are_unchanged() {
+        assert!(is_covered(true, false, |_| {}, &[2, 7], &[]));
+        assert!(!is_covered(true, true, |_| {}, &[2, 7], &[]));
+        assert!(!is_covered(true, false, |_| {}, &[2, 3], &[]));
     }
 }

@@ -58,6 +58,8 @@ pub enum Defect {
     NodeIdsIgnored,
     /// Each silent member that the cluster file lacks accounts for any silent address without a member.
     AliasesCounted,
+    /// Two machines that are adjacent by name may stay silent.
+    AdjacentMachinesExcused,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -332,9 +334,18 @@ impl SurveyModel {
                 silent.remove(&member.address);
             }
         }
+        let absent = self.get_all_machines() & !answering;
+        if self.defect == Some(Defect::AdjacentMachinesExcused)
+            && absent >> absent.trailing_zeros().min(7) == 3
+        {
+            return SurveyCoverage::AllButOneDomain;
+        }
+        let has_new_label = iter_indexes(answering & committed.voters)
+            .any(|index| state.machines[index].options.rack != committed.options[index].rack);
         compute_survey_coverage(
             &table,
             majority_labels,
+            has_new_label,
             &Vec::from_iter(silent.into_iter().cloned()),
             &addresses,
         )

@@ -54,6 +54,12 @@ fn two_old_disks_without_labels_need_a_survey() {
 }
 
 #[test]
+fn adjacent_machines_may_have_become_the_majority() {
+    let model = SurveyModel { racks: vec![None; 6], has_faulty_pairs: true, ..build_model(&[], 3) };
+    assert_rule_is_needed(model, Defect::AdjacentMachinesExcused, NO_COMMIT_IS_LOST);
+}
+
+#[test]
 fn machines_that_have_left_a_rack_are_surveyed() {
     let model = SurveyModel { max_relabel_count: 2, ..build_model(&[0; 5], 3) };
     assert_rule_is_needed(model, Defect::OwnRackSkipped, NO_COMMIT_IS_LOST);

@@ -65,17 +65,15 @@ impl World {
         }
     }
 
-    /// Runs until the table lists every member on a destroyed machine as lost. It cannot record the loss of
-    /// a node that is no member, so that one is removed from the cluster file.
+    /// Runs until the table lists every member on a destroyed machine as lost. Removes their
+    /// addresses from the cluster file, as the manual says.
     pub(crate) fn declare_destroyed_machines(&mut self) -> Result<(), Violation> {
         for index in 0..self.nodes.len() {
             if self.destroyed_machines.contains(&self.get_machine(index)) {
                 let members = self.get_table().members.keys().copied();
                 let members =
                     Vec::from_iter(members.filter(|id| DiskImage::get_node_index(*id) == index));
-                if members.is_empty() {
-                    self.unlist_node(index);
-                }
+                self.unlist_node(index);
                 for node_id in members {
                     let seed_addresses = self.environment.seed_addresses.clone();
                     self.apply_administration(Administration::DeclareLost {
