@@ -18,6 +18,6 @@ A lost member's address now counts while the cluster file lists it.
 **Cost.** A restart whose quorum needs a survey waits for `declare-lost` if two unlabeled machines are away, even adjacent or declared ones that are still listed.
 
 **Tests.** `every_silent_machine_without_a_label_counts`, `rack_may_stay_silent_while_the_labels_are_unchanged` and the model `adjacent_machines_may_have_become_the_majority`.
-The simulator's unattended recovery now removes an earlier declared machine from the cluster file, as the manual says.
+The simulator's unattended recovery and `conflict_that_no_table_records_stops_a_generation_that_restarts_alone` now remove an earlier declared machine from the cluster file, as the manual says.
 
 **Seed 30001270 of `--racks`** had no leader after a rolling change to two racks, beside a destroyed machine that nobody had declared. The manual states that wait, so the operator now stays until the rack fails.

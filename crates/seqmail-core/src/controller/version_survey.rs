@@ -62,11 +62,11 @@ pub fn list_surveyed_addresses<'a>(
 /// `table` may be old, and any two silent machines may have become that majority since, whatever their
 /// names or states in it. A rack may stay silent only if the quorum's own rule for racks covers every
 /// promised fault, and so not if a restarted voter `has_new_label`.
-pub fn compute_survey_coverage<'a>(
+pub fn compute_survey_coverage(
     table: &Table,
     majority_labels: &BTreeSet<Option<&str>>,
     has_new_label: bool,
-    silent_addresses: &'a [String],
+    silent_addresses: &[String],
     seed_addresses: &[String],
 ) -> SurveyCoverage {
     let mut members = Vec::from_iter(&table.members);
@@ -99,13 +99,11 @@ pub fn compute_survey_coverage<'a>(
         seed_addresses.contains(address)
             || node_ids.get(*address).is_none_or(|id| !table.is_lost(*id))
     });
-    // The cluster file may have changed or respelled one machine's addresses. If it has instead
+    // The cluster file may have changed or respelled one node's address. If it has instead
     // replaced that machine by another, still only one machine that may have a newer table is silent.
-    let (known, unknown): (Vec<_>, Vec<_>) =
+    let (known, unknown): (Vec<&String>, Vec<&String>) =
         silent_addresses.iter().partition(|it| node_ids.contains_key(**it));
-    let get_host = |address: &&'a String| address.rsplit_once(':').map(|(host, _)| host);
-    let is_one_machine = unknown.len() <= known.len()
-        && BTreeSet::from_iter(unknown.iter().map(get_host)).len() == 1
+    let is_one_machine = unknown.len() == 1
         && known.iter().all(|address| !seed_addresses.contains(address))
         && are_together(&list_ids(&known), &is_same_machine);
     match is_one_machine || are_together(&list_ids(&silent_addresses), &is_same_rack) {

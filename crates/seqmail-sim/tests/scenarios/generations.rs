@@ -703,6 +703,8 @@ fn conflict_that_no_table_records_stops_a_generation_that_restarts_alone() {
             world.inject_all([writer, 1 - writer, 3 - writer].map(Fault::PowerLoss))?;
             let actor = world.add_actor(ShardId(0));
             let message = world.send(0, &[actor]);
+            // Its election would wait while the declared peer is listed beside another silent address.
+            world.unlist_node(1 - writer);
             [writer, writer + 2].iter().try_for_each(|it| world.lift(&Fault::PowerLoss(*it)))?;
             world.run_for(seconds(15))?;
             assert_eq!(world.get_outcome(message), SendOutcome::Unknown);
