@@ -87,13 +87,6 @@ impl<S: StateMachine> Consensus<S> {
         voters.flat_map(|&id| [log.get_stored_rack(id), log.get_current_rack(id)]).collect()
     }
 
-    /// Whether this member or a restarted voter runs with another label than the stored one.
-    pub fn has_new_label(&self) -> bool {
-        let log = self.get_log();
-        let mut members = self.list_restarted_voters().into_keys().chain([self.node_id]);
-        members.any(|id| log.process_racks.get(&id).map(String::as_str) != log.get_stored_rack(id))
-    }
-
     pub fn build_quorum_without_losses(&self) -> Quorum {
         self.get_log().build_quorum([])
     }

@@ -17,7 +17,7 @@
 //!
 //! Two disks may also be faulty together if their machines are adjacent by name, or if one was away
 //! while the cluster repaired itself. A quorum that does not tolerate that needs a survey too, which
-//! may omit one machine or labeled rack. A survey covers only the processes that were running when it began.
+//! may omit one machine. A survey covers only the processes that were running when it began.
 //!
 //! Where two disks may be faulty, a majority of five has only one member that is sure to remember.
 //! Unless the majority is confirmed, it must then include every voter that is not lost.
@@ -46,7 +46,7 @@ pub enum Support {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum SurveyCoverage {
     None,
-    AllButOneDomain,
+    AllButOneMachine,
     /// All, apart from at most one machine of a majority rack.
     Complete,
 }
@@ -236,7 +236,7 @@ mod tests {
         let is_reached = |racks: [u8; 3], supports: [Support; 3]| {
             (Quorum::new(&Membership::new((0..3).map(NodeId), []), None, []))
                 .with_racks(|voter| Some(racks[voter.0 as usize]))
-                .with_survey(SurveyCoverage::AllButOneDomain)
+                .with_survey(SurveyCoverage::AllButOneMachine)
                 .is_reached(|voter| supports[voter.0 as usize])
         };
         assert!(!is_reached([0, 0, 1], [R, R, C]));
@@ -255,6 +255,16 @@ mod tests {
         };
         assert!(is_reached(&[R; 5]) && is_reached(&[R; 4]) && is_reached(&[C, R]));
         assert!(!is_reached(&[C, C, R, R, A]) && !is_reached(&[C, R, R]) && !is_reached(&[R; 2]));
+    }
+
+    /// An expected failure: each disk may have become old while its machine was off for an earlier repair.
+    #[test]
+    #[should_panic(expected = "five restarted voters need no survey")]
+    fn quorum_of_all_restarted_voters_needs_a_survey() {
+        let quorum = Quorum::new(&Membership::new((0..5).map(NodeId), []), None, []);
+        let is_reached =
+            quorum.with_survey(SurveyCoverage::None).is_reached(|_| Support::Recovering);
+        assert!(!is_reached, "five restarted voters need no survey");
     }
 
     #[test]

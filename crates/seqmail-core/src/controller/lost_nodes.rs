@@ -196,7 +196,6 @@ impl LostNodes {
             consensus.set_survey_coverage(compute_survey_coverage(
                 table,
                 &labels,
-                consensus.has_new_label(),
                 silent_addresses,
                 &config.seed_addresses,
             ));

@@ -60,12 +60,10 @@ pub fn list_surveyed_addresses<'a>(
 /// may stay silent. Two may have changed their labels since `table`, and be the controller's new majority.
 ///
 /// `table` may be old, and any two silent machines may have become that majority since, whatever their
-/// names or states in it. A rack may stay silent only if the quorum's own rule for racks covers every
-/// promised fault, and so not if a restarted voter `has_new_label`.
+/// names, labels or states in it.
 pub fn compute_survey_coverage(
     table: &Table,
     majority_labels: &BTreeSet<Option<&str>>,
-    has_new_label: bool,
     silent_addresses: &[String],
     seed_addresses: &[String],
 ) -> SurveyCoverage {
@@ -79,17 +77,13 @@ pub fn compute_survey_coverage(
     let mut silent_addresses = Vec::from_iter(silent_addresses);
     let silent_ids = list_ids(&silent_addresses);
     let domains = FailureDomains::new(table);
-    let are_together = |node_ids: &[Option<NodeId>], is_pair: &dyn Fn(NodeId, NodeId) -> bool| {
-        (node_ids.windows(2)).all(|pair| pair[0].zip(pair[1]).is_some_and(|it| is_pair(it.0, it.1)))
-    };
-    let is_same_machine =
-        |left, right| domains.get_separation(left, [right]) == Separation::SameMachine;
-    let is_same_rack = |left, right| {
-        is_same_machine(left, right)
-            || (!has_new_label && domains.has_separate_racks() && domains.is_same_rack(left, right))
+    let share_machine = |node_ids: &[Option<NodeId>]| {
+        let is_same =
+            |(left, right)| domains.get_separation(left, [right]) == Separation::SameMachine;
+        node_ids.windows(2).all(|pair| pair[0].zip(pair[1]).is_some_and(is_same))
     };
     let is_in_majority_rack = |node_id| majority_labels.iter().eq([&table.get_rack(node_id)]);
-    if are_together(&silent_ids, &is_same_machine)
+    if share_machine(&silent_ids)
         && silent_ids.iter().all(|node_id| node_id.is_some_and(is_in_majority_rack))
     {
         return SurveyCoverage::Complete;
@@ -103,11 +97,11 @@ pub fn compute_survey_coverage(
     // replaced that machine by another, still only one machine that may have a newer table is silent.
     let (known, unknown): (Vec<&String>, Vec<&String>) =
         silent_addresses.iter().partition(|it| node_ids.contains_key(**it));
-    let is_one_machine = unknown.len() == 1
+    let may_be_alias = unknown.len() == 1
         && known.iter().all(|address| !seed_addresses.contains(address))
-        && are_together(&list_ids(&known), &is_same_machine);
-    match is_one_machine || are_together(&list_ids(&silent_addresses), &is_same_rack) {
-        true => SurveyCoverage::AllButOneDomain,
+        && share_machine(&list_ids(&known));
+    match may_be_alias || share_machine(&list_ids(&silent_addresses)) {
+        true => SurveyCoverage::AllButOneMachine,
         false => SurveyCoverage::None,
     }
 }
@@ -203,7 +197,6 @@ mod tests {
     /// Of ten machines, `change` applies to 5 and 6. All but `unlisted` are in the cluster file.
     fn is_covered(
         has_racks: bool,
-        has_new_label: bool,
         change: fn(&mut Member),
         silent: &[u64],
         unlisted: &[u64],
@@ -222,8 +215,7 @@ mod tests {
         let listed = (1..=10).filter(|id| !unlisted.contains(id));
         let listed = Vec::from_iter(listed.map(|id| format_address(&id)));
         let silent = Vec::from_iter(silent.iter().map(format_address));
-        compute_survey_coverage(&table, &BTreeSet::new(), has_new_label, &silent, &listed)
-            > SurveyCoverage::None
+        compute_survey_coverage(&table, &BTreeSet::new(), &silent, &listed) > SurveyCoverage::None
     }
 
     #[test]
@@ -231,16 +223,15 @@ mod tests {
         let lose: fn(&mut Member) = |it| (it.is_up, it.is_lost) = (false, true);
         let changes = [lose, |_| {}, |it| it.is_up = false, |it| it.is_draining = true];
         for change in changes {
-            assert!(is_covered(false, false, change, &[5], &[]));
-            assert!(!is_covered(false, false, change, &[5, 6], &[]));
+            assert!(is_covered(false, change, &[5], &[]));
+            assert!(!is_covered(false, change, &[5, 6], &[]));
         }
-        assert!(is_covered(false, false, lose, &[5, 6, 7], &[5, 6]));
+        assert!(is_covered(false, lose, &[5, 6, 7], &[5, 6]));
     }
 
     #[test]
-    fn rack_may_stay_silent_while_the_labels_are_unchanged() {
-        assert!(is_covered(true, false, |_| {}, &[2, 7], &[]));
-        assert!(!is_covered(true, true, |_| {}, &[2, 7], &[]));
-        assert!(!is_covered(true, false, |_| {}, &[2, 3], &[]));
+    fn silent_machines_of_one_rack_count_separately() {
+        assert!(is_covered(true, |_| {}, &[2], &[]));
+        assert!(!is_covered(true, |_| {}, &[2, 7], &[]));
     }
 }

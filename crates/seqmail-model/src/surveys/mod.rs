@@ -323,9 +323,10 @@ impl SurveyModel {
         if self.defect == Some(Defect::AliasesCounted) {
             let is_known =
                 |address: &&String| table.members.values().any(|it| it.address == **address);
-            let unlisted_count = silent.iter().filter(|it| !addresses.contains(it)).count();
-            if silent.iter().filter(|it| !is_known(it)).count() <= unlisted_count {
-                silent.retain(is_known);
+            let (listed, unlisted): (Vec<&String>, Vec<_>) =
+                silent.iter().partition(|it| addresses.contains(it));
+            if listed.len() <= unlisted.len() && !listed.iter().any(is_known) {
+                return SurveyCoverage::AllButOneMachine;
             }
         }
         if self.defect == Some(Defect::OwnRackSkipped) {
@@ -338,14 +339,11 @@ impl SurveyModel {
         if self.defect == Some(Defect::AdjacentMachinesExcused)
             && absent >> absent.trailing_zeros().min(7) == 3
         {
-            return SurveyCoverage::AllButOneDomain;
+            return SurveyCoverage::AllButOneMachine;
         }
-        let has_new_label = iter_indexes(answering & committed.voters)
-            .any(|index| state.machines[index].options.rack != committed.options[index].rack);
         compute_survey_coverage(
             &table,
             majority_labels,
-            has_new_label,
             &Vec::from_iter(silent.into_iter().cloned()),
             &addresses,
         )

@@ -37,7 +37,7 @@ fn rack_that_had_a_majority_needs_a_survey() {
 
 #[test]
 fn machines_that_have_entered_a_rack_count_as_one_fault() {
-    let model = SurveyModel { max_relabel_count: 2, ..build_model(&[0, 1, 2, 3, 3], 3) };
+    let model = SurveyModel { max_relabel_count: 2, ..build_model(&[0, 1, 2, 3, 4, 4], 4) };
     assert_rule_is_needed(model, Defect::ProcessLabelsIgnored, NO_COMMIT_IS_LOST);
 }
 
