@@ -11,7 +11,7 @@ import threading
 from collections.abc import Callable
 from typing import NoReturn
 
-from seqmail._native import capture_handler_exception
+from seqmail._native import capture_handler_exception, wrap_signal_action
 
 # While one handler computes for long, every other turn waits this long, a few times over, for the
 # interpreter's lock. Python's default is 5 ms.
@@ -24,6 +24,8 @@ def run_command(run: Callable[[], int]) -> NoReturn:
     if signal.getsignal(signal.SIGINT) is signal.default_int_handler:
         signal.signal(signal.SIGINT, signal.SIG_DFL)
     os.register_at_fork(after_in_child=_restore_signals)
+    if sys.argv[1:2] == ["drive"]:
+        _wrap_later_signal_handlers()
     # A node ends by a signal, which would lose what its handlers have printed to a buffer.
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(line_buffering=True)
@@ -84,6 +86,20 @@ def ignore_termination_signal() -> None:
     is_main_thread = threading.current_thread() is threading.main_thread()
     if is_main_thread and signal.getsignal(signal.SIGTERM) is _discard_signal:
         signal.signal(signal.SIGTERM, signal.SIG_IGN)
+
+
+def _wrap_later_signal_handlers() -> None:
+    """Keeps the runtime's handler of a stop signal in front of one that a hook installs."""
+    # `signal.signal` calls into this module, also where it has been imported by name.
+    module = sys.modules["_signal"]
+    install_handler = module.signal
+
+    def install_wrapped_handler(number: int, handler: object, /) -> object:
+        old_handler = install_handler(number, handler)
+        wrap_signal_action(number)
+        return old_handler
+
+    vars(module)["signal"] = install_wrapped_handler
 
 
 def _discard_signal(*_: object) -> None:

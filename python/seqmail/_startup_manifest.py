@@ -119,6 +119,7 @@ class StartupManifest:
             digests = metadata["inputs" if path in accessed_paths["read"] else "outputs"]
             digests[self._files.get_key(path)] = self._compute_content_digest(path)
         metadata |= {
+            "misses": sorted(map(self._files.get_key, list(accessed_paths["miss"]))),
             "arguments": self._compute_argument_digests(),
             "has_background_work": bool(busy_threads or multiprocessing.active_children()),
             "start_time": _get_process_start_time(),

@@ -138,14 +138,14 @@ def test_children_inherit_nothing_and_end_with_their_node(start_command: Start) 
         }
         assert (report["exec"]["ignored"], report["exec"]["caught"]) == ([], [])
 
-    # The driver survives a scheduler's signal, and a node that has children starts again.
+    # The driver survives a scheduler's signal.
     commands = {each: Path(f"/proc/{each}/cmdline").read_text() for each in reports}
     node_id, driver_id = (
         next(each for each in reports if f"\0{name}\0" in commands[each])
         for name in ("node", "drive")
     )
-    for parent_id in driver_id, node_id:
-        os.kill(parent_id, signal.SIGTERM)
+    os.kill(driver_id, signal.SIGTERM)
+    os.kill(node_id, signal.SIGKILL)
     wait_until(lambda: not any(map(is_running, list_child_ids(reports[node_id]))))
     # The restarted node runs handlers again.
     wait_until(lambda: len(read_reports()) == 5)

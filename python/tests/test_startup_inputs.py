@@ -400,6 +400,18 @@ subprocess.run(["true", *glob.glob("listed/*")], check=True)"""
     assert f"differs in {keys} from code" in result.stderr.rpartition("keeps its code")[2]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every match counts as an input")
+def test_new_file_that_a_command_matches_and_never_reads_is_no_change(tmp_path: Path) -> None:
+    np.save(tmp_path / "cache.npy", [1])
+    with start_held_launch(tmp_path, extend_script('os.system("ls *.pdf")')) as launcher:
+        launcher.terminate()
+        launcher.wait(120)
+    (tmp_path / "hold").unlink()
+    write_files(tmp_path, {"notes.pdf": "1"})
+    result = run_python(tmp_path, "model.py", *LAUNCH)
+    assert result.returncode == 0, result.stderr
+
+
 def test_run_resumes_with_rebuilt_products_and_caches(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -425,8 +437,12 @@ def test_script_that_reads_its_own_cache_resumes_and_is_continued(tmp_path: Path
     code = """
 if not os.path.exists("derived.npy"):
     np.save("derived.npy", np.loadtxt("source.txt"))
-np.load("derived.npy")"""
-    write_files(tmp_path, {"source.txt": "1"})
+np.load("derived.npy")
+try:
+    pathlib.Path("optional.txt").read_text()
+except FileNotFoundError:
+    pass"""
+    write_files(tmp_path, {"source.txt": "1", "optional.txt": "1"})
     with start_held_launch(tmp_path, extend_script(code)) as launcher:
         launcher.terminate()
         assert launcher.wait(120) == 75
@@ -435,6 +451,10 @@ np.load("derived.npy")"""
     result = run_python(tmp_path, "model.py", *LAUNCH)
     assert result.returncode == 1 and "Pass --keep-code" in result.stderr
     np.save(tmp_path / "derived.npy", 1.0)
+    (tmp_path / "optional.txt").unlink()
+    result = run_python(tmp_path, "model.py", *LAUNCH)
+    assert result.returncode == 1 and "Pass --keep-code" in result.stderr
+    write_files(tmp_path, {"optional.txt": "1"})
     for arguments in LAUNCH, ["launch", "--run-dir=later", "--from=run"]:
         result = run_python(tmp_path, "model.py", *arguments)
         assert result.returncode == 0, result.stderr

@@ -335,6 +335,54 @@ def test_changed_fork_refuses_a_snapshot_that_precedes_a_start(
     assert read_cell_scores(tmp_path / "equal/checkpoints") == [20] * 4
 
 
+LATE_START_SCRIPT = f"""
+import time
+from pathlib import Path
+import seqmail
+from seqmail import Address
+
+app = seqmail.App("late-start")
+
+@app.actor(1)
+class Cell:
+    def __init__(self, key): self.key = key
+    def handle(self, context, sender, is_start):
+        if is_start:
+            context.set_voters({{Cell: [self.key]}})
+            context.send_vote(Cell, [self.key], 0)
+    def handle_step(self, context, votes):
+        if context.step >= 19:
+            return context.remove_actor() if self.key and IS_REMOVED else None
+        if self.key and context.step == 1 and not IS_REMOVED:
+            context.skip_to_step(10)
+        context.send_vote(Cell, [self.key], 0)
+
+@app.on_start
+def start_cells(run):
+    for index in range(20):
+        run.send(Address(Cell, 0), index == 0)
+    {SNAPSHOT_WAIT.format(200)}
+    run.send(Address(Cell, 1), True)
+
+app.on_fork("rate")(lambda run: None)
+app.finish_when(lambda run: True)
+app.main()
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no cut shows a start at step 0")
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_changed_fork_refuses_a_late_start_that_leaves_no_trace(
+    tmp_path: Path, is_removed: bool
+) -> None:
+    """The second component skips steps, or removes itself before the finish."""
+    workspace = create_workspace(tmp_path)
+    (tmp_path / "model.py").write_text(f"IS_REMOVED = {is_removed}{LATE_START_SCRIPT}")
+    workspace.launch_run("run", 0, "--stop-at-step=5", "--set=rate=1")
+    output = workspace.launch_run("fork", 1, "--from=run", "--from-step=5", "--set=rate=2")
+    assert "the snapshot of step 5 precedes the start of actor Cell/1" in output
+
+
 def test_changed_fork_streams_input_that_starts_no_actor(tmp_path: Path) -> None:
     workspace = create_workspace(tmp_path)
     stream = "[run.send(Address(Cell, 0), None) for _ in range(20)]"

@@ -40,6 +40,8 @@ use tracing_subscriber::prelude::*;
 use crate::launch::child_signals::{ProcessKind, handle_stop_signals};
 
 pub use config::Config;
+#[doc(hidden)]
+pub use launch::child_signals::wrap_signal_action;
 pub use launch::{PendingReply, RecordFunction, RecordedCall, Run, Simulation};
 pub use path_expansion::expand_path;
 pub use process::CommandLine;

@@ -69,7 +69,7 @@ mod _native {
     #[pymodule_export]
     use crate::recorder::AttributeRecorder;
     #[pymodule_export]
-    use crate::run::{Run, expand_path};
+    use crate::run::{Run, expand_path, wrap_signal_action};
     #[pymodule_export]
     use crate::settings::set_turn_context;
     #[pymodule_export]

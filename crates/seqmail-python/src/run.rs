@@ -28,6 +28,11 @@ use crate::start::{ModelStart, build_start_message};
 use crate::state::ActorState;
 use crate::step_limit::StepLimit;
 
+#[pyfunction]
+pub fn wrap_signal_action(number: i32) -> PyResult<()> {
+    Ok(seqmail_cli::wrap_signal_action(number).map_err(std::io::Error::from)?)
+}
+
 /// Replaces `~` and `$VARIABLE` in a path of the configuration.
 #[pyfunction]
 pub fn expand_path(path: PathBuf) -> PyResult<PathBuf> {

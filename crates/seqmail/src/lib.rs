@@ -93,9 +93,9 @@ pub use dynamic::{ActorLoader, DynamicActor, DynamicTurn};
 pub use export::{ExportedTable, StoredOutputs, TableKind};
 pub use group::{AddressError, GroupInfo};
 pub use node::lock_wait::{begin_lock_wait, record_lock_wait};
-#[doc(hidden)]
-pub use node::record_outside_kill;
 pub use node::{Node, NodeError, NodeOptions, TurnCheck};
+#[doc(hidden)]
+pub use node::{enable_signal_checks, hold_turns, receive_pending_signals, record_outside_kill};
 pub use query::{BlockedFile, DiskSpace, Usage};
 pub use random::Random;
 pub use recorder::{Element, ElementType, Number, RecordedArray, RecordedRow, Recorder, RowWriter};

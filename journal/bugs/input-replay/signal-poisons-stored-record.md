@@ -21,11 +21,9 @@ The fix's test showed a worse case: without `check`, the child's partial output 
 A later test found the same cause where a hook read a killed child's pipe: it returned early, and the run could finish with a part of its input. The hold covers that, since a hook cannot return during it.
 
 **Two gaps,** found by a model that tested the fix. A handler that caught its child's failure committed a penalty, and a script's own signal handler replaced ours. Both gave a total of -981 for 20.
-Our handler now calls the script's (`child_signals.rs`). A node that has had a child since its start kills itself at the signal, and its launcher restarts it: a crash discards exactly the uncommitted turns, and a persistent child starts again.
+Our handler now calls the script's (`child_signals.rs`). At first, a node that had had a child killed itself at the signal, since a crash discards exactly the uncommitted turns. That was [worse than the bug](signal-restart-loses-checkpoint.md).
 
 | Rejected | Why |
 |-|-|
 | Children that ignore SIGUSR1 and SIGUSR2 | `scancel` and preemption send SIGTERM, and some programs reset their signals |
 | Repeating only the running turns | Later turns would find a dead simulator or pool |
-
-**Cost.** With handlers that start processes, the cluster restarts before the checkpoint, which counts toward Slurm's `KillWait`. A signal handler that a hook or an actor installs later still replaces ours.

@@ -30,7 +30,7 @@ Any other matched file that changes needs `host_inputs`. See `test_logs_and_quot
 **A gap,** found by a model that tested that fix. A named or matched file that was added or removed went unnoticed, since a file without a record counted as equal. The aim had been to let products pass.
 The launcher now expands each command again at `app.main()`, and records its products as such. Any other file follows the rule for reads: it differs if it has appeared since the launcher's start, unless this process's start has made it,
 and a recorded one differs if the command misses it. See `test_new_and_removed_files_of_a_command_stop_the_nodes`.
-**Cost.** With `ls *` at startup, a new file in that directory stops a restarted node, until `host_inputs` has it. **Left.** A file that is added during a node's own start looks like its product.
+**Cost.** With `ls *` at startup, a new file in that directory stops a restarted node, until `host_inputs` has it. That program is valid, but no command line tells `ls *` from `cat *`, and a stop is better than other values: `test_new_file_that_a_command_matches_and_never_reads_is_no_change` is an expected failure. **Left.** A file that is added during a node's own start looks like its product.
 
 **A regression,** found by a model that tested that fix. A later launcher built its product in another job's scratch directory, which its nodes took for a new file, since the metadata is the first launcher's.
 Each launcher now passes the interval of its own start to its processes. See `test_run_resumes_with_rebuilt_products_and_caches`.

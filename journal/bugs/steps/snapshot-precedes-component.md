@@ -22,7 +22,7 @@ See `test_step_limit_does_not_end_the_start_phase`, and the second case of the f
 A first fix refused each new message to a step actor that had not started. A model that tested it found that this refused frames for an input layer without voters, so it is undone: no recipient shows a start.
 The fork stores which actors had started before its first new message (`late_starts.rs`).
 Before the first message that follows a wait, at `--stop-at-step` and at the finish, a cut must have no other actor that has started at step 0. That also refuses a model whose steps start actors at step 0 beside streamed input, which no cut tells apart. Its remedy is the same `pause_steps`.
-The cut misses an actor that has skipped steps or been removed since, or whose start is still queued after a wait that ends at once.
+The cut misses an actor that has skipped steps or been removed since, or whose start is still queued after a wait that ends at once. A run without a finish has no such cut. `test_changed_fork_refuses_a_late_start_that_leaves_no_trace` is an expected failure.
 
 **Cost.** A hook that makes no call after its start and does not return delays the first snapshot by that timeout.
 

@@ -182,6 +182,7 @@ impl Drop for ThreadScope {
 fn set_thread_state(next: ThreadState, should_wait: bool) {
     // A call from a thread-local value's destructor may find none.
     let id = THREAD_ID.try_with(Arc::downgrade).unwrap_or_default();
+    seqmail::receive_pending_signals();
     let mut state = lock_state();
     state.update_thread(&id, false);
     let wait = RELEASE.wait_while(state, |state| {

@@ -16,6 +16,9 @@ use super::saved_code::get_code_directory;
 struct StartupDigests {
     inputs: BTreeMap<String, String>,
     outputs: BTreeMap<String, String>,
+    /// The keys of the absent files that the script has tried to open. A node would read their copies.
+    #[serde(default)]
+    misses: Vec<String>,
 }
 
 /// Of the names of the code's parts that stand for startup files.
@@ -35,7 +38,7 @@ pub fn is_reading_own_caches(
         let parse = |bytes: &[u8]| serde_json::from_slice::<StartupDigests>(bytes).ok();
         parse(files.get(Code::METADATA_KEY)?).zip(parse(&fs::read(path).ok()?))
     };
-    let Some((own_digests, StartupDigests { inputs, outputs })) = read_digests() else {
+    let Some((own_digests, StartupDigests { inputs, outputs, .. })) = read_digests() else {
         return false;
     };
     let is_equal = |name: &String| own.parts.get(name) == earlier.parts.get(name);
@@ -44,4 +47,5 @@ pub fn is_reading_own_caches(
     own.parts.keys().any(|name| !earlier.parts.contains_key(name))
         && names.all(|name| name.starts_with(PART_PREFIX) || is_equal(name))
         && own_digests.inputs.iter().all(is_recorded)
+        && !own_digests.misses.iter().any(|key| inputs.contains_key(key))
 }

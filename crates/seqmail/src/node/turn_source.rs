@@ -41,7 +41,7 @@ impl<'a> NodeSource<'a> {
     }
 
     pub fn into_state(self) -> Result<StateGuard<'a>, Stopped> {
-        self.state.ok_or(Stopped)
+        self.state.map_or_else(|| self.runtime.lock_state(), Ok)
     }
 }
 

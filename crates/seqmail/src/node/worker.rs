@@ -13,6 +13,7 @@ use super::lock_wait::{get_total_lock_wait, publish_lock_waits};
 use super::pool::IDLE_TIMEOUT;
 use super::runtime::{Runtime, StateGuard, Stopped};
 use super::scheduler::{SLICE_DURATION, Task};
+use super::turn_hold::{are_turns_held, leak_turns, receive_pending_signals};
 use super::turn_markers::{Marker, SignalScope};
 use super::turn_source::{LoanSource, NodeSource, TurnSource};
 use super::watchdog::{PERIOD, WorkerMonitor};
@@ -208,6 +209,10 @@ impl<'a> Worker<'a> {
                 || turn_count.is_multiple_of(CLOCK_STRIDE);
             let turn_start = (is_timed || is_clock_due).then(Instant::now);
             self.run_batch(batch);
+            if are_turns_held() {
+                leak_turns(batch);
+                return Ok(None);
+            }
             is_over = self.monitor.should_yield();
             let duration = match turn_start {
                 Some(turn_start) => {
@@ -236,6 +241,9 @@ impl<'a> Worker<'a> {
 
     #[inline]
     fn run_batch(&self, batch: &mut TurnBatch) {
+        if are_turns_held() {
+            return;
+        }
         self.monitor.is_batched.store(batch.get_length() > 1, Ordering::Relaxed);
         match batch.get_length() {
             1 => self.marker.begin_turn(batch.get_first_actor(), batch.get_source()),
@@ -243,6 +251,7 @@ impl<'a> Worker<'a> {
         }
         batch.run(&self.runtime.application, self.monitor.get_yield_flag());
         self.marker.end_turn();
+        receive_pending_signals();
     }
 
     fn run_slow_turn(
@@ -261,7 +270,10 @@ impl<'a> Worker<'a> {
         self.monitor.end_slice(self.runtime, &mut state);
         state.core.set_time(self.runtime.clock.get_now());
         state.core.record_turn_duration(actor, duration / batch.get_length() as u32);
-        state.finish_turns(&mut batch);
+        match are_turns_held() {
+            true => leak_turns(&mut batch),
+            false => state.finish_turns(&mut batch),
+        }
         state.scheduler.handle_slow_turn_end(self.index, actor, own_duration, is_save_only);
         Ok(state)
     }
