@@ -211,15 +211,19 @@ fn two_machines_recover_from_one_wiped_disk() {
     assert_eq!(increment_counter(&cluster), 3);
 }
 
-/// Replaces the cluster file's entry at `index` with `addresses`.
-fn replace_listed_address(cluster: &mut TestCluster, index: usize, addresses: &[&str]) {
+fn edit_cluster_file(cluster: &TestCluster, old_text: &str, new_text: &str) -> ClusterFile {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("cluster.toml");
     cluster.file.save_new(&path).unwrap();
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace(old_text, new_text)).unwrap();
+    ClusterFile::load(&path).unwrap()
+}
+
+/// Replaces the cluster file's entry at `index` with `addresses`.
+fn replace_listed_address(cluster: &mut TestCluster, index: usize, addresses: &[&str]) {
     let old_entry = format!("{:?}", cluster.file.get_addresses()[index]);
     let new_entries = format!("\"{}\"", addresses.join("\", \""));
-    fs::write(&path, fs::read_to_string(&path).unwrap().replace(&old_entry, &new_entries)).unwrap();
-    cluster.file = ClusterFile::load(&path).unwrap();
+    cluster.file = edit_cluster_file(cluster, &old_entry, &new_entries);
 }
 
 /// Returns the new address, which the running nodes do not know.
@@ -358,13 +362,23 @@ fn machine_that_was_wrongly_declared_lost_keeps_its_commits_and_fails_the_audit(
     assert_eq!(increment_counter(&cluster), 2);
 }
 
+/// Starts `half` with a cluster file that lacks its lost peer, as the manual says.
+fn start_half(cluster: &mut TestCluster, half: [usize; 2]) {
+    let peer_entry = format!("{:?},", cluster.file.get_addresses()[1 - half[0]]);
+    let file = edit_cluster_file(cluster, &peer_entry, "");
+    for index in half {
+        let node = Node::start(&cluster.app, &file, cluster.build_options(index));
+        cluster.nodes[index] = Some(node.unwrap());
+    }
+}
+
 /// Runs `action` while only the nodes of `half` run. They keep their indexes in the cluster file.
 fn run_half<T>(
     cluster: &mut TestCluster,
     half: [usize; 2],
     action: impl FnOnce(&TestCluster) -> T,
 ) -> T {
-    half.into_iter().for_each(|index| cluster.start_node(index));
+    start_half(cluster, half);
     let result = action(cluster);
     half.into_iter().for_each(|index| cluster.stop_node(index));
     result

@@ -21,7 +21,7 @@ A lost member's address now counts while the cluster file lists it.
 A survey there would make every restart of 200 machines with two dead ones wait for an operator. `quorum_of_all_restarted_voters_needs_a_survey` is expected to fail.
 
 **Tests.** `every_silent_machine_without_a_label_counts`, `silent_machines_of_one_rack_count_separately` and the model `adjacent_machines_may_have_become_the_majority`.
-The simulator's unattended recovery and `conflict_that_no_table_records_stops_a_generation_that_restarts_alone` now remove an earlier declared machine from the cluster file, as the manual says.
+The simulator's unattended recovery, the forked halves in `crates/seqmail/tests/recovery.rs` and `conflict_that_no_table_records_stops_a_generation_that_restarts_alone` now remove an earlier declared machine from the cluster file, as the manual says.
 
 **Seed 30001270 of `--racks`** had no leader after a rolling change to two racks, beside a destroyed machine that nobody had declared. The manual states that wait, so the operator now stays until the rack fails.
 
