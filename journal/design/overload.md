@@ -76,3 +76,17 @@ Single runs of 150 nodes on 8 cores of a busy host, each with the changes above 
 - **120,000 actors on three nodes** run 0.74 to 0.88 steps a second with 31 records, and 60,000 run 5.3. Most deliveries of the larger case are not routed.
   A step timeout that grew with the round's size ended its split steps, gained nothing else, and was reverted.
 - **Untested.** A failover, and the end of a partition, with a load factor above 1.
+
+## The cost of the later fixes
+
+`c4ed25ad` against `031de1db`, in three alternating runs of 6 s (10 s for 150 nodes) on 32 otherwise idle cores of an AMD EPYC. Every run verified, and none evicted a node.
+
+| Case | `c4ed25ad` | `031de1db` |
+|-|-|-|
+| `lock-step`, steps a second | 73.5, 70.2, 75.7 | 71.7, 70.7, 74.3 |
+| `random`, CPU ns a vote | 470, 460, 415 | 425, 471, 434 |
+| 2,000 states of 1 MiB, CPU ns a vote | 4,694, 2,488, 2,070 | 1,819, 2,132, 1,683 |
+| The same, p99 in ms | 1,802, 770, 40 | 623, 1,008, 492 |
+| 150 nodes on 8 cores, steps a second | 2.40, 2.31, 2.88 | 2.30, 3.14, 2.70 |
+
+The lab's 300,000 Python actors still verify with the bounded vote windows (`lab_launch.py`, one run): 4.5 to 6 s a step, and a peak of 13.7 GB.

@@ -66,6 +66,7 @@ __all__ = [
     "run_vote_mesh",
     "set_turn_context",
     "watch_every_turn",
+    "wrap_signal_action",
 ]
 
 _T = TypeVar("_T")

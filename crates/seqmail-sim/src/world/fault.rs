@@ -145,6 +145,15 @@ impl World {
         self.list_node(node_index);
     }
 
+    /// Gives the stopped node the address of `former_index`, which must never start again.
+    pub fn reuse_address(&mut self, node_index: usize, former_index: usize) {
+        self.record_fault(format_args!("address of node {former_index} for node {node_index}"));
+        self.unlist_node(node_index);
+        self.nodes[node_index].address = self.nodes[former_index].address.clone();
+        let node = &self.nodes[node_index];
+        self.environment.network.route_address(&node.address, node.host);
+    }
+
     /// Like `restore_disk`, for a disk that has lost no write, and so must not be reported as old.
     pub(crate) fn mount_disk(&mut self, node_index: usize, image: DiskImage) {
         self.record_fault(format_args!("intact disk {} in node {node_index}", image.node_id));

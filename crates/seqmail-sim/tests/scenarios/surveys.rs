@@ -194,3 +194,72 @@ fn five_machines_in_three_racks_must_wait_for_the_machine_of_a_small_rack() {
         },
     );
 }
+
+/// An expected failure: the leader has the longest log, and surveys the cluster file of its own start.
+#[test]
+#[should_panic(expected = "the survey waits for removed machines")]
+fn leader_that_has_kept_running_waits_for_no_removed_machine() {
+    assert_scenario(
+        |seed| WorldConfig::new(seed, 6),
+        |world| {
+            world.create_cluster()?;
+            for machine in [4, 5] {
+                world.inject(Fault::Drain(machine))?;
+                world.run_for(seconds(10))?;
+                world.destroy_machine(machine)?;
+                world.unlist_node(machine);
+            }
+            world.inject(Fault::PowerLoss(3))?;
+            world.run_for(seconds(20))?;
+            let leader = world.find_leader().unwrap();
+            let others = (0..3).filter(|machine| *machine != leader);
+            // Only the leader logs the admission of machine 3.
+            world.inject_all(others.clone().map(Fault::Pause))?;
+            restore_power(world, [3])?;
+            world.run_for(seconds(1))?;
+            world.inject_all(others.clone().map(Fault::PowerLoss))?;
+            others.clone().try_for_each(|machine| world.lift(&Fault::Pause(machine)))?;
+            world.run_for(seconds(5))?;
+            restore_power(world, others)?;
+            world.run_for(seconds(20))?;
+            assert_eq!(
+                world.list_awaited_addresses().len(),
+                0,
+                "the survey waits for removed machines"
+            );
+            Ok(())
+        },
+    );
+}
+
+/// An expected failure: machines 6 to 9 take the addresses of the four nodes of machine 5, and so the
+/// old table takes them for one silent machine.
+#[test]
+#[should_panic(expected = "old disks have elected a leader")]
+fn machines_at_the_addresses_of_one_former_machine_count_separately() {
+    assert_scenario(
+        |seed| WorldConfig { node_counts: vec![1, 1, 1, 1, 1, 4], ..WorldConfig::new(seed, 6) },
+        |world| {
+            world.create_cluster()?;
+            world.inject(Fault::PowerLoss(4))?;
+            world.run_for(seconds(15))?;
+            let copies = [2, 3].map(|node| (node, world.copy_disk(node)));
+            world.inject_all([0, 1].map(Fault::PowerLoss))?;
+            for former in 5..9 {
+                world.inject(Fault::Drain(former))?;
+                world.run_for(seconds(10))?;
+                world.inject_all([Fault::Kill(former), Fault::PowerLoss(former + 1)])?;
+                let node = world.add_node(former + 1)?;
+                world.reuse_address(node, former);
+                restore_power(world, [former + 1])?;
+                world.run_for(seconds(10))?;
+            }
+            world.inject_all([2, 3, 6, 7, 8, 9].map(Fault::PowerLoss))?;
+            copies.into_iter().for_each(|(node, copy)| world.restore_disk(node, copy));
+            restore_power(world, 0..5)?;
+            let has_leader = world.run_for_at_most(seconds(10), |it| it.find_leader().is_some())?;
+            assert!(!has_leader, "old disks have elected a leader");
+            Ok(())
+        },
+    );
+}
